@@ -1,12 +1,14 @@
 package org.crosscut.net.tls;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,9 @@ import org.crosscut.net.tls.Handshakes.Cause;
  * where {@link #siteOf} says which site is speaking.
  */
 public final class Credentials {
+  private static final List<String> RENEWED =
+      List.of(KeyFolders.AUTHORITY_CERTIFICATE, KeyFolders.NODE_CERTIFICATE, KeyFolders.NODE_KEY);
+
   private final Path keys;
   private final List<String> banks;
   private final String node;
@@ -49,6 +54,9 @@ public final class Credentials {
   private final List<String> authorityIds;
   private final Set<Revoked> revoked = ConcurrentHashMap.newKeySet();
   private volatile X509Certificate authority;
+
+  /** The bytes of {@link #RENEWED} as last found fit. To prove a key again takes a signature. */
+  private volatile List<ByteBuffer> provenFiles = List.of();
 
   private Credentials(Path keys, List<String> banks) throws IOException, GeneralSecurityException {
     this.keys = keys;
@@ -108,19 +116,29 @@ public final class Credentials {
         keys,
         () -> {
           KeyFolders.retired(keys).forEach(name -> revoke(site, name));
-          X509Certificate extended = readCertificate(KeyFolders.AUTHORITY_CERTIFICATE);
-          if (extended.getPublicKey().equals(authority.getPublicKey())) authority = extended;
-          // A key that has changed alone would stop the next start.
-          Identity found =
-              Identity.read(
-                  keys.resolve(KeyFolders.NODE_CERTIFICATE), keys.resolve(KeyFolders.NODE_KEY));
-          if (found.certificate().equals(certificate())) return false;
-          Identity next = readIdentity();
-          String named = nodeOf(next.certificate());
-          if (!named.equals(node)) throw new CertificateException("they are those of " + named);
-          keyManager.renew(next);
-          return true;
+          List<ByteBuffer> found = new ArrayList<>();
+          for (String name : RENEWED) {
+            found.add(ByteBuffer.wrap(Files.readAllBytes(keys.resolve(name))));
+          }
+          if (found.equals(provenFiles)) return false;
+          boolean renewed = renew();
+          provenFiles = found;
+          return renewed;
         });
+  }
+
+  private boolean renew() throws IOException, GeneralSecurityException {
+    X509Certificate extended = readCertificate(KeyFolders.AUTHORITY_CERTIFICATE);
+    if (extended.getPublicKey().equals(authority.getPublicKey())) authority = extended;
+    // A key that has changed alone would stop the next start.
+    Identity found =
+        Identity.read(keys.resolve(KeyFolders.NODE_CERTIFICATE), keys.resolve(KeyFolders.NODE_KEY));
+    if (found.certificate().equals(certificate())) return false;
+    Identity next = readIdentity();
+    String named = nodeOf(next.certificate());
+    if (!named.equals(node)) throw new CertificateException("they are those of " + named);
+    keyManager.renew(next);
+    return true;
   }
 
   /** Turns away a site's node from now on. */

@@ -2,6 +2,7 @@ package org.crosscut.net.tls;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PrivateKey;
+import java.security.Provider;
+import java.security.Security;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.crosscut.net.TestNetwork;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +48,50 @@ class KeyFoldersTest {
     KeyFolders.issue(network.authorityFolder(0), new KeyFolders.Node("0-0", List.of(), keys));
     assertTrue(running.refresh());
     assertEquals(1, Pem.readKeys(keys.resolve("node.key")).size());
+  }
+
+  @Test
+  void aKeyIsProvenAgainOnlyWhenItsFilesChange() throws Exception {
+    TestNetwork network = new TestNetwork(folder, 2);
+    Credentials running = network.credentials(0, 0);
+    Path key = network.keyFolder(0, 0).resolve("node.key");
+    byte[] own = Files.readAllBytes(key);
+    assertFalse(running.refresh());
+
+    SignatureCount signatures = new SignatureCount();
+    Security.insertProviderAt(signatures, 1);
+    try {
+      assertFalse(running.refresh());
+      assertEquals(0, signatures.count);
+
+      Files.write(key, Files.readAllBytes(network.keyFolder(0, 1).resolve("node.key")));
+      assertThrows(IOException.class, running::refresh);
+      assertThrows(IOException.class, running::refresh);
+      assertTrue(signatures.count > 0);
+
+      Files.write(key, own);
+      assertFalse(running.refresh());
+    } finally {
+      Security.removeProvider(signatures.getName());
+    }
+  }
+
+  /** Offers nothing, and counts how often the thread that made it asks for a signature. */
+  private static final class SignatureCount extends Provider {
+    private static final long serialVersionUID = 1;
+
+    private final long thread = Thread.currentThread().threadId();
+    private int count;
+
+    SignatureCount() {
+      super("signature-count", "1", "");
+    }
+
+    @Override
+    public @Nullable Service getService(String type, String algorithm) {
+      if (type.equals("Signature") && Thread.currentThread().threadId() == thread) count++;
+      return null;
+    }
   }
 
   @Test
