@@ -116,10 +116,13 @@ class PorterTest {
     assertEquals(UPLOAD_BYTES, receivedInAll(), 0.01 * UPLOAD_BYTES);
   }
 
+  /** Porters take only from a backlog, and a slow machine queues no faster than the link sends. */
   private static void upload(Gateway bank, int attempt) {
+    bank.allow(bank.takenBytes(), () -> {});
     AttemptCourier courier = open(bank, 1, attempt);
     for (int part = 0; part < PARTS.size(); part++)
       courier.send(HUB, "part" + part, PARTS.get(part));
+    bank.allow(Long.MAX_VALUE, () -> {});
   }
 
   /** As ranks do: from the porter if possible, and otherwise from the leader. */
