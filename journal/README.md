@@ -48,6 +48,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A bad bit in a file of messages cost the round](bad-bit-in-a-message.md)
 - [A bad bit was sealed into a checkpoint](damage-sealed-into-a-checkpoint.md)
 - [Tests that failed on a crowded machine](tests-that-failed-under-load.md)
+- [Tests that failed on two cores](tests-on-two-cores.md)
 - [A restore founded a new log, and a foreign folder erased a site](restore-founds-a-new-log.md)
 - [A restored bank has lost data until it proves otherwise (K2, O2)](a-restored-bank-is-in-doubt.md)
 - [A retired node kept its session](retired-node-keeps-its-session.md)
