@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
@@ -81,8 +82,19 @@ final class Checkpoints {
     latest = checkpoint;
   }
 
+  /** Whether some file of the latest checkpoint is gone. */
+  boolean isIncomplete() {
+    Checkpoint checkpoint = latest;
+    return checkpoint != null
+        && Stream.concat(
+                Stream.of(folderOf(checkpoint).resolve("manifest")),
+                checkpoint.parts().stream().map(part -> fileOf(checkpoint, part)))
+            .anyMatch(Files::notExists);
+  }
+
   /** An empty folder for the files of the next checkpoint. */
   Path startDraft() throws IOException {
+    Disk.createFolder(folder);
     Disk.deleteTree(draft);
     return Files.createDirectories(draft.resolve("files"));
   }
@@ -98,7 +110,8 @@ final class Checkpoints {
     if (previous != null) {
       for (Checkpoint.Part part : previous.parts()) {
         Path file = files.resolve(part.path());
-        if (Files.exists(file) && Files.isSameFile(file, fileOf(previous, part))) {
+        Path earlier = fileOf(previous, part);
+        if (Files.exists(file) && Files.exists(earlier) && Files.isSameFile(file, earlier)) {
           known.put(file, part.contentName());
         }
       }
@@ -127,6 +140,9 @@ final class Checkpoints {
   void publishDraft(Checkpoint checkpoint) throws IOException {
     Files.write(draft.resolve("manifest"), checkpoint.encode());
     for (Path path : tree(draft)) Disk.sync(path);
+    if (checkpoint.position().equals(position()) && isIncomplete()) {
+      Disk.deleteTree(folderOf(checkpoint));
+    }
     Disk.publish(draft, folderOf(checkpoint));
     latest = checkpoint;
   }

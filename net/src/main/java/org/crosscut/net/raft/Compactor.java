@@ -16,12 +16,15 @@ final class Compactor {
   /** A failed checkpoint restarts the voter, which must then get some work done. */
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
 
+  private static final Duration INSPECT_EVERY = Duration.ofSeconds(1);
+
   private final LogConfig config;
   private final Machine machine;
   private final Checkpoints checkpoints;
   private final CheckpointCopy copy;
   private final AtomicBoolean requested = new AtomicBoolean();
   private long earliestNanos = System.nanoTime();
+  private long inspectedNanos = System.nanoTime();
 
   Compactor(LogConfig config, Machine machine, Checkpoints checkpoints, CheckpointCopy copy) {
     this.config = config;
@@ -35,7 +38,7 @@ final class Compactor {
   }
 
   void step(Replica replica) throws IOException, InterruptedException {
-    if (isDue(replica.applier())) {
+    if (isDue(replica.applier()) || mustReplaceLatest()) {
       requested.set(false);
       earliestNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
       replica.applier().checkpointInto(checkpoints);
@@ -52,6 +55,15 @@ final class Compactor {
     replica.followers().noteCheckpoint(latest.position(), spare ? needed : latest.getIndex());
     // A follower's next request names its last entry, so that one stays too.
     replica.purge(spare ? needed - 1 : latest.getIndex());
+  }
+
+  /**
+   * The log behind a checkpoint is gone, so the machine may hold the only copy of one that is lost.
+   */
+  private boolean mustReplaceLatest() {
+    if (System.nanoTime() - inspectedNanos < INSPECT_EVERY.toNanos()) return false;
+    inspectedNanos = System.nanoTime();
+    return checkpoints.isIncomplete() && config.hasRoomForControl(0);
   }
 
   private boolean isDue(Applier applier) {

@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -47,6 +48,27 @@ class UnreadableFilesTest {
       lose(Disk.list(order.getFirst().checkpoints().getFirst().resolve("files")).getLast(), true);
       order.getLast().wipe();
 
+      site.startAll().assertNothingLost();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"..", ".", "files", "manifest"})
+  void aSitesOnlyVoterMakesAgainACheckpointThatIsDeletedWhileItRuns(String part)
+      throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 10, 100);
+      node.compact();
+      Path checkpoint = node.checkpoints().getFirst();
+      Path deleted = checkpoint.resolve(part).normalize();
+
+      Disk.deleteTree(deleted);
+
+      await(
+          "it is back",
+          () -> Files.exists(deleted) && Files.exists(checkpoint.resolve("manifest")));
+      node.stop();
       site.startAll().assertNothingLost();
     }
   }
