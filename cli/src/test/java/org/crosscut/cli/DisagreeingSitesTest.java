@@ -6,15 +6,17 @@ import static org.crosscut.cli.Commands.awaitSuccess;
 import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.client.Folders;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Request;
 import org.crosscut.site.NodeConfig;
@@ -93,9 +95,18 @@ class DisagreeingSitesTest {
 
       assertEquals(404, pseudonymsStatus(sites, "north"));
       assertEquals(200, pseudonymsStatus(sites, "south"));
-      assertFalse(
-          PosixFilePermissions.toString(Files.getPosixFilePermissions(data))
-              .matches(".{3}.*[rwx].*"));
+      assertTrue(isPrivate(data));
+      Files.move(data, scratch.resolve("aside"));
+      assertTrue(Tasks.await(Duration.ofSeconds(60), () -> isPrivate(data)));
+    }
+  }
+
+  private static boolean isPrivate(Path folder) {
+    try {
+      return PosixFilePermissions.toString(Files.getPosixFilePermissions(folder))
+          .endsWith("------");
+    } catch (IOException _) {
+      return false;
     }
   }
 

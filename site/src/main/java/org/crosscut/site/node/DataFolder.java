@@ -3,6 +3,7 @@ package org.crosscut.site.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
@@ -23,6 +24,8 @@ final class DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final String BANKS = "banks";
 
+  static final Duration CLOSE_EVERY = Duration.ofMillis(250);
+
   private DataFolder() {}
 
   static void ready(NodeConfig config) throws IOException {
@@ -30,6 +33,15 @@ final class DataFolder {
     Disk.keepPrivate(folder);
     if (config.self().voter()) {
       tie(folder.resolve(BANKS), config.banks().toString());
+    }
+  }
+
+  /** Closes the folder again, if it was moved away and some part of the node has made a new one. */
+  static void keepPrivate(NodeConfig config) {
+    try {
+      Disk.keepPrivate(Path.of(config.data()));
+    } catch (IOException e) {
+      LOG.debug("cannot close {} to others", config.data(), e);
     }
   }
 

@@ -73,6 +73,9 @@ public final class Node implements AutoCloseable {
     mesh = new Mesh(rpc, path(SENT_FOLDER), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
     members = new Members(config, rpc);
     routes = new Routes(rpc);
+    own(
+        Threads.repeat(
+            "data-folder", DataFolder.CLOSE_EVERY, () -> DataFolder.keepPrivate(config)));
     repeat("routes", Routes.STEP, routes::step);
     keys = KeyWatch.start(this);
     if (lineup().indispensable()) {
