@@ -19,6 +19,12 @@ whenever the second leader's route was broken too, so during a round the inherit
 **A restored bank took up to 100 s to be heard,** as a tester of the core noticed. Its leader gave way after 30 s, just as the other sites were about to believe its low
 term, and so did the next. Hence the 40 s.
 
-**Tests.** `BrokenLinksTest`, `StandDownTest`, `ReadsTest.aRequestForARoundWaitsForAnElectionAtTheHub`.
+**In a large round it came too late,** as another tester of the core showed in 4 rounds of 4. Followers are patient then, and waited 5 s for a leader that had resigned. It now tells them
+so, and they spend no patience on that term. The new leader comes after 9 s, where it took over 13.7, and 4 of 4 are published.
+
+**So did the other end's turn.** If the bank's leader had lost all of the hub's voters, the hub's election could not help, and the bank's came 7 s after the refusal. In a round it now
+follows after one second. That often costs a needless election.
+
+**Tests.** `ResignationTest`, `BrokenLinksTest`, `StandDownTest`, `ReadsTest.aRequestForARoundWaitsForAnElectionAtTheHub`.
 
 **Cost.** A site of several voters that is cut off for long holds an election every 40 s at first, and then ever more seldom.

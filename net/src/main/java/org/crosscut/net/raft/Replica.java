@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -246,16 +247,25 @@ final class Replica implements AutoCloseable {
   /** Steps down, and stays out of the election that follows. */
   void resign() throws IOException {
     transport.abstain();
+    long term = term();
     long timeoutMillis = config.electionTimeout().toMillis();
     var _ =
-        server.transferLeadershipAsync(
-            new TransferLeadershipRequest(
-                client,
-                server.getId(),
-                RatisSettings.GROUP,
-                CallId.getAndIncrement(),
-                null,
-                timeoutMillis));
+        server
+            .transferLeadershipAsync(
+                new TransferLeadershipRequest(
+                    client,
+                    server.getId(),
+                    RatisSettings.GROUP,
+                    CallId.getAndIncrement(),
+                    null,
+                    timeoutMillis))
+            .thenRun(() -> {
+              if (!division.getInfo().isLeader()) transport.tellResignation(term);
+            });
+  }
+
+  void onResignation(byte[] body) throws IOException {
+    transport.noteResignation(stamp.open(body, TermIndexProto.parser()).getTerm());
   }
 
   byte[] onVote(byte[] body) throws IOException {

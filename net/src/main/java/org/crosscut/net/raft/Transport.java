@@ -1,6 +1,7 @@
 package org.crosscut.net.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
@@ -37,12 +39,14 @@ import org.apache.ratis.server.protocol.TermIndex;
  * raft.vote      RequestVoteRequestProto    →  RequestVoteReplyProto
  * raft.entries   AppendEntriesRequestProto  →  AppendEntriesReplyProto
  * raft.behind    empty: the callee needs the caller's checkpoint  →  empty
+ * raft.resigned  TermIndexProto: the caller no longer leads in that term  →  empty
  * </pre>
  */
 final class Transport implements ServerFactory, RaftServerRpc {
   static final String VOTE = "raft.vote";
   static final String ENTRIES = "raft.entries";
   static final String BEHIND = "raft.behind";
+  static final String RESIGNED = "raft.resigned";
 
   /** Ratis makes this by reflection, and it hands back the transport from the parameters. */
   public static final class Type implements RpcType {
@@ -68,6 +72,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final DiskWatch disk;
   private final ElectionPace pace;
   private volatile long abstainUntilNanos = System.nanoTime();
+  private volatile long vacatedTerm = -1;
   private volatile long stoodNanos;
   private volatile long canvassedNanos = System.nanoTime();
 
@@ -108,8 +113,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
       throw new IOException("the candidate's log ends at " + last + ", before " + floor);
     }
     long nowNanos = System.nanoTime();
+    long endingTerm = request.getCandidateTerm() - (request.getPreVote() ? 0 : 1);
     boolean waits =
         config.patient().getAsBoolean()
+            && endingTerm != vacatedTerm
             && pledge.givenWithin(config.leadTimeout().toNanos(), nowNanos);
     if (waits || pledge.binds(nowNanos)) throw new IOException("it has a leader");
   }
@@ -119,6 +126,24 @@ final class Transport implements ServerFactory, RaftServerRpc {
     long electionNanos =
         Math.max(config.contactTimeout().toNanos(), config.leadTimeout().toNanos());
     abstainUntilNanos = System.nanoTime() + 2 * electionNanos;
+  }
+
+  /** Patience is for a leader that may only be busy, so none is spent on one that has resigned. */
+  void noteResignation(long term) {
+    vacatedTerm = term;
+  }
+
+  /** Tells all voters, once this one has stepped down. Those that miss it only wait longer. */
+  void tellResignation(long term) {
+    noteResignation(term);
+    for (String voter : config.others()) {
+      try {
+        byte[] call = stamp.on(TermIndexProto.newBuilder().setTerm(term).build());
+        var _ = peers.call(voter, RESIGNED, call, config.electionTimeout());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** When this voter last tried to ask for a vote. */

@@ -84,11 +84,17 @@ final class Voter implements AutoCloseable {
     compactor = new Compactor(config, machine, checkpoints, copy);
     surveyor = new Surveyor(config, peers, this::report);
     disk = new DiskWatch(config);
-    disk.folders().add(checkpoints.folder(), FolderUse.SYNCED);
+    disk.folders().add(checkpoints.folder(), FolderUse.SYNCED, FolderUse.REMADE);
     resignation = new Resignation(config, peers, this, disk);
     vacancy = new Vacancy(config, peers, this);
     peers.serve(Transport.VOTE, (_, body) -> running().onVote(body));
     peers.serve(Transport.ENTRIES, (_, body) -> running().onEntries(body));
+    peers.serve(
+        Transport.RESIGNED,
+        (_, body) -> {
+          running().onResignation(body);
+          return Peers.EMPTY;
+        });
     peers.serve(
         Transport.BEHIND,
         (leader, call) -> {

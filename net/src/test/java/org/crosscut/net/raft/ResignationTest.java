@@ -29,21 +29,31 @@ class ResignationTest {
             folder, 3, config -> config.withElectionTimeout(TIMEOUT).withPatience(() -> true))) {
       Node node = site.nodes.getFirst();
       LogConfig config = node.config;
-      Transport transport =
-          new Transport(
-              config,
-              new Peers(node.listen(), config.voters()),
-              new Stamp(Lineage.NONE, ""),
-              Positions.NONE,
-              new Followers(config, _ -> {}),
-              new DiskWatch(config),
-              new Pledge(TIMEOUT),
-              new ElectionPace(config));
+      Transport transport = transportOf(node, new Pledge(TIMEOUT));
       long resignedNanos = System.nanoTime();
       transport.abstain();
       await("it stands", () -> !abstains(transport));
       Duration abstained = Duration.ofNanos(System.nanoTime() - resignedNanos);
       assertTrue(abstained.compareTo(config.leadTimeout().plus(TIMEOUT)) > 0, abstained.toString());
+    }
+  }
+
+  @Test
+  void noPatienceIsSpentOnALeaderThatHasResigned(@TempDir Path folder) throws IOException {
+    UnaryOperator<LogConfig> patient =
+        config -> config.withElectionTimeout(Duration.ofHours(1)).withPatience(() -> true);
+    try (TestSite site = new TestSite(folder, 3, patient)) {
+      Pledge pledge = new Pledge(Duration.ZERO);
+      pledge.give(System.nanoTime() - 1);
+      Transport transport = transportOf(site.nodes.getFirst(), pledge);
+      assertThrows(IOException.class, () -> transport.checkCandidate(candidate(7, true)));
+
+      transport.noteResignation(7);
+
+      transport.checkCandidate(candidate(7, true));
+      transport.checkCandidate(candidate(8, false));
+      assertThrows(IOException.class, () -> transport.checkCandidate(candidate(8, true)));
+      assertThrows(IOException.class, () -> transport.checkCandidate(candidate(9, false)));
     }
   }
 
@@ -69,6 +79,23 @@ class ResignationTest {
       }
       site.assertNothingLost();
     }
+  }
+
+  private static RequestVoteRequestProto candidate(long term, boolean preVote) {
+    return RequestVoteRequestProto.newBuilder().setCandidateTerm(term).setPreVote(preVote).build();
+  }
+
+  private static Transport transportOf(Node node, Pledge pledge) throws IOException {
+    LogConfig config = node.config;
+    return new Transport(
+        config,
+        new Peers(node.listen(), config.voters()),
+        new Stamp(Lineage.NONE, ""),
+        Positions.NONE,
+        new Followers(config, _ -> {}),
+        new DiskWatch(config),
+        pledge,
+        new ElectionPace(config));
   }
 
   /** A request that gets past the abstention fails too, since it is for no voter. */

@@ -20,6 +20,9 @@ final class StandDown {
   /** For the other end to try first. */
   private static final long SECOND_MILLIS = 14_000;
 
+  /** The same in a round, which leaves time for only one election at each end. */
+  private static final long SECOND_IN_ROUND_MILLIS = 3000;
+
   /**
    * Most often the whole site is cut off, and an election only holds up its clients. Or it has been
    * restored, and the others take 30 s to believe a leader with so low a term.
@@ -61,7 +64,8 @@ final class StandDown {
     suspects.forEach(site -> sinceMillis.putIfAbsent(site, nowMillis));
     boolean due =
         sinceMillis.entrySet().stream()
-            .anyMatch(since -> nowMillis - since.getValue() >= patience(since.getKey()) << tries);
+            .anyMatch(since ->
+                nowMillis - since.getValue() >= patience(since.getKey(), inRound) << tries);
     if (due) {
       tries = Math.min(tries + 1, MOST_DOUBLINGS);
       sinceMillis.clear();
@@ -69,9 +73,9 @@ final class StandDown {
     return due;
   }
 
-  private long patience(int site) {
-    return site == EVERY_SITE
-        ? ISOLATED_MILLIS
-        : goesFirst.test(site) ? SECOND_MILLIS : FIRST_MILLIS;
+  private long patience(int site, boolean inRound) {
+    if (site == EVERY_SITE) return ISOLATED_MILLIS;
+    if (!goesFirst.test(site)) return FIRST_MILLIS;
+    return inRound ? SECOND_IN_ROUND_MILLIS : SECOND_MILLIS;
   }
 }

@@ -49,6 +49,14 @@ class StandDownTest {
   }
 
   @Test
+  void inARoundItsOwnTurnLeavesTimeForAnElectionBeforeTheRefusal() {
+    Reach parted = new Reach(List.of(GOES_FIRST), false);
+    assertFalse(standDown.isDue(parted, true, 0));
+    assertFalse(standDown.isDue(parted, true, 2000));
+    assertTrue(standDown.isDue(parted, true, 3000));
+  }
+
+  @Test
   void aLeaderThatHearsNobodyGivesWayOnlyOnceARestoredOneWouldHaveBeenBelieved() {
     assertEquals(List.of(), secondsDue(new Reach(List.of(), false)));
     assertEquals(List.of(34L), secondsDue(new Reach(List.of(), true)));
