@@ -47,6 +47,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Another cluster's folder at the hub made a sound bank report a loss](foreign-folder-spreads-watermarks.md)
 - [A bad bit in a file of messages cost the round](bad-bit-in-a-message.md)
 - [A deleted checkpoint cost a bank the rows that it still held](deleted-checkpoint-loses-a-bank.md)
+- [A repaired disk passed for an intact one](repair-forgets-the-damage.md)
 - [A bad bit was sealed into a checkpoint](damage-sealed-into-a-checkpoint.md)
 - [Tests that failed on a crowded machine](tests-that-failed-under-load.md)
 - [Tests that failed on two cores](tests-on-two-cores.md)

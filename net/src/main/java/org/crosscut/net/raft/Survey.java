@@ -258,7 +258,8 @@ record Survey(
 
   /**
    * In a new site every disk is empty and none is lost. Entry 0 only records the first election.
-   * Nor is one lost that was admitted empty, while another has all that it was then to copy.
+   * Nor is one lost that was admitted empty, while another has all that it was then to copy. If
+   * none has, it is lost whatever it holds by now: a repair leaves no other sign of damage.
    */
   private List<String> lost(Lineage site, TermIndex floor) {
     boolean hasHistory =
@@ -267,7 +268,9 @@ record Survey(
                 each.last().getIndex() > 0
                     || each.floor().getIndex() > 0
                     || each.standing() == Standing.DAMAGED);
-    return those(each -> hasHistory && isLost(each, site) && !isCatchingUp(each, site, floor));
+    return those(each ->
+        !Positions.reaches(floor, each.floor())
+            || (hasHistory && isLost(each, site) && !isCatchingUp(each, site, floor)));
   }
 
   private static boolean isCatchingUp(Report report, Lineage site, TermIndex floor) {

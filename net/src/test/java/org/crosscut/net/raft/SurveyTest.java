@@ -85,6 +85,20 @@ class SurveyTest {
   }
 
   @Test
+  void aDamagedDiskIsStillLostAfterItsRepairWhileNobodyHasWhatItWasToCopy() {
+    Report whole = report(3, Standing.UNPROVEN);
+    Report lagging = new Report(3, TermIndex.valueOf(3, 20), Standing.UNPROVEN, SITE);
+    Report repaired = new Report(3, TermIndex.valueOf(3, 9), whole.last(), Standing.UNPROVEN, SITE);
+    assertTrue(
+        ReplicatedLog.needsAnOperator(
+            assertInstanceOf(Wait.class, unordered(THREE, lagging, repaired, EMPTY)).reason()));
+    assertEquals(whole.last(), admitted(unordered(THREE, whole, repaired, EMPTY)).floor());
+    assertEquals(
+        lagging.last(),
+        admitted(verdict(THREE, true, Order.FRESH, lagging, repaired, EMPTY)).floor());
+  }
+
+  @Test
   void anOrderAlwaysCountsAtASitesOnlyVoter() {
     Report intact = report(3, Standing.UNPROVEN);
     assertEquals(SITE, admitted(unordered(List.of("a"), intact)).lineage());
