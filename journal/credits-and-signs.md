@@ -46,3 +46,11 @@ Still read as reversals, with a test that is expected to fail:
 | Under five such rows, or under a quarter | A first load, whose reversals are of payments from before it |
 | Pairs that have all been paid before | Refunds |
 | A batch | A reversal that overtakes its payment, which the bank must take |
+
+A tester of clients found two faults in that fix. `--credits`, given for one file of a folder, spared the others the question; it now counts only for a file that marks credits. And a bank of an earlier build,
+whose reply has no `refunds`, caused a stack trace; the file is now refused with that cause. That one has no test.
+
+## Both legs of a transfer
+
+Found by the same tester. A statement has a debit and a credit for a transfer between two of its accounts, and under `--credits incoming`, the first advice, each counted twice. `Legs` now looks for each such credit among the debits,
+and refuses the file if over 1% are there. It costs eight bytes of heap for each such row, only under those options. `AsMeantTest` shows it.

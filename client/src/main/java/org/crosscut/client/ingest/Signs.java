@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
+import org.crosscut.ledger.Sightings;
 
 /**
  * Tells a statement whose minus means money out from a file of reversals. A reversal has a payment
@@ -41,7 +42,7 @@ final class Signs {
           ("%s has a minus in %,d of %,d new rows that %s pays, but many have no payment to reverse,"
                   + " in the file or at the bank. One is %s. If a minus means money out, export each"
                   + " transfer once, with its payer in from_account and no minus. If they are"
-                  + " reversals, add --columns direction=.")
+                  + " reversals, load this file by itself with --columns direction=.")
               .formatted(
                   share.source().path(),
                   negative.cardinality(),
@@ -49,6 +50,17 @@ final class Signs {
                   share.name(),
                   share.spool().show(unpaid.getFirst().number())));
     }
+  }
+
+  private static List<Integer> refunds(Share share, Sightings seen) {
+    List<Integer> refunds = seen.refunds();
+    if (refunds == null) {
+      throw new Failure(
+          ("%s has many rows with a minus, and %s cannot say whether they reverse payments until it"
+                  + " is upgraded. If they do, add --columns direction=.")
+              .formatted(share.source().path(), share.name()));
+    }
+    return refunds;
   }
 
   /** The negative rows of pairs that sum to less than zero, and have no weight at the bank. */
@@ -62,7 +74,7 @@ final class Signs {
             share,
             0,
             (asked, seen) -> {
-              Set<Integer> refunds = new HashSet<>(seen.refunds());
+              Set<Integer> refunds = new HashSet<>(refunds(share, seen));
               IntStream.range(0, asked.size())
                   .filter(at -> !refunds.contains(at))
                   .forEach(at -> unpaid.add(asked.get(at)));

@@ -74,7 +74,8 @@ public final class InputFile {
 
   /** Whether the user has said what credits are, or that amounts mean just what they say. */
   public boolean hasExplainedSigns() {
-    return options.actsOnCredits() || "".equals(options.columns().get(Column.DIRECTION));
+    return (options.actsOnCredits() && marksCredits())
+        || "".equals(options.columns().get(Column.DIRECTION));
   }
 
   /** The bank whose own file this is; empty if it is one file for all banks. */

@@ -17,6 +17,7 @@ import org.crosscut.client.input.InputOptions.Credits;
 import org.crosscut.client.input.InputOptions.DecimalMark;
 import org.crosscut.client.input.InputOptions.Skip;
 import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.marks.Ends;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Direction;
 import org.crosscut.ledger.rows.Ids;
@@ -38,6 +39,7 @@ final class RowReader {
   private final Map<String, BigDecimal> rates = new HashMap<>();
   private final Map<Skip, Long> skipped = new EnumMap<>(Skip.class);
   private final Currencies currencies = new Currencies();
+  private final Legs legs = new Legs();
   private final OtherColumns others;
   private final String heading;
   private final int currencyField;
@@ -156,9 +158,22 @@ final class RowReader {
       written = negated(written);
       value = negated(value);
     }
-    return credit && meaning.swapsCredits()
-        ? new Transfer(to, payee, from, payer, value, written, foreign)
-        : new Transfer(from, payer, to, payee, value, written, foreign);
+    boolean swaps = credit && meaning.swapsCredits();
+    Transfer transfer =
+        swaps
+            ? new Transfer(to, payee, from, payer, value, written, foreign)
+            : new Transfer(from, payer, to, payee, value, written, foreign);
+    boolean mayHaveBothLegs = holder == null || fromBank.equals(toBank);
+    boolean weighs = sign != 0 && !(fromBank.equals(toBank) && payer.equals(payee));
+    if (knowsCredits && meaning.swapsCredits() && mayHaveBothLegs && weighs) {
+      legs.add(
+          swaps
+              ? new Ends(toBank, Ids.canonical(payee), fromBank, Ids.canonical(payer))
+              : new Ends(fromBank, Ids.canonical(payer), toBank, Ids.canonical(payee)),
+          written,
+          swaps);
+    }
+    return transfer;
   }
 
   private static String negated(String amount) {
@@ -192,6 +207,7 @@ final class RowReader {
   InputFile.Summary finish(long transfers, String otherColumns) {
     amounts.finish();
     others.finish(currencies);
+    legs.finish();
     String currency = rates.isEmpty() ? currencies.one() : unitOfRates();
     return new InputFile.Summary(transfers, skipped, currency, otherColumns);
   }

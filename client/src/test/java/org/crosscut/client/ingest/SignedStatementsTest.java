@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -70,6 +71,27 @@ class SignedStatementsTest extends SmallLoads {
     banks.ingest(file, asWritten, "", Doubts.REFUSE);
     load(file);
     assertSaved(20 + out + in);
+  }
+
+  @Test
+  void anotherFilesCreditsExplainNoMinus() throws IOException {
+    Path own = write("a.csv", "", negated(payments(0, 20, "")));
+    Path input = Files.createDirectory(own.resolveSibling("input"));
+    Files.move(own, input.resolve("a.csv"));
+    Files.move(write("b.csv", ",dc", "b,1,b,2,5,D\nb,1,a,3,7,C\n"), input.resolve("b.csv"));
+    var incoming =
+        new InputOptions(
+            Map.of(),
+            null,
+            Map.of(),
+            null,
+            Map.of(),
+            Set.of(),
+            UTF_8,
+            false,
+            InputOptions.Credits.INCOMING);
+    assertThrows(Failure.class, () -> banks.ingest(input, incoming, "", Doubts.REFUSE));
+    assertSaved(0);
   }
 
   @Test

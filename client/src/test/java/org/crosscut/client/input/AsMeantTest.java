@@ -146,6 +146,20 @@ class AsMeantTest {
         "credits are negative", credits(Credits.INCOMING, Map.of()), header, "a,1,b,2,-5,C");
   }
 
+  @ParameterizedTest
+  @CsvSource({"INCOMING,5,5.00", "SIGNED,-5,5", "NEGATIVE,5,-5"})
+  void bothLegsOfATransferAreNotTwoTransfers(Credits meaning, String debit, String credit)
+      throws IOException {
+    String[] lines = {HEADER + ",dc", "a,1,a,2," + debit + ",D", "a,2,a,1," + credit + ",C"};
+    assertRefused("Add --skip credits", credits(meaning, Map.of()), lines);
+    var skipping =
+        new InputOptions(
+            Map.of(), null, Map.of(), null, Map.of(), Set.of(Skip.CREDITS), UTF_8, false, meaning);
+    assertEquals(List.of(new Transfer(0, "1", 0, "2", "5")), read(path(), skipping));
+    lines[2] = "a,1,a,2," + credit + ",C";
+    assertEquals(2, amounts(credits(meaning, Map.of()), lines).size());
+  }
+
   @Test
   void incomingCreditsMayHaveTheMinus() throws IOException {
     String header = HEADER + ",Debit/Credit";
