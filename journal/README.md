@@ -106,6 +106,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [New transfers were left out as saved](new-rows-left-out.md)
 - [An order's next payment passed for a saved row](next-payment-left-out.md)
 - [Rows counted twice after a feed, a correction or a small overlap (K11)](rows-sent-again.md)
+- [Rows doubled or dropped by a date that is the export's, pending or unread](dates-that-mislead.md)
 - [Saved rows were not found again, and new ones passed for corrections](saved-rows-not-found.md)
 - [Two ways past the token (R9, A9)](tokens-not-checked.md)
 - [Unknown evidence is written as if known (U9, U4)](unknown-evidence-looks-known.md)

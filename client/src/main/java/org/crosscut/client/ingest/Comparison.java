@@ -187,8 +187,7 @@ final class Comparison {
    */
   private Verdict settle(Overlap overlap, Likeness kind, Context context) {
     Verdict found = overlap.verdict(kind, context);
-    boolean mayBeNext =
-        found == Verdict.IN_DOUBT && kind.mayBeNextPayment() && !overlap.isWrittenAnew(kind);
+    boolean mayBeNext = found == Verdict.IN_DOUBT && overlap.mayBeNextPayments(kind);
     Source earlier = overlap.earlier;
     boolean ordered = isOrderedBeside(earlier.loadId());
     boolean equal = found != Verdict.NEW || kind == BARE;

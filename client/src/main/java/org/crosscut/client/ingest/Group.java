@@ -187,6 +187,10 @@ final class Group {
       }
     }
     LongList keys = new LongArrayList();
+    if (!member.source.dated() && !codes.isEmpty()) {
+      // Its date may be among the other columns.
+      keys.add(Arrays.hashCode(member.marks));
+    }
     if (marks.size() > 1) {
       keys.add(marks.longStream().map(mark -> Hashing.mix(0, mark)).sum());
     }

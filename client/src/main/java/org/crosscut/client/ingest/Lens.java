@@ -16,6 +16,14 @@ final class Lens {
   /** The mark of a sign that several currencies share. */
   private static final int SOME_FOREIGN = 1;
 
+  /** Whether two rows of different days have the same second date, in a file of one day. */
+  enum KeptDate {
+    NONE,
+    OLD,
+    /** It is close to the saved row's day, as an order's seldom is. */
+    FRESH
+  }
+
   /** A column's place in this file's marks and in the other's. */
   private record Pair(int mine, int its, Clue clue, Clue other) {
     boolean isNamedAlike() {
@@ -121,6 +129,26 @@ final class Lens {
     return codes(row, saved).sameId;
   }
 
+  KeptDate keptDate(int[] row, int[] saved) {
+    if (dates.size() < 2 || !span.isOneDay()) {
+      return KeptDate.NONE;
+    }
+    Pair first = dates.getFirst();
+    Pair second = dates.getLast();
+    int its = Dates.day(saved[first.its]);
+    int kept = row[second.mine];
+    if (kept == 0 || kept != saved[second.its] || Dates.day(row[first.mine]) == its) {
+      return KeptDate.NONE;
+    }
+    boolean near =
+        Span.areNear(its, Dates.day(kept))
+            || ((first.maySwap() || second.maySwap())
+                && Span.areNear(
+                    first.maySwap() ? Dates.swapped(its) : its,
+                    second.maySwap() ? Dates.swapped(Dates.day(kept)) : Dates.day(kept)));
+    return near ? KeptDate.FRESH : KeptDate.OLD;
+  }
+
   /** Codes of another form, or in an undated file of another name, say no more than the rest. */
   boolean restDiffers(int[] row, int[] saved) {
     Predicate<Pair> differs = pair -> row[pair.mine] != saved[pair.its];
@@ -188,8 +216,7 @@ final class Lens {
       }
     }
     if (first == null || last == null) {
-      Likeness undated = undated(found);
-      return isRestated(row, saved, undated, found.sameId) ? Likeness.RESTATED : undated;
+      return dates.isEmpty() ? ofUndatedFile(row, saved, found) : pending(row, saved, found);
     }
     int mine = row[first.mine];
     int its = saved[first.its];
@@ -211,7 +238,35 @@ final class Lens {
     }
     // A second date that stays may be the order's, just as a reference may.
     boolean kept = code == Answer.EQUAL || (code == Answer.NONE && day == Answer.MIXED);
-    return otherDay(first, mine, its, kept && !recurs, found.sameId);
+    Likeness likeness = otherDay(first, mine, its, kept && !recurs, found.sameId);
+    return likeness == Likeness.APART && keptDate(row, saved) != KeptDate.NONE
+        ? Likeness.REDATED
+        : likeness;
+  }
+
+  /** Any column that differs may be a date that was not read, and the reference an order's. */
+  private Likeness ofUndatedFile(int[] row, int[] saved, Codes found) {
+    Likeness undated = undated(found);
+    if (isRestated(row, saved, undated, found.sameId)) {
+      return Likeness.RESTATED;
+    }
+    boolean differs =
+        undated == Likeness.CORRECTED
+            || (undated == Likeness.SAME_REFERENCE && restDiffers(row, saved));
+    return differs && !found.sameId ? Likeness.RECODED : undated;
+  }
+
+  /** Of two dated files' rows, one has no date yet. A row gains its date, and seldom loses it. */
+  private Likeness pending(int[] row, int[] saved, Codes found) {
+    Likeness undated = undated(found);
+    if (undated == Likeness.SAME_REFERENCE && found.sameId) {
+      return Likeness.SURE;
+    }
+    Pair date = dates.getFirst();
+    boolean hasLostIt = row[date.mine] == 0 && saved[date.its] != 0;
+    return hasLostIt && !found.sameId && undated.compareTo(Likeness.BARE) <= 0
+        ? Likeness.MOVED
+        : undated;
   }
 
   /**

@@ -44,6 +44,8 @@ enum Likeness {
   RESTATED(IN_DOUBT, IN_DOUBT, IN_DOUBT),
   /** Told apart by a reference alone. */
   RENAMED(NEW, NEW, IN_DOUBT),
+  /** Of a distant day, but with the same second date, which may be an order's. */
+  REDATED(NEW, NEW, NEW),
   /** Two transfers. */
   APART(NEW, NEW, NEW);
 

@@ -66,6 +66,8 @@ final class Overlap {
   private long leftOut;
   private long strangers;
   private long surplus;
+  private long keptDates;
+  private long freshDates;
   private boolean isAtMyStart;
   private boolean isAtMyEnd;
   private boolean isAtItsStart;
@@ -107,6 +109,11 @@ final class Overlap {
     isAtMyEnd |= digest == file.lastRow();
     isAtItsStart |= digest == earlier.firstRow();
     isAtItsEnd |= digest == earlier.lastRow();
+  }
+
+  synchronized void addKeptDate(Lens.KeptDate date) {
+    keptDates += date == Lens.KeptDate.NONE ? 0 : 1;
+    freshDates += date == Lens.KeptDate.FRESH ? 1 : 0;
   }
 
   /** Says that a saved row is paired with an earlier one, and so is not that order's last time. */
@@ -183,7 +190,7 @@ final class Overlap {
   /** Dates show it. Without them, the file's place must. */
   private Extent extent(Likeness kind, Context context) {
     boolean byPlace =
-        (kind == SAME_REFERENCE && isKeptInPlace())
+        (kind == SAME_REFERENCE && (isKeptInPlace() || (areDated() && areMost(kind))))
             || ((kind == SAME_REFERENCE || kind == BARE) && isContained(context));
     if (areCorrections(kind)) {
       return Extent.ALL;
@@ -211,7 +218,7 @@ final class Overlap {
           !(isAtMyStart && isAtItsEnd)
               && !(isAtMyEnd && isAtItsStart)
               && 4 * pairs(kind) <= Math.min(saved, context.rows);
-      case OFF_SCHEDULE -> transfers(kind) >= ROWS_THAT_SHOW;
+      case OFF_SCHEDULE -> transfers(kind) >= ROWS_THAT_SHOW && !isRedated();
       default -> false;
     };
   }
@@ -221,17 +228,40 @@ final class Overlap {
     return (kind == Likeness.REPLACED || kind == Likeness.SHIFTED) && context.isOld && hasLaterTwin;
   }
 
+  /** Whether pairs that are in doubt may be an order's next payments, and not an overlap. */
+  boolean mayBeNextPayments(Likeness kind) {
+    // Between dated files, those that lack a date were pending.
+    boolean pending = areDated() && kind == SAME_REFERENCE;
+    return pending || (kind.mayBeNextPayment() && !isWrittenAnew(kind));
+  }
+
+  private boolean areDated() {
+    return file.dated() && earlier.dated();
+  }
+
+  /**
+   * Whether the file's one day may be that of the export, and its second dates those of the
+   * transfers. It then has the load's newest rows again, and many of its rows.
+   */
+  private boolean isRedated() {
+    return keptDates >= ROWS_THAT_SHOW
+        && freshDates > 0
+        && (2 * keptDates >= saved || (FEW * keptDates >= saved && 2 * freshDates >= keptDates));
+  }
+
   /** Whether the file is that load with a column that is written otherwise. */
-  boolean isWrittenAnew(Likeness kind) {
+  private boolean isWrittenAnew(Likeness kind) {
     return switch (kind) {
       case SWAPPED -> isMost(kind);
-      case RECODED -> areMost(Likeness.CORRECTED, kind);
-      case MOVED -> areMost(Likeness.CORRECTED, Likeness.RECODED);
-      case RESTAMPED, OUT_OF_REACH, REPLACED, SHIFTED ->
-          areMost(Likeness.RESTAMPED, Likeness.OUT_OF_REACH);
+      case RECODED ->
+          areMost(Likeness.CORRECTED, kind)
+              || (!areDated() && FEW * pairs(kind) > pairs(kind, SAME_REFERENCE));
+      case MOVED -> areMost(Likeness.CORRECTED, Likeness.RECODED) || isRedated();
+      case OFF_SCHEDULE, REDATED -> isRedated();
+      case REPLACED, SHIFTED -> areMost(Likeness.RESTAMPED, Likeness.OUT_OF_REACH) || isRedated();
+      case RESTAMPED, OUT_OF_REACH -> areMost(Likeness.RESTAMPED, Likeness.OUT_OF_REACH);
       // A few references may be kept by chance, as numbers are that begin again.
-      case RENAMED ->
-          file.dated() && earlier.dated() && areMost(kind) && 4 * pairs(SURE) < pairs(kind);
+      case RENAMED -> areDated() && areMost(kind) && 4 * pairs(SURE) < pairs(kind);
       default -> false;
     };
   }

@@ -270,6 +270,7 @@ final class Pairing {
     boolean differs =
         (lens.restDiffers(row.marks, twin.marks) && !lens.haveOneId(row.marks, twin.marks))
             || share.file().reverses(digest);
+    other.overlap.addKeptDate(lens.keptDate(row.marks, twin.marks));
     other.overlap.addPair(
         row.likeness,
         digest,

@@ -49,6 +49,10 @@ final class Span {
     return showsOrder;
   }
 
+  boolean isOneDay() {
+    return days.size() == 1;
+  }
+
   void add(int mark) {
     if (mark == 0) {
       hasBlanks = true;

@@ -201,6 +201,22 @@ class SentAgainTest extends SmallLoads {
   }
 
   @Test
+  void anIdThatHasBeenAFloatStillShowsACorrectedAmount() throws IOException {
+    IntFunction<String> more = row -> ",2027-01-04," + (7000 + row) + ".0";
+    load(write("1.csv", ",day,transaction_id", rows(0, 20, more)));
+    String corrected = rows(13, 14, more).replace(",13.5,", ",31.5,");
+    refuseEvenIfResumed(write("2.csv", ",day,transaction_id", corrected), Amendments.WAYS_ON);
+  }
+
+  @Test
+  @KnownBug("a row with both another account and another date counts twice, even under its id")
+  void aRepairedPaymentThatIsBookedADayLaterCountsOnce() throws IOException {
+    load(write("1.csv", ",day,transaction_id", rows(0, 20, MONDAY)));
+    Path next = write("2.csv", ",day,transaction_id", rows(13, 14, TUESDAY).replace("payee", "0"));
+    assertThrows(Failure.class, () -> load(next));
+  }
+
+  @Test
   void anotherLandlordsTenantsShowThatAReferenceIsShared() throws IOException {
     load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
     String rent = rows(13, 14, MONDAY).replace("payer", "tenant");

@@ -34,7 +34,7 @@ public final class Marker {
   private static final Predicate<String> OF_THE_EXPORT =
       names(
           "export|extract|report|generat|snapshot|download|print|^as(of|at)|^run|^load|ingest|^etl"
-              + "|update|modified|statement|stichtag");
+              + "|update|modified|statement|stichtag|^file(date|time|creat)|^(last)?sync");
 
   /** These stay the same from one payment to the next. */
   private static final Predicate<String> OF_THE_PARTIES =
@@ -63,6 +63,9 @@ public final class Marker {
   private static final Predicate<String> NO_CODE =
       Pattern.compile("\\d\\d?(:\\d\\d){1,2}|-?[\\d.,]*[.,]\\d\\d?|\\d([.,]\\d+)?E\\+\\d+")
           .asMatchPredicate();
+
+  private static final Predicate<String> LONG_WHOLE_NUMBER =
+      Pattern.compile("\\d{4,15}\\.0").asMatchPredicate();
 
   private record Column(Clue clue, int field, Dates dates) {}
 
@@ -119,7 +122,13 @@ public final class Marker {
     Predicate<Column> ofBooking =
         ofTheOrder.negate().and(date -> BOOKING.test(names.get(date.field)));
     if (dates.stream().anyMatch(ofBooking)) {
-      dates.removeIf(ofBooking.negate());
+      // Schedulers call the day of their own run an execution date.
+      boolean mayBeOfARun =
+          dates.stream()
+              .filter(ofBooking)
+              .allMatch(date -> names.get(date.field).startsWith("execut"));
+      dates.removeIf(
+          ofBooking.negate().and(date -> !mayBeOfARun || !names.get(date.field).equals("date")));
     } else if (!dates.isEmpty() && dates.stream().allMatch(ofTheOrder)) {
       dates.addAll(statements);
     }
@@ -205,7 +214,9 @@ public final class Marker {
   }
 
   /** A code as a spreadsheet would leave it, or "" if it is a word such as NOTPROVIDED. */
-  private static String code(String value) {
+  private static String code(String written) {
+    boolean wasAFloat = written.endsWith(".0") && LONG_WHOLE_NUMBER.test(written);
+    String value = wasAFloat ? written.substring(0, written.length() - ".0".length()) : written;
     StringBuilder code = new StringBuilder(value.length());
     boolean hasDigit = false;
     boolean punctuated = false;
