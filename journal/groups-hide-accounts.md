@@ -92,3 +92,28 @@ Of 122 tuning rounds that the verdict refused, 26 would have broken a bound that
 **Cost.** The bytes above. With groups, the choice takes three more one-way trips, and a rival its own turns.
 
 **Tests.** `MixedGroupsTest`, `GhostPullsTest`, `RivalDraftsTest` for ids and webs, and `GroupsTest`. Q9 has only its script.
+
+## The rival that lost for its weak clusters
+
+In a new sweep, the commonest break that `central` did not share was a fused partition whose rival was far finer and kept every bound. Wide amounts leave even the true towns a few weak clusters, so the rival neither won nor raised doubt.
+The fused partition has weak clusters too, in its spare labels. The hub now compares the two counts (`Finalists.mayPartFused`). Such a rival wins where that is safe, and otherwise the round is refused.
+
+| First nights, on seeds drawn after the rule was fixed | Published rightly | Any bound broken | One that `central` kept | Refused | Of those, sound |
+|---|--:|--:|--:|--:|--:|
+| 1,500 random hard graphs, before | 1,359 | 83 | 52 | 58 | 39 |
+| After | 1,356 | 68 | 38 | 76 | 51 |
+| 40 of close towns with wide amounts, before | 4 | 16 | 15 | 20 | 0 |
+| After | 5 | 1 | 1 | 34 | 0 |
+
+So the change turns wrong answers into refusals, and adds no right ones on balance. An earlier 1,500 gave 83 to 67 breaks and 54 to 79 refusals, and an earlier 40 gave 27 to 5 breaks.
+The generator was written anew, so these figures do not compare with those above. Each round was run with either partition, and the rule was applied to the logs. A run of the code, with the
+rule of the second attempt below, gave the same counts on the 45 rounds that it changed. Later nights were not swept.
+
+**What failed.**
+
+- Letting every such rival win. On 1,040 tuning rounds, breaks of the grain fell from 23 to 10, but those against `central` rose from 3 to 8, up to 4.1 times. `central` often fuses the same towns, and its pairs cut less than any town.
+- Letting it win with a third as many weak clusters, whatever its merit. That published 17 of 40 close towns rightly for 5, but broke `central`'s bound, at 2.58 times, in an existing test whose round had been refused.
+
+**Still open.** Of the 68, `central` breaks the same bounds in 30. The others include rounds with no rival, and rivals with as many weak clusters as the fused partition.
+
+**Tests.** In `MixedGroupsTest`: `fewCloseTowns…` and `oneWeakCluster…`; `sixCloseTowns…` shows what is left.

@@ -21,10 +21,11 @@ final class Finalists {
   /** Beside one that is this much finer, the chosen one would break the promised grain. */
   private static final double FAR_FINER = 1.1;
 
-  /** Such a one may be the true communities with this share of the merit, and of weak clusters. */
-  private static final double LIKELY_SHARE = 0.96;
+  /** Groups blur close communities, which then keep only this share of the fused ones' merit. */
+  private static final double BLURRED_SHARE = 0.88;
 
-  private static final double MOST_WEAK = 0.2;
+  /** Within this factor of the fused ones' conductances, it keeps their bound too. */
+  private static final double MOST_OVER_FUSED = 1.8;
 
   private Finalists() {}
 
@@ -32,18 +33,29 @@ final class Finalists {
   static boolean beats(ShareVotes rival, ShareVotes best) {
     double over = Bar.of(0, List.of(best.standing()), List.of()).overCentral(rival.standing());
     boolean isSafe = rival.worth() > GOOD_SHARE * best.worth() && over < MOST_OVER;
-    boolean isTrue = rival.worth() > best.worth() && rival.weakClusters() == 0;
-    return isFiner(rival, best, FINER) && (isSafe || isTrue);
+    boolean hasMoreMerit = rival.worth() > best.worth();
+    boolean isTrue = hasMoreMerit && rival.weakClusters() == 0;
+    boolean isSure = over < MOST_OVER_FUSED || (hasMoreMerit && hasThirdsOfWeak(rival, best, 1));
+    return (isFiner(rival, best, FINER) && (isSafe || isTrue))
+        || (mayPartFused(rival, best) && isSure);
+  }
+
+  /**
+   * Whether the rival may have parted communities that the other has fused. Fusing leaves labels
+   * spare, whose clusters are weak. Spending those on pieces of true communities would leave no
+   * fewer weak clusters, and would cost merit. If such a rival loses, either may break a bound.
+   */
+  static boolean mayPartFused(ShareVotes rival, ShareVotes best) {
+    double share = hasThirdsOfWeak(rival, best, 2) ? BLURRED_SHARE : 1;
+    return isFiner(rival, best, FAR_FINER) && rival.worth() > share * best.worth();
+  }
+
+  /** Whether the other has weak clusters, and this one at most so many thirds of their number. */
+  private static boolean hasThirdsOfWeak(ShareVotes one, ShareVotes other, int thirds) {
+    return other.weakClusters() > 0 && 3 * one.weakClusters() <= thirds * other.weakClusters();
   }
 
   private static boolean isFiner(ShareVotes one, ShareVotes other, double factor) {
     return one.standing().grain() > factor * other.standing().grain();
-  }
-
-  /** Whether the one that lost may be right after all, and the chosen one then too coarse. */
-  static boolean leavesDoubt(ShareVotes loser, ShareVotes chosen) {
-    return isFiner(loser, chosen, FAR_FINER)
-        && loser.worth() > LIKELY_SHARE * chosen.worth()
-        && loser.weakClusters() <= MOST_WEAK * loser.totals().k();
   }
 }

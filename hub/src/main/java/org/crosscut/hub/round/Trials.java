@@ -27,7 +27,7 @@ final class Trials {
    *
    * @param weak the refined clusters that are no better than chance on raw edges
    * @param cutShort whether the bound on traffic ended the turns
-   * @param inDoubt as {@link Finalists#leavesDoubt}
+   * @param inDoubt whether a rival lost that {@linkplain Finalists#mayPartFused may be right}
    */
   record Tried(Solution solution, long weak, boolean cutShort, boolean inDoubt) {
     Tried(Solution solution) {
@@ -67,7 +67,7 @@ final class Trials {
     Report tried = ofRival.orElseThrow();
     return announce(second, Finalists.beats(tried.votes, kept.votes))
         ? tried.of(rival, false)
-        : kept.of(first, Finalists.leavesDoubt(tried.votes, kept.votes));
+        : kept.of(first, Finalists.mayPartFused(tried.votes, kept.votes));
   }
 
   /** Present at rank 0, which paces the banks. */
