@@ -28,3 +28,27 @@ unlisted until one of its accounts changes, or a night is not quiet.
 about three bytes a member. The hub can then link a ring's members at a bank, as a set, to the night before, and learns which sets had payments.
 
 **Tests.** In `RingAnswersTest`: `withNoNewTransfers…`, `aTransferBetweenOtherAccountsChangesNoCandidate`, `onlyCandidatesAtAccountsWithNewTransfersChange`, and two that show what must still change.
+
+## A rewired ring was missed on a quiet night
+
+**Found by** a tester of clients. Six payments through clearing accounts were reversed, and booked again from member to member. The ring was not listed, though another seed listed it.
+A seat's checksum covered its weights but not their other ends, so every member looked untouched. It now covers both. That costs a bank one more table by vertex, and its halo, in each round.
+Test: `RingAnswersTest.aRingIsFoundOncePaymentsThroughOtherAccountsAreCorrected`.
+
+## Busy nights: built, measured and left out
+
+The buckets cannot serve on a busy night. In the test's graph about one untouched seat in seven shares a bucket with a changed one, and a candidate has dozens of seats. So each bank also kept a checksum of each
+candidate's own members, and the hub had the unchanged ones summed again, to see what outsiders had paid them. Those whose sums were the same stayed, unless a fresh group with two or more other accounts took a member.
+
+These are three graphs like the test's, after 5,000 payments between new accounts, and with eight new rings planted on ordinary accounts in each.
+
+| The fresh group wins | Steady, of 264 untouched | New or changed with no member touched | New rings found, of 24 |
+|---|--:|--:|--:|
+| Always, as today | 81 | 222 | 24 |
+| With the higher score | 214 | 99 | 24 |
+| With twice the score | 255 | 67 | 22 |
+| Never | 264 | 59 | 22 |
+
+Weak groups overlap, so the hub cannot tell one that holds a new ring from another sample's view of the old accounts. No rule that found all new rings kept nine in ten steady. And after 1,500 payments spread evenly over the 4,000 accounts,
+one candidate of about 900 was untouched, so the lists' figures were the same as today's. The price would have been a round trip on most nights, a new format for the checksums, and telling the hub the rows of dormant candidates every night.
+Not tried: searching again without the dormant candidates' members.

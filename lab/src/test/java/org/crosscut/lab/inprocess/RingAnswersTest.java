@@ -284,6 +284,25 @@ class RingAnswersTest {
     assertEquals(Trail.Change.NEW, trail(round(3, 1), RING).change());
   }
 
+  /** Every member keeps its amounts and its payer's bank. Only the other ends change. */
+  @Test
+  void aRingIsFoundOncePaymentsThroughOtherAccountsAreCorrected() {
+    towns(3, 100, 10, 0.05, 0.5);
+    IntStream.range(9, 900).forEach(n -> pay(n % 3, n / 3, 1e5));
+    payThroughFirstAccounts(9000);
+    assertEquals(Optional.empty(), round(3, 1).rankOf(label(RING).candidate()));
+    payThroughFirstAccounts(-9000);
+    cycle(RING, 6, 9000);
+    assertEquals(Trail.Change.NEW, trail(round(3, 1), RING).change());
+  }
+
+  private void payThroughFirstAccounts(double amount) {
+    for (int n = 0; n < 6; n++) {
+      pay(RING + n, n % 3, amount);
+      pay(n % 3, RING + (n + 1) % 6, amount);
+    }
+  }
+
   /** By account, its candidate's rank, or 0. */
   private int[] ranks(Outcome outcome, int accounts) {
     return IntStream.range(0, accounts)

@@ -82,9 +82,13 @@ final class Activity {
     return bySeat;
   }
 
-  /** A bank that stops paying a row has no seat for it, so the row's sum covers who pays it. */
+  /**
+   * A seat's sum covers each edge's weight and other end, since a corrected payment may keep its
+   * amount. A bank that stops paying a row has no seat for it, so the row's covers who pays it too.
+   */
   private short[] sums(int buckets) {
     Graph graph = map.graph();
+    int[] keyOfSlot = map.toSlots(key);
     int[] byVertex = new int[graph.owned()];
     Parallel.forRange(
         graph.owned(),
@@ -92,7 +96,9 @@ final class Activity {
         (from, to) -> {
           for (int v = from; v < to; v++) {
             for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-              byVertex[v] += (int) Hashing.mix(1, Float.floatToRawIntBits(graph.weight()[e]));
+              long otherEnd = (long) keyOfSlot[graph.target()[e]] << Integer.SIZE;
+              int weight = Float.floatToRawIntBits(graph.weight()[e]);
+              byVertex[v] += (int) Hashing.mix(1, otherEnd | weight);
             }
           }
         });
