@@ -19,10 +19,11 @@ A round gets what is left over, so a little more idle work slows it by much. Its
 The rest is spread thin: more classes to load, their weaving (0.4 CPU-seconds a node), and the probes, which guard promises and stay.
 
 **Fix.** A node compares the files' bytes with those that it last found fit, and proves them only if they differ. Unfit files are still tried each second,
-since a certificate may become valid. `KeyFoldersTest.aKeyIsProvenAgainOnlyWhenItsFilesChange` fails without it. It costs nothing.
+since a certificate may become valid. `KeyFoldersTest.aKeyIsProvenAgainOnlyWhenItsFilesChange` fails without it. The files' share is now 0.5%.
 
 **This is not shown to be why the test failed.** The quick faults passed on `0363175b` without the fix, in 343 s against 287 s in 0.3.
-The other two cases were run only with it, and passed in 546 s together. Two cores leave little slack: a restart takes 45 to 70 s when five nodes start at once,
+With it the other two cases passed in 546 s, and all three on `3578fa86` in 792 s. No run of mine failed.
+Two cores leave little slack: a restart takes 45 to 70 s when five nodes start at once,
 and the test allows 120.
 
 ## `PorterTest`
