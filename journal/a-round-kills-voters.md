@@ -45,4 +45,7 @@ cannot fit now runs until it fails, where some were refused at once.
 **What is left.** Allocations inside the JDK and other libraries are seen only afterwards, so one that is larger than the free 6 to 9% would still end a node. None was
 seen. A leader with no room for a rank's result drops the connection, and the rank sends it again instead of refusing for memory.
 
+A bulk load still killed voters of 72 and 80 MiB, as we found when we tried the advice on tiny heaps; 96, 112 and 128 held. Threads that save are never refused, and what they hold is bounded but
+not that small. A bank's voter now refuses to start with 88 MiB or less.
+
 **Tests.** `RoomTest`, `AppetiteTest`, `OutgrownRoundTest`, `SmallHeapTest`, and `MergedTest` for the audit's limit.

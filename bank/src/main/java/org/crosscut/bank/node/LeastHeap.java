@@ -47,9 +47,14 @@ final class LeastHeap implements HeapWatch {
   }
 
   /** Call it before the log starts. */
-  static void guard(Node node, Ledger ledger) {
+  static void guard(Node node, Ledger ledger) throws IOException {
     LeastHeap least =
         new LeastHeap(node.config().name(), node.path("ledger").resolve("heap-bytes"));
+    if (least.heapBytes <= FIXED_BYTES) {
+      throw new IOException(
+          "%s cannot take batches in a heap of %d MiB. Start it with -Xmx256m or more"
+              .formatted(least.name, least.heapBytes >> 20));
+    }
     ledger.watchHeap(least);
     node.repeat("heap-note", NOTE_EVERY, () -> least.note(ledger.heapBytes()));
   }

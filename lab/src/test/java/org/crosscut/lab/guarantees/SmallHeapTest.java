@@ -134,6 +134,14 @@ class SmallHeapTest {
   }
 
   /** Closing the scene ends this process too. */
+  @Test
+  @Order(5)
+  void aVoterWhoseHeapABulkLoadWouldFillDoesNotStart() {
+    scene.cluster().kill(VOTER);
+    Failure end = assertThrows(Failure.class, () -> startWith("-Xmx72m"));
+    assertTrue(String.valueOf(end.getMessage()).contains("cannot take batches"), end.getMessage());
+  }
+
   private static void startWith(String heap) {
     Path folder = scene.cluster().folder().path();
     try (LocalCluster same = LocalCluster.at(folder, Lifetime.DETACHED, "-Xms64m", heap)) {
