@@ -153,6 +153,7 @@ final class Contest {
     double likely = TUNING.grainDoubt() * wanted;
     List<Standing> central =
         good.stream()
+            .filter(e -> e.worth >= TUNING.likelyShare() * best.worth)
             .filter(e -> e.equals(best) || (e.preference > 0 && e.grain() >= likely))
             .map(Entry::standing)
             .toList();

@@ -80,13 +80,13 @@ public final class Multilevel {
     boolean suspect =
         Math.max(seeded.verdict().suspect(), first.draft().verdict().suspect()) > tolerated;
     // Chains cut next to nothing, so a draft that fused all else for their sake has no weak spot.
-    // Short ones may be rings, so they are cause only where a sketch costs little.
-    boolean sketched =
-        suspect || chainClusters(first, isCheap(1) ? 0 : TUNING.mostInRing()) > tolerated;
-    if (!sketched && !mayBeCoarse(first) && !(isCheap(1) && mayHaveFused(first))) {
+    boolean misled = suspect || chainClusters(first, TUNING.mostInRing()) > tolerated;
+    if (!misled && !mayBeCoarse(first) && !(isCheap(1) && mayHaveFused(first))) {
       return new Solution(first.label(), islands.count(), first.weak(), false, Bar.NONE);
     }
     Contest contest = new Contest(plain, first);
+    // Where it costs little, both runs make the same drafts, whichever doubt each of them had.
+    boolean sketched = misled || isCheap(1);
     if (sketched) {
       plain.fromSketch(seed).forEach(draft -> contest.enter(clarified(draft)));
     }

@@ -70,6 +70,7 @@ package org.crosscut.spectral.tuning;
  * @param regularizedOfFinest that run's grain as a share of the finest draft's, where it would cost
  *     too much
  * @param grainDoubt on a sample, a draft with this share of the wanted grain may have it all
+ * @param likelyShare but the centralized run will not take one with less of the winner's merit
  * @param overLowest the hub keeps each rank within this factor of the lowest among good drafts and
  *     independent runs
  * @param mostOverCentral and refuses the round beyond this one, over any draft that the centralized
@@ -134,6 +135,7 @@ public record Tuning(
     double keptRegularizedGrain,
     double regularizedOfFinest,
     double grainDoubt,
+    double likelyShare,
     double overLowest,
     double mostOverCentral) {
   public static final Tuning TUNING =
@@ -196,6 +198,7 @@ public record Tuning(
           /* keptRegularizedGrain= */ 0.95,
           /* regularizedOfFinest= */ 0.84,
           /* grainDoubt= */ 0.97,
+          /* likelyShare= */ 0.9,
           /* overLowest= */ 1.5,
           /* mostOverCentral= */ 1.8);
 }
