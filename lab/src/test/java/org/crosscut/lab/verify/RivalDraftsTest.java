@@ -208,8 +208,20 @@ class RivalDraftsTest {
   /** Whole towns have too little grain, and their halves are far looser than they are. */
   @Test
   void aRoundThatHasNoSafePartitionIsRefused() {
-    Dataset data = new Towns(6, 100, 3, 0.02, 0).build(2);
-    Refusal refused = assertThrows(Refusal.class, () -> assertEveryBound(data, 12, 1, 2, 2));
+    assertRefused(new Towns(6, 100, 3, 0.02, 0).build(2), 12, 2);
+  }
+
+  /**
+   * The centralized run gives spare labels to single accounts, and the regularized run to shops.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aRoundThatWouldBreakTheRegularizedBoundIsRefused(int seed) {
+    assertRefused(new Towns(12, 135, 6, 0.11, 1.2).shopping(3, 4, 0, seed), 36, seed);
+  }
+
+  private void assertRefused(Dataset data, int k, int seed) {
+    Refusal refused = assertThrows(Refusal.class, () -> assertEveryBound(data, k, 1, seed, 2));
     assertTrue(String.valueOf(refused.getMessage()).contains("try another k"), refused::toString);
   }
 
@@ -233,6 +245,45 @@ class RivalDraftsTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void piecesAroundShopsKeepTheGrain(int seed) {
     assertEveryBound(new Towns(4, 500, 12, 0.15, 1.3).shopping(5, 5, 0, seed), 12, 1, seed, 2);
+  }
+
+  /** Without a sketch in every contest, the runs took unlike drafts. */
+  @Test
+  void mixedTownsBesideRingsKeepTheBoundAgainstCentral() {
+    assertEveryBound(mixedTownsWithRings(35), 5, 1, 35, 1);
+  }
+
+  @Test
+  @KnownBug("with rings among heavily mixed towns, a round may be over twice the centralized run")
+  void alsoOnAnotherGraphOfThatShape() {
+    assertEveryBound(mixedTownsWithRings(37), 5, 1, 37, 1);
+  }
+
+  private static Dataset mixedTownsWithRings(int seed) {
+    Dataset towns = new Towns(4, 345, 14, 0.42, 0.8).build(seed);
+    Flow rings =
+        new Flow(
+            8,
+            (_, random, sink) -> {
+              int[] ring =
+                  random
+                      .ints(0, towns.accounts())
+                      .distinct()
+                      .limit(random.nextInt(5, 20))
+                      .toArray();
+              double amount = random.nextInt(5_000, 100_000);
+              for (int i = 0; i < ring.length; i++) {
+                sink.transfer(ring[i], ring[(i + 1) % ring.length], amount);
+              }
+            });
+    return withOnly(towns, towns.flows().getFirst(), rings);
+  }
+
+  @Test
+  @KnownBug("towns that a sample hardly shows may be published fused, with too little grain")
+  void faintTownsBesideChainsKeepTheGrain() {
+    assertEveryBound(
+        Towns.withChains(new Towns(4, 234, 3, 0.35, 1.4).build(44), 5, 150, 0), 4, 1, 44, 1);
   }
 
   @Test

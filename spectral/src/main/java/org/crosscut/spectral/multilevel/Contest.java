@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Standing;
@@ -175,8 +174,7 @@ final class Contest {
    * grain than one that fuses them. So the finest reserve is left for the banks to try.
    */
   private Optional<Winner> rivalWithGroups(Entry chosen) {
-    Graph graph = plain.graph();
-    if (Vertices.sum(graph, v -> plain.accounts()[v]) == graph.partition().total()) {
+    if (!plain.hasGroups()) {
       return Optional.empty();
     }
     return entries.stream()

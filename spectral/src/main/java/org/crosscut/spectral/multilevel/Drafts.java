@@ -64,6 +64,10 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return with(Core.of(graph, core.trees(), label, 0));
   }
 
+  boolean hasGroups() {
+    return Vertices.sum(graph, v -> accounts[v]) > graph.partition().total();
+  }
+
   /** By label below k, its accounts, each with its owned vertex's weight. */
   double[] sizes(int[] label, IntToDoubleFunction weight) {
     double[] own = new double[k];

@@ -105,7 +105,9 @@ public final class Multilevel {
     regularized.ifPresent(
         run -> contest.enter(finished(drafts, drafts.fromClusters(run.refined(), seed))));
     // The loosest pairs may break that run's bound.
-    if (sampled && regularized.isPresent() && leader.draft().communities() < k) {
+    Optional<Reference> atRisk =
+        regularized.filter(_ -> sampled && leader.draft().communities() < k);
+    if (atRisk.isPresent()) {
       contest.enterAsLastResort(finished(drafts, leader.draft(), true));
     }
     Contest.Winner winner =
@@ -113,7 +115,7 @@ public final class Multilevel {
             regularized,
             () -> reference(TEXTBOOK_COST, rest -> SpectralClustering.textbook(rest, k, seed)),
             sampled);
-    checkChoice(winner);
+    checkChoice(winner, atRisk);
     return solution(winner, sketched);
   }
 
@@ -203,10 +205,20 @@ public final class Multilevel {
     return new Finished(drafts, draft, refined(drafts.core(), label));
   }
 
-  private void checkChoice(Contest.Winner winner) {
+  /**
+   * @param atRisk the regularized run, if labels were spare. Else the k clusters may be the true
+   *     ones, which excuse its bound.
+   */
+  private void checkChoice(Contest.Winner winner, Optional<Reference> atRisk) {
     // With a rival, the choice is not made yet.
-    if (winner.rival().isEmpty()
-        && winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral()) {
+    boolean farFromCentral =
+        winner.rival().isEmpty()
+            && winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral();
+    // Groups hide the pairs of accounts from both partitions.
+    if (farFromCentral
+        || atRisk
+            .filter(run -> !plain.hasGroups() && Bar.breaks(winner.standing(), run.standing()))
+            .isPresent()) {
       throw new Refusal(
           ("the graph has unlike partitions into %s clusters, and none was found that is sure to"
                   + " keep the promised quality; try another k")

@@ -16,6 +16,8 @@ public record Bar(double leastGrain, List<double[]> central, List<double[]> inde
   /** For a solution that had no rivals. */
   public static final Bar NONE = new Bar(0, List.of(), List.of());
 
+  private static final double PROMISED_FACTOR = 2;
+
   /** Half of the promise's slack, and its shift of the ranks. */
   private static final double SLACK = 0.005;
 
@@ -52,6 +54,11 @@ public record Bar(double leastGrain, List<double[]> central, List<double[]> inde
   /** Its worst rank's factor over any draft that the centralized run may take. */
   public double overCentral(Standing standing) {
     return over(standing, central);
+  }
+
+  /** Whether a partition is over the promised factor of another run's, with no margin. */
+  public static boolean breaks(Standing standing, Standing run) {
+    return ratio(standing.ranks(), run.ranks()) > PROMISED_FACTOR;
   }
 
   private static double over(Standing standing, List<double[]> others) {
