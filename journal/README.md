@@ -90,6 +90,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [One account was two](one-account-was-two.md)
 - [One bad folder at a leader cost the round, or held it for ever](one-bad-folder.md)
 - [One draft is unstable (K5, K6, K7, K9)](one-draft-is-unstable.md)
+- [Shops, faint towns and a bound that the hub saw broken (K5, K7)](four-breaks-of-quality.md)
 - [Halves of noise passed for communities (K5, K7, K9)](halves-of-noise.md)
 - [Operators' commands that were killed](killed-operator-commands.md)
 - [Refunds lower a pair's count of transfers (U1)](refunds-lower-the-count.md)

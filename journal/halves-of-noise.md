@@ -23,7 +23,7 @@ Each step alone, simulated on 1,482 rounds that were chosen to hold the earlier 
 | A contest in every round | 18 | 16 | 25 | 0.848 |
 | A search from the regularized run | 18 | 16 | 28 | 0.849 |
 
-**On new graphs.** Of [1,498 rounds](../docs/methods.md#limits) with new seeds, a third of them on four new shapes, 4 broke the bound against `central` and 1 was refused. Release 0.3 broke it in 2 of the same rounds,
+**On new graphs.** Of 1,498 rounds with new seeds, a third of them on four new shapes, 4 broke the bound against `central` and 1 was refused. Release 0.3 broke it in 2 of the same rounds,
 so **the aim of none is missed**, and so is 0.3's figure. Counts this small say little: on the 2,193 rounds of tuning, the simulated breaks fell from 20 to 6. The grain broke in 6 for 0.3's 52, the regularized run's bound in 4 for 13,
 and the textbook's in 25 for 35. On first nights `central`'s grain is 2.433 for 2.410, and its Rand index 0.847 for 0.850. Of 21 seeds of the close towns, one has 0.941 of their grain, and the others keep the promise.
 An ordinary graph of 300,000 accounts has the same Rand index as before (0.995, and 0.993 with k twice too high) and all 18 rings.

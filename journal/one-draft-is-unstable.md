@@ -46,7 +46,7 @@ A second sweep kept every draft of both runs for 3,841 rounds, with its true fig
 | Before | 15 | 26 | 117 | 49 |
 | Now, before refusals | 9 | 13 | 90 | 34 |
 
-**The gain against `central` did not carry over.** 1,043 further rounds of the same shapes had no break and 4 refusals. On [new shapes](../docs/methods.md#limits) there are more breaks than with 0.3, whose two runs are alike in being too coarse.
+**The gain against `central` did not carry over.** 1,043 further rounds of the same shapes had no break and 4 refusals. On new shapes there are more breaks than with 0.3, whose two runs are alike in being too coarse.
 In the few that we looked at, the hub takes a finer partition for its grain and `central` does not. `central`'s own grain is higher there than in 0.3, but its Rand index is about 0.006 lower.
 
 **The textbook's bound.** We had guessed that no partition meets both it and the grain. That is mostly false. Of 88 breaks, 21 had no entry that kept every bound, which proves nothing, and 26 had a sound one that the hub passed over.
@@ -64,7 +64,7 @@ We keep the communities, and the known issue.
 | `central` fuses towns beside chains | Short chains start no sketch | They do on small graphs; its test passed |
 | K7 | On its two graphs the textbook's own partition keeps every bound, so no proof to the contrary can exist | Publishing that one, whose Rand index is 0 |
 
-The first two have yet to be measured alone.
+The first three were [made again and measured alone](four-breaks-of-quality.md).
 
 **On more seeds** the shapes of `QualityTest` keep every bound. In 3 of 39 the Rand index, which is no promise, is 0.03 to 0.12 below the regularized run's.
 
