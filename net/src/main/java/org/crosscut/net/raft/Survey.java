@@ -3,6 +3,7 @@ package org.crosscut.net.raft;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -194,7 +195,7 @@ record Survey(
     if (!proved && !ordered && !mayOverrule(silent, floor)) {
       return new Wait(
           heardEnough
-              ? "the disks of %s are empty or damaged, so %s".formatted(names(lost), BRING_BACK)
+              ? "%s, so %s".formatted(describe(lost, site), BRING_BACK)
               : "waiting to compare logs with " + names(silent));
     }
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
@@ -271,6 +272,22 @@ record Survey(
     return those(each ->
         !Positions.reaches(floor, each.floor())
             || (hasHistory && isLost(each, site) && !isCatchingUp(each, site, floor)));
+  }
+
+  private String describe(List<String> lost, Lineage site) {
+    return lost.stream()
+        .collect(
+            Collectors.groupingBy(
+                name ->
+                    isLost(reportOf(name), site)
+                        ? "the disks of %s are empty or damaged"
+                        : "%s had yet to copy entries that no disk has now",
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(kind -> kind.getKey().formatted(names(kind.getValue())))
+        .collect(Collectors.joining(", and "));
   }
 
   private static boolean isCatchingUp(Report report, Lineage site, TermIndex floor) {

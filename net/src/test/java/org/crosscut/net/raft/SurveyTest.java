@@ -18,6 +18,7 @@ import org.crosscut.net.raft.Survey.Order;
 import org.crosscut.net.raft.Survey.Stop;
 import org.crosscut.net.raft.Survey.Verdict;
 import org.crosscut.net.raft.Survey.Wait;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The first report of each survey is the voter's own. */
@@ -96,6 +97,27 @@ class SurveyTest {
     assertEquals(
         lagging.last(),
         admitted(verdict(THREE, true, Order.FRESH, lagging, repaired, EMPTY)).floor());
+  }
+
+  @Test
+  void aDiskThatOnlyLacksWhatItWasToCopyIsNotCalledDamaged() {
+    String reason =
+        assertInstanceOf(Wait.class, unordered(THREE, oneShort(), oneShort(), EMPTY)).reason();
+    assertTrue(
+        reason.startsWith(
+            "a, b had yet to copy entries that no disk has now, and the disks of c are empty"),
+        reason);
+  }
+
+  @Test
+  @KnownBug("a site waits if its longest log is lost before the others have copied it")
+  void anEntryThatOnlyALostLeaderHadStopsNothing() {
+    assertInstanceOf(Admit.class, unordered(THREE, oneShort(), oneShort(), EMPTY));
+  }
+
+  private static Report oneShort() {
+    return new Report(
+        3, TermIndex.valueOf(3, 20), TermIndex.valueOf(3, 21), Standing.UNPROVEN, SITE);
   }
 
   @Test
