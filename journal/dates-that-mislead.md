@@ -9,13 +9,13 @@
 | A rolling export dropped an order's pending payment | With no date, it was paired with one that had rolled out | A row gains a date and seldom loses it, so that pair is in doubt, and `--resume` does not settle it |
 | The same with a date such as `270301` or a Unix time | A column that differed in a few pairs counted for nothing | In undated files it is another code. Equal rows are paired first. |
 | Pending rows were refused under equal ids, and `--as-new` doubled them | The id was not looked at without a date | It is. Without ids, such pairs count if they are most of their day. |
+| A payment that was repaired to another account, and booked a day later, counted twice under one id | The digests that lack an account had the date | Under an id they lack it too. No release has stored the old ones. |
 | A corrected amount under the id `7007.0` was added | It was a decimal number, and so no code | A `.0` after four or more digits is dropped |
 
 ## What lost
 
 - Doubt wherever a second date stays. Each payment of an order keeps `created_at`, so every file of orders would be refused. Orders are seldom fresh, and an export's newest rows always are.
 - Reading more forms of date. Banks store the marks, so saved rows would no longer match, and the next form would be missed again.
-- Leaving the date out of the digests that lack an account. Rows that are already saved would no longer be found by them.
 
 ## Still open
 
@@ -23,11 +23,11 @@
 |---|---|
 | An export's date under an unknown name, with no second date or no fresh one | A week's standing orders |
 | An order's next payment in a rolling export with only references | The payment that has rolled out |
-| Another account and another date under one id | A payroll whose ids begin again each month. Not attempted, for the stored digests. |
+| Another account and another date under a mere reference | Another tenant's rent, paid a day later |
 
 ## Cost
 
 A rolling export with pending standing orders and no ids needs `--as-new` each night. So does an undated one in which an order's unread date differs; a row of it with a corrected memo must be left out.
-A file of little but orders, one of them new, needs `--as-new` once.
+A file of little but orders, one of them new, needs `--as-new` once. So does a file whose `transaction_id`s begin again, where one meets the same amount and account.
 
 **Tests.** `UntrustedDatesTest`, and `SentAgainTest` for ids.

@@ -208,12 +208,16 @@ class SentAgainTest extends SmallLoads {
     refuseEvenIfResumed(write("2.csv", ",day,transaction_id", corrected), Amendments.WAYS_ON);
   }
 
-  @Test
-  @KnownBug("a row with both another account and another date counts twice, even under its id")
-  void aRepairedPaymentThatIsBookedADayLaterCountsOnce() throws IOException {
-    load(write("1.csv", ",day,transaction_id", rows(0, 20, MONDAY)));
-    Path next = write("2.csv", ",day,transaction_id", rows(13, 14, TUESDAY).replace("payee", "0"));
-    assertThrows(Failure.class, () -> load(next));
+  @ParameterizedTest
+  @ValueSource(strings = {"payer", "payee"})
+  void aRepairedPaymentThatIsBookedADayLaterCountsOnce(String end) throws IOException {
+    String header = ",day,transaction_id";
+    load(write("1.csv", header, rows(0, 20, MONDAY)));
+    String row = rows(13, 14, TUESDAY);
+    String rest = row.replace(end, "0") + rows(20, 40, TUESDAY);
+    refuseEvenIfResumed(write("2.csv", header, rest), Amendments.WAYS_ON);
+    load(write("2.csv", header, row.replace(",13.5,", ",-13.5,") + rest));
+    assertSaved(42);
   }
 
   @Test

@@ -9,8 +9,8 @@ import org.crosscut.base.codec.ByteWriter;
 
 /**
  * Digests of a row with its reference, date and time, each without one field that may be corrected:
- * the amount, the payer or the payee. Two rows that share one are likely one transfer. The first
- * also leaves out the date if the reference is an id that no other transfer ever has.
+ * the amount, the payer or the payee. Two rows that share one are likely one transfer. They also
+ * leave out the date if the reference is an id that no other transfer ever has.
  */
 public final class ReferenceKey {
   /** That of a row with no reference, or with no date for it. */
@@ -25,7 +25,6 @@ public final class ReferenceKey {
   private final RowDigest digest = new RowDigest();
   private final Marker marker;
   private final int reference;
-  private final boolean dated;
   private final boolean needsDate;
 
   /** It belongs to the marker's thread. */
@@ -42,7 +41,7 @@ public final class ReferenceKey {
             .findFirst()
             .orElse(-1);
     needsDate = best >= 0 && !clues.get(best).isLastingId();
-    dated = best >= 0 && clues.getFirst().kind() == Clue.Kind.DATE;
+    boolean dated = best >= 0 && clues.getFirst().kind() == Clue.Kind.DATE;
     reference = needsDate && !dated ? -1 : best;
   }
 
@@ -68,9 +67,9 @@ public final class ReferenceKey {
     }
     // Among the payments of a busy pair, the four bytes of a mark would meet by chance.
     long code = marker.digestOfCode(reference, values);
-    int date = dated ? marks[0] : 0;
+    int date = needsDate ? marks[0] : 0;
     return new long[] {
-      key(digest.ofEnds(ends), code, needsDate ? date : 0),
+      key(digest.ofEnds(ends), code, date),
       key(digest.of(new Ends("", ends.payee()), amount), code, date),
       key(digest.of(new Ends(ends.payer(), ""), amount), code, date)
     };
