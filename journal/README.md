@@ -19,7 +19,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 
 ## Bugs
 
-Each page has who found a bug, how it showed, its cause, the fix and its cost, and the test. [One more](cost-of-the-fixes.md) times all fixes together.
+Each page has who found a bug, how it showed, its cause, the fix and its cost, and the test. [One more](cost-of-the-fixes.md) times all fixes together. Ids such as K24 are those under which testers of release 0.3 listed the bugs.
 
 - [A bank with an accent failed where no locale is set (A8)](accents-without-a-locale.md)
 - [A batch waited 15 s for the log](wait-for-the-log.md)

@@ -31,4 +31,4 @@ and the test allows 120.
 **Cause.** The test was wrong. Porters take only from a backlog of 3 MB, and the test relied on queueing its parts faster than a link of 400 Mbps sends them.
 On two cores it often did not, and the leader rightly took up to all 40 MB: 4 of 12 runs failed.
 
-**Fix.** The test holds the upload by its allowance until all is queued. Its assertions are the same. In 15 runs no voter took under 8.5 MB, where 4 are demanded.
+**Fix.** The two tests that need a porter to take a share hold the upload by its allowance until all is queued. Their assertions are the same. In 15 runs no voter took under 8.5 MB, where 4 are demanded.

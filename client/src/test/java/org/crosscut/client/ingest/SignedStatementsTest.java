@@ -126,4 +126,11 @@ class SignedStatementsTest extends SmallLoads {
     Path file = write("1.csv", "", negated(payments(0, 10, "")) + payments(10, 100, ""));
     assertThrows(Failure.class, () -> load(file));
   }
+
+  @Test
+  @KnownBug("a minus that means money out is a reversal in a batch")
+  void aPostedStatementIsRefused() {
+    String batch = PlainLines.HEADER + "\n" + negated(payments(0, 20, ""));
+    assertThrows(RuntimeException.class, () -> banks.post(0, "feed", batch, null));
+  }
 }

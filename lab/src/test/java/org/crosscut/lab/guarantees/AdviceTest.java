@@ -46,6 +46,9 @@ class AdviceTest {
     try (Scene scene = paidBank(15)) {
       LocalCluster cluster = scene.cluster();
       Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
+      restart(cluster, advice.group(3));
+      assertPublishes(scene, advice.group());
+      restart(cluster, "128");
       try (LocalCluster same = withHeap(cluster, advice.group(2))) {
         same.addWorkers("bank1", Integer.parseInt(advice.group(1)), Reporter.SILENT);
         same.awaitHealthy(PATIENCE);
@@ -57,7 +60,8 @@ class AdviceTest {
   }
 
   private static Scene paidBank(int batches) {
-    Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xmx1500m");
+    String heap = batches > 15 ? "-Xmx1500m" : "-Xmx768m";
+    Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), heap);
     scene.ingest(Scene.payments(1000, 2), 0);
     for (int batch = 0; batch < batches; batch++) {
       scene.client().site("bank0").send(payouts(batch)).orFail();

@@ -36,7 +36,7 @@ class OutgrownRoundTest {
       String reason = String.valueOf(refusal.getMessage());
       assertTrue(
           reason.matches(
-              "(?s).*not enough memory: hub needs .* or [3-9]\\d\\d MiB of heap.*too small.*"),
+              "(?s).*not enough memory: hub needs .* or [3-5]\\d\\d MiB of heap.*too small.*"),
           reason);
       assertEquals(Scene.K, scene.round().k());
       assertEquals(before, cluster.nodes().stream().map(cluster::process).toList());

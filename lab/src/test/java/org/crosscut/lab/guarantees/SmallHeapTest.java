@@ -133,7 +133,6 @@ class SmallHeapTest {
     assertEquals(List.of(), bank.status(VOTER).orElseThrow().troubles());
   }
 
-  /** Closing the scene ends this process too. */
   @Test
   @Order(5)
   void aVoterWhoseHeapABulkLoadWouldFillDoesNotStart() {
@@ -142,6 +141,7 @@ class SmallHeapTest {
     assertTrue(String.valueOf(end.getMessage()).contains("cannot take batches"), end.getMessage());
   }
 
+  /** Closing the scene ends this process too. */
   private static void startWith(String heap) {
     Path folder = scene.cluster().folder().path();
     try (LocalCluster same = LocalCluster.at(folder, Lifetime.DETACHED, "-Xms64m", heap)) {

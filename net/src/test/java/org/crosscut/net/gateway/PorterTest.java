@@ -50,7 +50,7 @@ class PorterTest {
 
   @Test
   void everyVoterTakesAShareAndEveryByteIsCountedOnce() throws IOException {
-    upload(sites.leader(0), 1);
+    uploadAsABacklog(sites.leader(0));
     readAll(open(sites.leader(HUB), 1, 1));
 
     for (int voter = 0; voter < 3; voter++) {
@@ -63,7 +63,7 @@ class PorterTest {
 
   @Test
   void whatADeadPorterHadComesAgainAndNothingElse() {
-    upload(sites.leader(0), 1);
+    uploadAsABacklog(sites.leader(0));
     await("it has some", () -> received(1) > 4 * PART_BYTES);
     sites.voter(HUB, 1).close();
     readAll(open(sites.leader(HUB), 1, 1));
@@ -117,12 +117,16 @@ class PorterTest {
   }
 
   /** Porters take only from a backlog, and a slow machine queues no faster than the link sends. */
-  private static void upload(Gateway bank, int attempt) {
+  private static void uploadAsABacklog(Gateway bank) {
     bank.allow(bank.takenBytes(), () -> {});
+    upload(bank, 1);
+    bank.allow(Long.MAX_VALUE, () -> {});
+  }
+
+  private static void upload(Gateway bank, int attempt) {
     AttemptCourier courier = open(bank, 1, attempt);
     for (int part = 0; part < PARTS.size(); part++)
       courier.send(HUB, "part" + part, PARTS.get(part));
-    bank.allow(Long.MAX_VALUE, () -> {});
   }
 
   /** As ranks do: from the porter if possible, and otherwise from the leader. */
