@@ -23,7 +23,10 @@ term, and so did the next. Hence the 40 s.
 so, and they spend no patience on that term. The new leader comes after 9 s, where it took over 13.7, and 4 of 4 are published.
 
 **So did the other end's turn.** If the bank's leader had lost all of the hub's voters, the hub's election could not help, and the bank's came 7 s after the refusal. In a round it now
-follows after one second. That often costs a needless election.
+follows after one second. That often costs a needless election. A third tester cut those routes a few seconds before the request, and 3 rounds of 3 were refused: the bank never heard that a round ran. So that wait now holds outside rounds too.
+
+**Still open.** A leader that loses all routes out of its site waits its 40 s in a round too, and that round is refused (2 of 2). It cannot tell that from a site that is cut off or restored, where an early election
+keeps the others from believing its term. No fix was tried.
 
 **Tests.** `ResignationTest`, `BrokenLinksTest`, `StandDownTest`, `ReadsTest.aRequestForARoundWaitsForAnElectionAtTheHub`.
 

@@ -17,11 +17,11 @@ final class StandDown {
   /** For third sites to notice a death too. An election then still comes before a refusal. */
   private static final long FIRST_MILLIS = 2000;
 
-  /** For the other end to try first. */
-  private static final long SECOND_MILLIS = 14_000;
-
-  /** The same in a round, which leaves time for only one election at each end. */
-  private static final long SECOND_IN_ROUND_MILLIS = 3000;
+  /**
+   * For the other end to try first. A round leaves time for only one election at each end, and a
+   * bank that cannot hear the hub does not know whether one runs.
+   */
+  private static final long SECOND_MILLIS = 3000;
 
   /**
    * Most often the whole site is cut off, and an election only holds up its clients. Or it has been
@@ -64,8 +64,7 @@ final class StandDown {
     suspects.forEach(site -> sinceMillis.putIfAbsent(site, nowMillis));
     boolean due =
         sinceMillis.entrySet().stream()
-            .anyMatch(since ->
-                nowMillis - since.getValue() >= patience(since.getKey(), inRound) << tries);
+            .anyMatch(since -> nowMillis - since.getValue() >= patience(since.getKey()) << tries);
     if (due) {
       tries = Math.min(tries + 1, MOST_DOUBLINGS);
       sinceMillis.clear();
@@ -73,9 +72,8 @@ final class StandDown {
     return due;
   }
 
-  private long patience(int site, boolean inRound) {
+  private long patience(int site) {
     if (site == EVERY_SITE) return ISOLATED_MILLIS;
-    if (!goesFirst.test(site)) return FIRST_MILLIS;
-    return inRound ? SECOND_IN_ROUND_MILLIS : SECOND_MILLIS;
+    return goesFirst.test(site) ? SECOND_MILLIS : FIRST_MILLIS;
   }
 }

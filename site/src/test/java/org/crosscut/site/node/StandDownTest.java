@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.crosscut.protocol.control.Reach;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,8 +45,8 @@ class StandDownTest {
   }
 
   @Test
-  void itWaitsForTheOtherEndToTry() {
-    assertEquals(14, secondsDue(new Reach(List.of(GOES_FIRST), false)).getFirst());
+  void itWaitsNoLongerForTheOtherEndThanARoundCouldThatItHasNotHeardOf() {
+    assertEquals(3, secondsDue(new Reach(List.of(GOES_FIRST), false)).getFirst());
   }
 
   @Test
@@ -60,6 +61,14 @@ class StandDownTest {
   void aLeaderThatHearsNobodyGivesWayOnlyOnceARestoredOneWouldHaveBeenBelieved() {
     assertEquals(List.of(), secondsDue(new Reach(List.of(), false)));
     assertEquals(List.of(34L), secondsDue(new Reach(List.of(), true)));
+  }
+
+  @Test
+  @KnownBug("a round is refused if a leader loses all routes out of its site, and others keep them")
+  void aLeaderThatHearsNobodyGivesWayInTimeForARound() {
+    Reach isolated = new Reach(List.of(), true);
+    assertFalse(standDown.isDue(isolated, true, 0));
+    assertTrue(standDown.isDue(isolated, true, 3000));
   }
 
   private List<Long> secondsDue(Reach reach) {
