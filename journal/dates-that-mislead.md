@@ -31,3 +31,15 @@ A rolling export with pending standing orders and no ids needs `--as-new` each n
 A file of little but orders, one of them new, needs `--as-new` once. So does a file whose `transaction_id`s begin again, where one meets the same amount and account.
 
 **Tests.** `UntrustedDatesTest`, and `SentAgainTest` for ids.
+
+## Three of these fixes lost or doubled rows
+
+**Found by** a second tester of loads, who compared with the code before them.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Orders that were pending at each month's end were dropped from the third month on: 300 of 330 saved | A saved row never gains its date, so it paired with each later payment, and those were most of their day | They count only if most were booked within four days of that load's last day |
+| `date` beside `execution_date` doubled 200 rows where it was the export's, and dropped orders where it was the order's | It came first | It is kept only where the execution date is one day, and comes second |
+| Weekly orders were dropped where `file_date` was the day of payment, beside `created_at` | The name was taken for the export's | It is a statement's date, which may be either. A growing weekly export with those two needs `--resume`. |
+
+Asking that half of the load be pending was tried first. It refused rolling exports, whose pending rows are one day of several. `UntrustedDatesTest` has cases for all three, which failed before.

@@ -68,6 +68,7 @@ final class Overlap {
   private long surplus;
   private long keptDates;
   private long freshDates;
+  private long gainedDates;
   private boolean isAtMyStart;
   private boolean isAtMyEnd;
   private boolean isAtItsStart;
@@ -114,6 +115,11 @@ final class Overlap {
   synchronized void addKeptDate(Lens.KeptDate date) {
     keptDates += date == Lens.KeptDate.NONE ? 0 : 1;
     freshDates += date == Lens.KeptDate.FRESH ? 1 : 0;
+  }
+
+  /** Counts in a row that was saved as pending, and is booked close to that load's last day. */
+  synchronized void addGainedDate() {
+    gainedDates++;
   }
 
   /** Says that a saved row is paired with an earlier one, and so is not that order's last time. */
@@ -190,7 +196,7 @@ final class Overlap {
   /** Dates show it. Without them, the file's place must. */
   private Extent extent(Likeness kind, Context context) {
     boolean byPlace =
-        (kind == SAME_REFERENCE && (isKeptInPlace() || (areDated() && areMost(kind))))
+        (kind == SAME_REFERENCE && (isKeptInPlace() || haveGainedDates()))
             || ((kind == SAME_REFERENCE || kind == BARE) && isContained(context));
     if (areCorrections(kind)) {
       return Extent.ALL;
@@ -313,6 +319,14 @@ final class Overlap {
 
   private boolean areMost(Likeness... kinds) {
     return Arrays.stream(kinds).mapToLong(this::transfers).sum() >= ROWS_THAT_SHOW && isMost(kinds);
+  }
+
+  /**
+   * Whether the file has the load's pending rows, booked. A saved row stays without its date, and
+   * so would else pass for each later payment of a standing order.
+   */
+  private boolean haveGainedDates() {
+    return areDated() && areMost(SAME_REFERENCE) && 2 * gainedDates > pairs(SAME_REFERENCE);
   }
 
   private boolean isKeptInPlace() {

@@ -45,6 +45,9 @@ final class Pairing {
     /** Of a feed, that of its oldest row that has a pair. */
     long oldestPosition;
 
+    /** The latest day among its rows, or 0. */
+    int lastDay;
+
     /** By day: its rows, if the file reaches over them, and those whose transfer the file has. */
     final Int2LongMap reached = new Int2LongOpenHashMap();
 
@@ -144,7 +147,9 @@ final class Pairing {
   /** A killed load's note also counts rows that it never saved. */
   private void countReachedDays(Load load, Earlier into) {
     Span span = share.file().span();
-    List<Note.Day> days = Note.of(load).orElseThrow().days();
+    Note note = Note.of(load).orElseThrow();
+    into.lastDay = Math.max(into.lastDay, Dates.day(note.lastDate()));
+    List<Note.Day> days = note.days();
     if (days.stream().mapToLong(Note.Day::rows).sum() <= Note.savedRows(load)) {
       days.stream()
           .filter(day -> span.covers(day.first(), false) && span.covers(day.last(), false))
@@ -259,6 +264,11 @@ final class Pairing {
     if ((row.likeness == Likeness.REPLACED || row.likeness == Likeness.SHIFTED)
         && day < Dates.day(twin.marks[0])) {
       other.overlap.addLaterTwin();
+    }
+    if (row.likeness == Likeness.SAME_REFERENCE
+        && day != 0
+        && (other.lastDay == 0 || Span.areNear(day, other.lastDay))) {
+      other.overlap.addGainedDate();
     }
     if (row.likeness.mayBeNextPayment()
         && share.file().span().mayBeginAfter(twin.day(), file.clues().getFirst().odd())) {

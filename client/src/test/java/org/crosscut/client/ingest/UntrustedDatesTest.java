@@ -51,7 +51,7 @@ class UntrustedDatesTest extends SmallLoads {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"file_date", "synced_at"})
+  @ValueSource(strings = {"file_created", "synced_at"})
   void aDateThatIsNamedAsTheExportsDoublesNothing(String name) throws IOException {
     for (int to = 7; to <= 21; to += 7) {
       load(export("created_at," + name, 0, to, 0, row -> row.time + "," + row.exported));
@@ -66,6 +66,7 @@ class UntrustedDatesTest extends SmallLoads {
           """
           created_at,reference,business_date;      7; 99
           created_at,reference,business_date;      7; 9
+          created_at,reference,file_date;          7; 99
           created_at,reference,business_date;      1; 99
           created_at,transaction_id,business_date; 7; 99
           created_at,memo,business_date;           1; 3
@@ -81,6 +82,53 @@ class UntrustedDatesTest extends SmallLoads {
       refuse(next, "");
       resume(next);
       assertSaved(to * A_DAY);
+    }
+  }
+
+  @Test
+  void anExecutionDateThatVariesIsTheBookingsBesideTheExportsDate() throws IOException {
+    for (int to = 28; to <= 84; to += 28) {
+      Function<Payment, String> more =
+          row -> row.exported.plusDays(9) + "," + row.reference + "," + row.day();
+      resume(export("date,reference,execution_date", 0, to, 0, more));
+      assertSaved(to * A_DAY);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"date,execution_date,1", "date,execution_date,7", "created_at,file_date,1"})
+  void weeklyOrdersLoadBesideTheDayOnWhichTheyWereGiven(String given, String paid, int days)
+      throws IOException {
+    for (int week = 0; week < 3; week++) {
+      LocalDate monday = START.plusWeeks(week);
+      String orders = rows(0, 8, row -> ",2027-01-1%d,%s,R%1$d".formatted(row, monday));
+      String others =
+          rows(
+              100 + 100 * week,
+              200 + 100 * week,
+              row -> ",%s,%1$s,R%d".formatted(monday.plusDays(row % days), row));
+      load(write("a.csv", ",%s,%s,ref".formatted(given, paid), orders + others));
+      assertSaved(108 * (week + 1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void ordersThatArePendingAtEachMonthsEndAreNeverLeftOut(int others) throws IOException {
+    for (int month = 1; month <= 4; month++) {
+      String first = ",2027-0%d-01,R".formatted(month);
+      String booked = month == 1 ? "" : rows(0, 30, row -> first + row);
+      String day = ",2027-0%d-15,R".formatted(month);
+      String rest = rows(1000 * month, 1000 * month + others, row -> day + row);
+      String pending = rows(0, 30, row -> ",,R" + row);
+      long before = (month - 1L) * (30 + others);
+      try {
+        load(write(month + ".csv", ",booking_date,ref", booked + rest + pending));
+      } catch (Failure refusal) {
+        assertSaved(before);
+        addAsNew(write(month + ".csv", ",booking_date,ref", rest + pending));
+      }
+      assertSaved(before + 30 + others);
     }
   }
 

@@ -36,6 +36,9 @@ public final class Marker {
           "export|extract|report|generat|snapshot|download|print|^as(of|at)|^run|^load|ingest|^etl"
               + "|update|modified|statement|stichtag|^file(date|time|creat)|^(last)?sync");
 
+  /** Such a date may as well be that of the payments. */
+  private static final Predicate<String> OF_A_STATEMENT = names("statement|^filedate");
+
   /** These stay the same from one payment to the next. */
   private static final Predicate<String> OF_THE_PARTIES =
       names(
@@ -83,6 +86,7 @@ public final class Marker {
   public Marker(List<String> header, List<String[]> sample, boolean exported) {
     List<String> names = header.stream().map(Row::simplify).toList();
     List<Column> dates = new ArrayList<>();
+    List<Column> runs = new ArrayList<>();
     List<Column> statements = new ArrayList<>();
     boolean statementsVary = false;
     List<Column> codes = new ArrayList<>();
@@ -96,10 +100,9 @@ public final class Marker {
         continue;
       }
       rest.add(field);
-      if (name.contains("statement") && areDates(values)) {
+      if (OF_A_STATEMENT.test(name) && areDates(values)) {
         statements.add(date(name, field));
-        statementsVary |=
-            values.stream().map(new Dates()::mark).map(Dates::day).distinct().count() > 1;
+        statementsVary |= haveSeveralDays(values);
       }
       if (OF_THE_EXPORT.test(name) || OF_THE_PARTIES.test(name) || SUMS.test(name)) {
         continue;
@@ -109,6 +112,10 @@ public final class Marker {
       }
       if ((!REFERENCE.test(name) || name.contains("date")) && areDates(values)) {
         dates.add(date(name, field));
+        // Schedulers call the day of their own run an execution date.
+        if (name.startsWith("execut") && !haveSeveralDays(values)) {
+          runs.add(dates.getLast());
+        }
       } else if (DATE.test(name) || areCodes(values, REFERENCE.test(name))) {
         // Ids that count from 1 may do so in every file.
         boolean counts = Clue.isNameOfAnId(name.hashCode()) && areRowNumbers(values);
@@ -122,17 +129,13 @@ public final class Marker {
     Predicate<Column> ofBooking =
         ofTheOrder.negate().and(date -> BOOKING.test(names.get(date.field)));
     if (dates.stream().anyMatch(ofBooking)) {
-      // Schedulers call the day of their own run an execution date.
-      boolean mayBeOfARun =
-          dates.stream()
-              .filter(ofBooking)
-              .allMatch(date -> names.get(date.field).startsWith("execut"));
+      boolean mayBeOfARun = dates.stream().filter(ofBooking).allMatch(runs::contains);
       dates.removeIf(
           ofBooking.negate().and(date -> !mayBeOfARun || !names.get(date.field).equals("date")));
     } else if (!dates.isEmpty() && dates.stream().allMatch(ofTheOrder)) {
       dates.addAll(statements);
     }
-    dates.sort(Comparator.comparing(ofTheOrder::test));
+    dates.sort(Comparator.comparing(ofTheOrder::test).thenComparing(ofBooking.negate()::test));
     codes.sort(
         Comparator.comparing((Column code) -> code.clue.kind())
             .thenComparing(code -> !code.clue.isLastingId()));
@@ -254,6 +257,10 @@ public final class Marker {
     Dates dates = new Dates();
     long read = values.stream().filter(value -> dates.mark(value) != 0).count();
     return read > 0 && read >= NEARLY_ALL * values.size();
+  }
+
+  private static boolean haveSeveralDays(List<String> dates) {
+    return dates.stream().map(new Dates()::mark).map(Dates::day).distinct().count() > 1;
   }
 
   /** Text with spaces is a memo, unless it is called a reference. */
