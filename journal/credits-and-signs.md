@@ -54,3 +54,19 @@ whose reply has no `refunds`, caused a stack trace; the file is now refused with
 
 Found by the same tester. A statement has a debit and a credit for a transfer between two of its accounts, and under `--credits incoming`, the first advice, each counted twice. `Legs` now looks for each such credit among the debits,
 and refuses the file if over 1% are there. It costs eight bytes of heap for each such row, only under those options. `AsMeantTest` shows it.
+
+## More credits that passed for payments
+
+**Found by** a second tester of loads.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A double-entry ledger under `--credits payments` saved 100 for 50 | Legs were sought only where credits are turned round | They are sought there too |
+| Four equal credits and one debit were told to skip all credits | One debit answered for each | They are paired one to one |
+| A lone `CR` under `DB/CR` or `txn_dc` was saved | Few short forms of the name were known | Any two, in either order |
+| `inflow`, `Received` or `Gutschrift` beside `Belastung` | The words were unknown | They are known, but not in a status |
+| One `Fee` hid withdrawals and deposits | Faint marks counted only with no other value | Nine rows in ten are enough. Fewer would refuse files whose `type` is also `Transfer`, and whose columns say who paid. |
+
+A list of words has no end, so unknown ones under an unknown name stay open. So do two legs in two files under different references, which have the bytes of two payments.
+
+**Cost.** `--credits payments` takes eight bytes of heap for each row that may have a leg. **Tests.** `AsMeantTest` and `SameRulesTest`.

@@ -165,13 +165,17 @@ final class RowReader {
             : new Transfer(from, payer, to, payee, value, written, foreign);
     boolean mayHaveBothLegs = holder == null || fromBank.equals(toBank);
     boolean weighs = sign != 0 && !(fromBank.equals(toBank) && payer.equals(payee));
-    if (knowsCredits && meaning.swapsCredits() && mayHaveBothLegs && weighs) {
+    boolean creditsPay = meaning.swapsCredits() || meaning == Meaning.PAYMENTS;
+    if (layout.field(Column.DIRECTION) != Layout.ABSENT
+        && creditsPay
+        && mayHaveBothLegs
+        && weighs) {
       legs.add(
           swaps
               ? new Ends(toBank, Ids.canonical(payee), fromBank, Ids.canonical(payer))
               : new Ends(fromBank, Ids.canonical(payer), toBank, Ids.canonical(payee)),
           written,
-          swaps);
+          credit || Direction.of(field(row, Column.DIRECTION), meaningOfYes) == Direction.CREDIT);
     }
     return transfer;
   }

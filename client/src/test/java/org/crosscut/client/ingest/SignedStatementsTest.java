@@ -128,6 +128,22 @@ class SignedStatementsTest extends SmallLoads {
   }
 
   @Test
+  @KnownBug("credits under marks and a name that are both unknown pass for payments")
+  void creditsInAnUnknownLanguageAreRefused() throws IOException {
+    Path file = write("1.csv", ",suunta", payments(0, 10, ",otto") + payments(10, 20, ",pano"));
+    assertThrows(Failure.class, () -> load(file));
+  }
+
+  @Test
+  @KnownBug("two legs in two files count twice under different references")
+  void theLegsOfTwoStatementsCountOnce() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, row -> ",2027-01-04,D" + row)));
+    String others = rows(100, 160, row -> ",2027-01-04,D" + row);
+    Path next = write("2.csv", ",day,ref", rows(0, 6, row -> ",2027-01-04,C" + row) + others);
+    assertThrows(Failure.class, () -> load(next));
+  }
+
+  @Test
   @KnownBug("a minus that means money out is a reversal in a batch")
   void aPostedStatementIsRefused() {
     String batch = PlainLines.HEADER + "\n" + negated(payments(0, 20, ""));

@@ -161,6 +161,25 @@ class AsMeantTest {
   }
 
   @Test
+  void norAreTheyInALedgerWhoseColumnsSayWhoPaid() throws IOException {
+    InputOptions payments = credits(Credits.PAYMENTS, Map.of());
+    assertRefused("Add --skip credits", payments, HEADER + ",dc", "a,1,a,2,5,D", "a,1,a,2,5,C");
+  }
+
+  @Test
+  void aFeeDoesNotHideWithdrawalsAndDeposits() throws IOException {
+    String rows = "a,1,b,2,5,Withdrawal\na,1,b,3,6,Deposit\n".repeat(10) + "a,1,b,4,1,Fee";
+    assertRefused("as a credit", credits(null, Map.of()), HEADER + ",type", rows);
+  }
+
+  @Test
+  void oneDebitIsTheOtherLegOfOneCredit() throws IOException {
+    String credit = "a,2,a,1,5,C";
+    String[] lines = {HEADER + ",dc", credit, credit, credit, "a,1,a,2,5,D"};
+    assertRefused("1 of the 3 credits", credits(Credits.INCOMING, Map.of()), lines);
+  }
+
+  @Test
   void incomingCreditsMayHaveTheMinus() throws IOException {
     String header = HEADER + ",Debit/Credit";
     String[] lines = {header, "a,1,b,2,9,D", "a,1,b,5,-80,C", "a,1,b,5,-7,C", "a,1,b,5,7,C"};

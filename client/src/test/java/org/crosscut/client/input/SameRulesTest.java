@@ -95,6 +95,14 @@ class SameRulesTest {
           ,in_out  | a,1,b,2,7,I                                       | 2 | as a credit
           ,payment_direction | a,1,b,2,7,in / a,1,b,2,7,internal       | 2 | as a credit
           ,txn_dr_cr | a,1,b,2,7,C                                     | 2 | as a credit
+          ,flow    | a,1,b,2,7,outflow / a,1,b,2,7,inflow              | 3 | as a credit
+          ,type    | a,1,b,2,7,Sent / a,1,b,2,7,Received               | 3 | as a credit
+          ,Buchungsart | a,1,b,2,7,Belastung / a,1,b,2,7,Gutschrift    | 3 | as a credit
+          ,in_out  | a,1,b,2,7,O / a,1,b,2,7,T / a,1,b,2,7,I           | 4 | as a credit
+          ,DB/CR   | a,1,b,2,7,CR                                      | 2 | as a credit
+          ,Cdt/Dbt | a,1,b,2,7,C                                       | 2 | as a credit
+          ,cr_dr_marker | a,1,b,2,7,CR                                 | 2 | as a credit
+          ,txn_dc  | a,1,b,2,7,C                                       | 2 | as a credit
           ,sign    | a,1,b,2,7,+                                       | 2 | as a credit
           ,Döviz   | a,1,b,2,7,TRY / a,1,b,2,7,RUB                     | 3 | in "RUB"
           ,note    | a,1,b,2,7.50,x / a,1,b,2,12~                      | 3 | cut short
@@ -139,6 +147,9 @@ class SameRulesTest {
           ,flow    | a,1,b,2,7,checkout / a,1,b,2,7,-
           ,payment_direction | a,1,b,2,7,out / a,1,b,2,7,internal
           ,workflow | a,1,b,2,7,C
+          ,status  | a,1,b,2,7,Sent / a,1,b,2,7,Received
+          ,type    | a,1,b,2,7,Withdrawal / a,1,b,2,7,Deposit / a,1,b,2,7,Transfer
+          ,country_cd | a,1,b,2,7,CR
           ,recur   | a,1,b,2,7,12 / a,1,b,2,7,52
           ,original_amt,original_currency | a,1,b,2,7,8,USD / a,1,b,2,7,6,GBP / a,1,b,2,7,,
           ,from_currency,to_currency | a,1,b,2,7,EUR,EUR

@@ -26,22 +26,38 @@ public enum Direction {
           List.of("debe", "haber"),
           List.of("dare", "avere"),
           List.of("af", "bij"),
-          List.of("out outgoing outbound", "in incoming inbound"));
+          List.of("out outgoing outbound outflow", "in incoming inbound inflow"));
 
   /** Each a debit's mark and a credit's, but with other common meanings. */
   private static final List<String> FAINT =
-      List.of("-", "+", "o", "i", "withdrawal", "deposit", "lastschrift", "gutschrift");
+      List.of(
+          "-",
+          "+",
+          "o",
+          "i",
+          "withdrawal",
+          "deposit",
+          "lastschrift",
+          "gutschrift",
+          "belastung",
+          "gutschrift",
+          "sent",
+          "received");
 
   private static final Map<String, Mark> MARKS = marks();
-  private static final String SUFFIX = "(ind|indicator|flag|code|cd|mark|type|kennzeichen|kz){0,2}";
+  private static final String SUFFIX =
+      "(ind|indicator|flag|code|cd|mark|marker|type|kennzeichen|kz){0,2}";
   private static final String PLAIN_NAMES =
       "debit(or)?credit|credit(or)?debit|cdtdbt|drcr|crdr|sollhaben|debehaber|dareavere|afbij|direction";
+  private static final String DEBIT_IN_SHORT = "d(r|e?bi?t?)";
+  private static final String CREDIT_IN_SHORT = "c(r|r?e?di?t?)";
   private static final Predicate<String> PLAIN_COLUMN =
       Pattern.compile("(" + PLAIN_NAMES + ")" + SUFFIX).asMatchPredicate();
   private static final Predicate<String> LIKELY_COLUMN =
       Pattern.compile(
               "("
                   + PLAIN_NAMES
+                  + "|%1$s(or)?%2$s|%2$s(or)?%1$s|dc".formatted(DEBIT_IN_SHORT, CREDIT_IN_SHORT)
                   + "|dir|(?<!work)flow|in(or)?out|movement|richtung|^sign|vorzeichen)"
                   + SUFFIX
                   + "$")

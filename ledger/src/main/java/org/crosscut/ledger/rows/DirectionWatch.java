@@ -39,7 +39,7 @@ final class DirectionWatch implements OtherColumns.Watch {
   private final Side blanks = new Side();
 
   /**
-   * Marks that count only under a telling name, or, but for letters, where the column has nothing
+   * Marks that count only under a telling name, or, but for letters, where the column has little
    * else.
    */
   private final Side faintDebits = new Side();
@@ -110,7 +110,7 @@ final class DirectionWatch implements OtherColumns.Watch {
   }
 
   void finish() {
-    if (hasOnlyFaintMarks()) {
+    if (holdsFaintMarks()) {
       debits = faintDebits;
       credits = faintCredits;
     } else if (!named && !holdsDirections()) {
@@ -158,18 +158,21 @@ final class DirectionWatch implements OtherColumns.Watch {
     }
   }
 
-  private boolean hasOnlyFaintMarks() {
-    if (!named && Direction.isLikelyColumn(name)) {
-      return debits.rows + credits.rows == 0
-          && otherRows > 0
-          && otherRows == faintDebits.rows + faintCredits.rows;
+  /** A few other values, such as a fee's, do not hide marks of both sides. */
+  private boolean holdsFaintMarks() {
+    long marked = faintDebits.rows + faintCredits.rows;
+    boolean both = faintDebits.rows > 0 && faintCredits.rows > 0;
+    if (marked == 0 || debits.rows + credits.rows > 0) {
+      return false;
     }
-    return faintDebits.rows > 0
-        && faintCredits.rows > 0
-        && others.size() == 2
+    if (!named && Direction.isLikelyColumn(name)) {
+      return both || marked == otherRows;
+    }
+    return both
+        && marked >= 9 * (otherRows - marked)
+        && !Row.simplify(name).contains("stat")
         && others.stream()
-            .noneMatch(mark -> mark.length() == 1 && Character.isLetter(mark.charAt(0)))
-        && debits.rows + credits.rows == 0;
+            .noneMatch(mark -> mark.length() == 1 && Character.isLetter(mark.charAt(0)));
   }
 
   /** Where only one side is marked, the empty cells are the other. */
