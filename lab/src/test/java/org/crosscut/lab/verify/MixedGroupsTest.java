@@ -1,6 +1,7 @@
 package org.crosscut.lab.verify;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -101,15 +103,52 @@ class MixedGroupsTest {
     }
   }
 
-  /** On these seeds the rival has more merit than the fused towns, and one weak cluster. */
+  /** The rival beats the fused towns. On all seeds but the first it has one weak cluster. */
+  @ParameterizedTest
+  @CsvSource({"10, 114", "10, 2057", "14, 2004", "14, 2014"})
+  void oneWeakClusterDoesNotCostTheRivalItsWin(int towns, int seed) {
+    assertEveryBound(couples(towns, 2, seed), towns, 8, seed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 136", "14, 103"})
+  void closeTownsWithWideAmountsAreFoundWithoutGroupsAndNeverFusedWithThem(int towns, int seed) {
+    assertEveryBound(couples(towns, 2, seed), towns, 1, seed);
+    isPublishedRightly(couples(towns, 2, seed), towns, seed);
+  }
+
+  /** On the second seed, the rival that loses keeps every bound. */
+  @ParameterizedTest
+  @CsvSource({"6, 136", "14, 103"})
+  @KnownBug("with groups, a round is refused that is published rightly without them")
+  void closeTownsWithWideAmountsArePublished(int towns, int seed) {
+    assertDoesNotThrow(() -> assertEveryBound(couples(towns, 2, seed), towns, 8, seed));
+  }
+
+  private static Dataset faintTowns() {
+    return new Towns(3, 300, 3, 0.37, 1).build(1);
+  }
+
+  /** A hub that hears of no strays publishes what the banks have refined. */
   @Test
-  void oneWeakClusterDoesNotCostTheRivalItsWin() {
-    long found =
-        Map.of(6, 136, 10, 114, 14, 103).entrySet().stream()
-            .filter(e ->
-                isPublishedRightly(couples(e.getKey(), 2, e.getValue()), e.getKey(), e.getValue()))
-            .count();
-    assertTrue(found >= 1, found + " of 3 were published");
+  void theBanksFindFaintTowns() {
+    Switchboard withoutStrays =
+        new Switchboard(message ->
+            message.topic().equals(GroupNumbers.STRAYS_TOPIC)
+                ? new Switchboard.Message(
+                    message.from(),
+                    message.to(),
+                    message.topic(),
+                    GroupNumbers.encode(new int[] {0}))
+                : message);
+    assertEveryBound(faintTowns(), 3, 4, 1, withoutStrays);
+  }
+
+  /** The same round as in {@link #theBanksFindFaintTowns}. */
+  @Test
+  @KnownBug("with groups, a round that keeps every bound may be refused")
+  void faintTownsThatTheBanksFindArePublished() {
+    assertDoesNotThrow(() -> assertEveryBound(faintTowns(), 3, 4, 1));
   }
 
   @Test
@@ -231,11 +270,15 @@ class MixedGroupsTest {
   }
 
   private void assertEveryBound(Dataset data, int k, int groupSize, int seed) {
-    try (Rounds rounds = new Rounds(data, folder.resolve("seed" + seed))) {
+    assertEveryBound(data, k, groupSize, seed, new Switchboard());
+  }
+
+  private void assertEveryBound(Dataset data, int k, int groupSize, int seed, Switchboard links) {
+    try (Rounds rounds = new Rounds(data, folder.resolve("seed" + seed + "-groups" + groupSize))) {
       Result result =
           rounds
               .round(rounds.load(false), seed, k, Method.MULTILEVEL, groupSize)
-              .attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1);
+              .attempt(links, site -> site == data.banks() ? 2 : 1);
       Rounds.Labelled ours = rounds.labelled(result);
       int[] central = Central.cluster(ours.graph(), k, Method.MULTILEVEL, seed, Progress.NONE);
       Quality quality = new Quality(ours.graph(), k, central);
