@@ -117,3 +117,37 @@ rule of the second attempt below, gave the same counts on the 45 rounds that it 
 **Still open.** Of the 68, `central` breaks the same bounds in 30. The others include rounds with no rival, and rivals with as many weak clusters as the fused partition.
 
 **Tests.** In `MixedGroupsTest`: `fewCloseTowns…` and `oneWeakCluster…`; `sixCloseTowns…` shows what is left.
+
+## Groups cut at random from a fused region
+
+The figures above came from an older solver, and partly from logs. So we ran the code of 6d0052ba, on a generator written anew: [the result](../docs/groups.md#limits). It does not compare with the earlier sweeps. The sweep
+was a scratch program, with the hub's two classes for trials and the verdict patched to log. A refused round was run again with the verdict off, to see whether it was sound.
+
+**The common cause.** Of the 50 first nights that break a bound, 30 keep all without groups. Of those, 18 are on close or nested towns, and 20 break the grain. A bank's votes fuse close towns into one region, and `Groups.cut` deals
+that region's accounts to groups in the order of their pseudonyms. On 26 tuning graphs, mostly ones that broke or were refused, two accounts of a group shared a town only 51% of the time. The hub then has no true partition to offer, or a blurred one that loses on
+merit. It already judges its two finalists on accounts, so we tried to mend the groups.
+
+**The attempt.** Each bank made a second, whitened sketch, and halved each region up to four times across the direction in which its rows vary most. A prototype that halved down to single groups raised the 51% to 62%, and to 66% with 16
+eigenvectors of the share in place of the sketch. We also tried letting a finer rival win within 1.8 times the other's conductances, for 1.3.
+
+| First nights | Refused | Of those, sound | Any bound broken |
+|---|--:|--:|--:|
+| 582 tuning rounds, before | 52 | 38 | 38 |
+| Halved regions, in a version that still counted lone accounts | 45 | 34 | 31 |
+| The wider win alone, applied to the logs | 50 | 36 | 35 |
+| 1,000 fresh rounds, before | 91 | 57 | 50 |
+| Halved regions | 86 | 58 | 50 |
+| The wider win alone | 97 | 61 | 51 |
+| Both | 90 | 63 | 55 |
+| 60 fresh rounds on close towns with wide amounts, before | 51 | 0 | 1 |
+| Halved regions | 22 | 0 | 5 |
+
+For the wider win, only the 27 and 28 fresh rounds that it could change were run again.
+
+**Neither was kept**, since breaks did not fall on fresh seeds. Halving made 26 of the 1,000 rounds right and spoilt 21. On close towns with wide amounts it published 33 rightly for 8, but its five breaks there were all against `central`,
+at up to 4.4 times. It changed no label without groups on the three graphs of 100,000 accounts, and took no more bytes with them.
+
+**Left to try.** Purer groups do give the hub better rivals: with the prototype, several fused tuning rounds had a sound rival that lost. A second solve on groups that are cut from the refined clusters was not tried; it needs a second upload under the bound on traffic.
+
+**Tests.** `oneWeakCluster…` had passed on one seed of three, whose rival no longer has a weak cluster. It now asks for each of four, and three of those rivals have one. The other two seeds are in `closeTownsWithWideAmountsArePublished`, a known bug:
+both are published without groups, and in one the losing rival keeps every bound. `faintTownsThatTheBanksFindArePublished` shows the refusal of a round that is sound as it stands, which `theBanksFindFaintTowns` proves.
