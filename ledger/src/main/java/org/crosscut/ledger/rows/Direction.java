@@ -67,8 +67,8 @@ public enum Direction {
 
   private static final Pattern FLAG_COLUMN =
       Pattern.compile("(?:is)?(?<mark>.{2,}?)(?:flag|ind|indicator|yn)?");
-  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1", "1.0", "x");
-  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0", "0.0");
+  static final Set<String> YES = Set.of("true", "t", "yes", "y", "1", "1.0", "x");
+  static final Set<String> NO = Set.of("false", "f", "no", "n", "0", "0.0");
 
   /** MT940's marks for the reversal of a debit, and of a credit. */
   private static final Set<String> REVERSALS = Set.of("rd", "rc");

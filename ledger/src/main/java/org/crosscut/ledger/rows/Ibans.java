@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.validator.routines.IBANValidator;
 import org.iban4j.CountryCode;
+import org.iban4j.bban.BbanEntryType;
 import org.iban4j.bban.BbanStructure;
+import org.iban4j.bban.BbanStructureEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,28 @@ final class Ibans {
     return length >= SHORTEST && isValid(iban, length, wholeRegistry)
         ? Arrays.copyOf(iban, length)
         : null;
+  }
+
+  /** A valid IBAN's country and the rest after its check digits, or null for any other id. */
+  static @Nullable String withoutCheckDigits(String id) {
+    String iban = Ids.canonical(id);
+    return iban.length() >= SHORTEST && IBANValidator.getInstance().isValid(iban)
+        ? iban.substring(0, 2) + iban.substring(4)
+        : null;
+  }
+
+  /** The start of such a text, up to the end of its bank's code. */
+  static String bankOf(String withoutCheckDigits) {
+    CountryCode country = CountryCode.getByCode(withoutCheckDigits.substring(0, 2));
+    BbanStructure structure = country == null ? null : BbanStructure.forCountry(country);
+    int end = 2;
+    for (var entry : structure == null ? List.<BbanStructureEntry>of() : structure.getEntries()) {
+      end += entry.getLength();
+      if (entry.getEntryType() == BbanEntryType.bank_code) {
+        return withoutCheckDigits.substring(0, end);
+      }
+    }
+    return withoutCheckDigits.substring(0, 6);
   }
 
   private static byte @Nullable [] withOtherSpaces(String id, boolean wholeRegistry) {

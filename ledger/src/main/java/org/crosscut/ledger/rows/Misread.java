@@ -7,7 +7,7 @@ public final class Misread extends RuntimeException {
 
   /** What is in doubt. The command line settles each by an option, and HTTP by other means. */
   public enum Doubt {
-    /** Where the fields or rows end. The message says how to mend the text. */
+    /** Where fields or rows end, or what they mean. The message itself says how to settle it. */
     SHAPE,
     /** An id that stands for no account. */
     PLACEHOLDER,

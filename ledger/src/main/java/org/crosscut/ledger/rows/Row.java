@@ -16,6 +16,11 @@ public interface Row {
 
   String text(int field);
 
+  /** A field without the spaces outside its quotes; empty if the row has no such field. */
+  default String bare(int field) {
+    return field >= 0 && field < fields() ? text(field) : "";
+  }
+
   /** Where it starts, counted from 1. */
   long line();
 

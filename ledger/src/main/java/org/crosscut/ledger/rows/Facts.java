@@ -1,0 +1,30 @@
+package org.crosscut.ledger.rows;
+
+/**
+ * What a row says besides its banks, accounts and amount.
+ *
+ * @param id its transaction id; empty only if the text has no such column
+ * @param day its booking day, counted from 1970, or {@link #UNDATED}
+ * @param version not negative, or {@link #NO_VERSION}
+ * @param payment whether money moved. If not, the row has an id, and may take back a saved one.
+ * @param corrects whether it is an update or a delete
+ * @param swapped whether the money went from {@code to_account} to {@code from_account}
+ * @param negated whether the amount's sign must be turned
+ * @param credit whether it is a statement's credit
+ */
+public record Facts(
+    String id,
+    int day,
+    long version,
+    boolean payment,
+    boolean corrects,
+    boolean swapped,
+    boolean negated,
+    boolean credit) {
+  public static final int UNDATED = Integer.MIN_VALUE;
+  public static final long NO_VERSION = -1;
+
+  /** Those of a row that has only the five columns. */
+  public static final Facts PLAIN =
+      new Facts("", UNDATED, NO_VERSION, true, false, false, false, false);
+}

@@ -1,0 +1,236 @@
+package org.crosscut.ledger.rows;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.crosscut.ledger.rows.Misread.Doubt;
+
+/** Which field of a row holds each {@link Column}, by a header and a {@link Profile}. */
+public final class Layout {
+  public static final int ABSENT = Currencies.NO_COLUMN;
+
+  private static final Set<Column> FIVE = EnumSet.range(Column.FROM_BANK, Column.AMOUNT);
+
+  /** Where a header has several, the first of these is the one. */
+  private static final List<String> ID_NAMES =
+      List.of("transactionid", "transferid", "txnid", "txid", "uetr");
+
+  private static final List<String> DATE_NAMES = List.of("bookingdate", "bookedat");
+  private static final Predicate<String> LIKE_A_BANK =
+      Pattern.compile("bank|^bic|bic$|swift|institut").asPredicate();
+  private static final int MAX_SHOWN_COLUMNS = 20;
+
+  private final List<String> header;
+  private final List<String> names;
+  private final Profile profile;
+  private final Medium medium;
+  private final long line;
+  private final CurrencyColumns currencyColumns;
+  private final int[] fields = new int[Column.values().length];
+
+  /**
+   * @param line the header's
+   * @param hasHolder whether the text is one bank's own, and so may leave out that bank's name
+   * @throws Misread if a column is missing, or could be several
+   */
+  public Layout(List<String> header, long line, Profile profile, Medium medium, boolean hasHolder) {
+    this.header = header;
+    this.profile = profile;
+    this.medium = medium;
+    this.line = line;
+    names = header.stream().map(Row::simplify).toList();
+    Arrays.fill(fields, ABSENT);
+    for (Column column : Column.values()) {
+      if (FIVE.contains(column) || profile.columns().containsKey(column)) {
+        fields[column.ordinal()] = find(wantedName(column, profile));
+      }
+    }
+    List<Column> missing =
+        Arrays.stream(Column.values())
+            .filter(column -> !has(column) && !mayBeAbsent(column, hasHolder))
+            .toList();
+    if (!missing.isEmpty()) {
+      throw refusal(describeMissing(missing, hasHolder));
+    }
+    refuseSharedFields();
+    findUndeclared(Column.TRANSACTION_ID, ID_NAMES);
+    findUndeclared(Column.BOOKING_DATE, DATE_NAMES);
+    findUndeclared(Column.VERSION, has(Column.TRANSACTION_ID) ? List.of("version") : List.of());
+    if (profile.columns().containsKey(Column.CURRENCY)) {
+      currencyColumns = CurrencyColumns.chosen(header, field(Column.CURRENCY));
+    } else {
+      currencyColumns = new CurrencyColumns(header, unusedNamed(_ -> true), field(Column.AMOUNT));
+      fields[Column.CURRENCY.ordinal()] = currencyColumns.named();
+    }
+    int[] directions = unusedNamed(Direction::isColumn);
+    if (!profile.columns().containsKey(Column.DIRECTION) && directions.length == 1) {
+      fields[Column.DIRECTION.ordinal()] = directions[0];
+    }
+  }
+
+  /** How many of a transfer's five columns a row names: the header is the first that names most. */
+  public static int score(List<String> row, Profile profile) {
+    List<String> names = row.stream().map(Row::simplify).toList();
+    return (int)
+        FIVE.stream()
+            .map(column -> wantedName(column, profile))
+            .filter(name -> !name.isEmpty() && names.contains(name))
+            .count();
+  }
+
+  /** Its place in a row, or {@link #ABSENT}. */
+  public int field(Column column) {
+    return fields[column.ordinal()];
+  }
+
+  public boolean has(Column column) {
+    return field(column) != ABSENT;
+  }
+
+  public List<String> header() {
+    return header;
+  }
+
+  /** The field to read each row's currency from, or {@link #ABSENT}. */
+  public int currencyField() {
+    return currencyColumns.taken();
+  }
+
+  /** The currency that the amount's heading names, or "". */
+  public String currencyOfHeading() {
+    return Currencies.inHeading(header.get(field(Column.AMOUNT)));
+  }
+
+  /** A new check of how the rows of one text are split into fields. */
+  public RowShape shape(char separator) {
+    return new RowShape(
+        separator,
+        header.size(),
+        field(Column.AMOUNT),
+        new int[] {field(Column.FROM_ACCOUNT), field(Column.TO_ACCOUNT)},
+        IntStream.of(field(Column.FROM_BANK), field(Column.TO_BANK))
+            .filter(field -> field != ABSENT)
+            .toArray());
+  }
+
+  CurrencyColumns currencyColumns() {
+    return currencyColumns;
+  }
+
+  Profile profile() {
+    return profile;
+  }
+
+  Medium medium() {
+    return medium;
+  }
+
+  /** An objection to the header. */
+  Misread refusal(String cause) {
+    return new Misread(Doubt.SHAPE, line, cause);
+  }
+
+  /**
+   * The fields that are no {@link Column}, and whose {@linkplain Row#simplify simple} name fits.
+   */
+  int[] unusedNamed(Predicate<String> test) {
+    return IntStream.range(0, names.size())
+        .filter(field -> Arrays.stream(fields).noneMatch(used -> used == field))
+        .filter(field -> test.test(names.get(field)))
+        .toArray();
+  }
+
+  private void findUndeclared(Column column, List<String> ownNames) {
+    for (String name : ownNames) {
+      if (!has(column)
+          && !profile.columns().containsKey(column)
+          && unusedNamed(name::equals).length > 0) {
+        fields[column.ordinal()] = find(name);
+      }
+    }
+  }
+
+  private int find(String name) {
+    int first = name.isEmpty() ? -1 : names.indexOf(name);
+    if (first >= 0 && names.lastIndexOf(name) != first) {
+      throw refusal(
+          "the header has %s twice: columns %d and %d are both called so. Rename one of them"
+              .formatted(header.get(first), first + 1, names.lastIndexOf(name) + 1));
+    }
+    return first < 0 ? ABSENT : first;
+  }
+
+  /** As with to_account=from_account, unless the other is given its name too. */
+  private void refuseSharedFields() {
+    for (Column first : EnumSet.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT, Column.AMOUNT)) {
+      for (Column second : EnumSet.complementOf(EnumSet.of(first))) {
+        if (field(first) == field(second)) {
+          throw refusal(
+              "column %s would be both %s and %s. Say which is which, as with %s"
+                  .formatted(
+                      Misread.show(header.get(field(first))),
+                      first,
+                      second,
+                      medium.declare("columns", first, "NAME")));
+        }
+      }
+    }
+  }
+
+  private boolean mayBeAbsent(Column column, boolean hasHolder) {
+    String given = profile.columns().get(column);
+    if (column != Column.FROM_BANK && column != Column.TO_BANK) {
+      return !FIVE.contains(column) && (given == null || given.isEmpty());
+    }
+    if (given != null && !given.isEmpty()) {
+      return false;
+    }
+    // With a bank column under another name, "absent" would book others' accounts as our own.
+    return !profile.ibanBanks().isEmpty()
+        || (hasHolder
+            && (given != null || (medium == Medium.FILE && unusedNamed(LIKE_A_BANK).length == 0)));
+  }
+
+  private String describeMissing(List<Column> missing, boolean hasHolder) {
+    String lacking =
+        missing.stream()
+            .map(column -> profile.columns().getOrDefault(column, ""))
+            .filter(name -> !name.isEmpty())
+            .findFirst()
+            .map(Misread::show)
+            .orElse("");
+    if (medium == Medium.BATCH) {
+      return "the header lacks %s; it needs %s, or other names such as %s"
+          .formatted(
+              lacking.isEmpty() ? missing.getFirst() : lacking,
+              FIVE.stream().map(Column::toString).collect(joining(",")),
+              medium.declare("columns", missing.getFirst(), "NAME"));
+    }
+    String text =
+        "the header has no column %s. Its columns are %s%s. Say which is which with --columns %s"
+            .formatted(
+                lacking.isEmpty()
+                    ? "for " + missing.stream().map(Column::toString).collect(joining(", "))
+                    : lacking,
+                header.stream().limit(MAX_SHOWN_COLUMNS).map(Misread::show).collect(joining(", ")),
+                header.size() > MAX_SHOWN_COLUMNS ? ", ..." : "",
+                missing.stream().map(column -> column + "=NAME").collect(joining(",")));
+    Column bank = missing.contains(Column.FROM_BANK) ? Column.FROM_BANK : Column.TO_BANK;
+    if (!missing.contains(bank)) {
+      return text;
+    }
+    return hasHolder
+        ? text + ". Give a bank that is always the file's own an empty name, as in " + bank + "="
+        : text + ". If this is one bank's export that leaves out its own name, add --bank NAME";
+  }
+
+  private static String wantedName(Column column, Profile profile) {
+    return Row.simplify(profile.columns().getOrDefault(column, column.toString()));
+  }
+}

@@ -1,0 +1,364 @@
+package org.crosscut.ledger.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.ledger.rows.Misread.show;
+
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.Profile.Credits;
+import org.crosscut.ledger.rows.Profile.Minus;
+import org.crosscut.ledger.rows.Profile.Says;
+import org.crosscut.ledger.rows.Profile.Scope;
+import org.crosscut.ledger.rows.Profile.Skip;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a source's {@link Profile} to the rows of one file or batch. What neither the profile nor
+ * Crosscut's own names explain is refused with a {@link Misread} that says what to declare.
+ */
+public final class Meaning {
+  /** The most bytes that a transaction id may have. */
+  public static final int MAX_ID_BYTES = 256;
+
+  private static final Predicate<String> MAY_BE_AN_ID =
+      Pattern.compile(
+              "id|uuid|guid|fitid|(.*reference|.*referen(z|tie|cia)|référence|(.*(bank|tx|txn|trx|transaction|payment|entry|ntry|svcr|our|your))?ref)(no|nr|num|number|id|code)?"
+                  + "|(trans(action|fer)?|txn?|trx|payment|pmt|entry|booking|endtoend|e2e|instr(uction)?)(id|no|nr|num|number|uuid|key)")
+          .asMatchPredicate();
+  private static final LocalDateTime YEAR_ONE = LocalDate.of(1, 1, 1).atStartOfDay();
+  private static final int MOST_REMEMBERED_DATES = 4096;
+
+  /** Why a row is no transfer, and is only counted. */
+  public enum LeftOut {
+    CREDIT,
+    NO_PAYMENT,
+    OLD_IMAGE,
+    BEFORE_CHANGEOVER
+  }
+
+  private final Layout layout;
+  private final Profile profile;
+  private final Medium medium;
+  private final BankNames banks;
+  private final Times times;
+  private final OtherColumns currencyColumns;
+  private final List<Standing> standings = new ArrayList<>();
+  private final List<CreditWatch> creditWatches = new ArrayList<>();
+  private final Map<String, Integer> days = new HashMap<>();
+  private final Direction meaningOfYes;
+  private final boolean readsMarks;
+  private LeftOut leftOut = LeftOut.NO_PAYMENT;
+  private boolean hasBlankSide;
+  private long firstBlankMark;
+
+  /**
+   * @param holder the bank whose own text this is, if it is one's
+   * @throws Misread if the header leaves open whether rows have ids, or lacks a declared column
+   */
+  public Meaning(Layout layout, @Nullable String holder) {
+    this.layout = layout;
+    profile = layout.profile();
+    medium = layout.medium();
+    banks = new BankNames(layout, holder);
+    times = new Times(profile.dateFormat());
+    currencyColumns =
+        new OtherColumns(
+            layout.header(), layout.currencyColumns(), new int[0], OtherColumns.Told.NOTHING);
+    int direction = layout.field(Column.DIRECTION);
+    meaningOfYes =
+        direction == Layout.ABSENT ? Direction.NEITHER : Direction.flaggedBy(name(direction));
+    readsMarks = direction != Layout.ABSENT && profile.actsOnCredits();
+    findStandings(Column.STATUS, Standing::isStatus);
+    findStandings(Column.OPERATION, Standing::isOperation);
+    watchForCredits();
+    requireWhatIsDeclared();
+  }
+
+  private void findStandings(Column column, Predicate<String> byName) {
+    boolean declared = profile.columns().containsKey(column);
+    if (layout.has(column)) {
+      int field = layout.field(column);
+      standings.add(new Standing(name(field), field, column, profile, medium));
+    }
+    Predicate<String> flags =
+        column == Column.STATUS && !profile.rulesOut(column) ? Standing::isFlag : _ -> false;
+    for (int field : layout.unusedNamed(declared ? flags : flags.or(byName))) {
+      standings.add(new Standing(name(field), field, column, profile, medium));
+    }
+  }
+
+  private void watchForCredits() {
+    if (readsMarks || profile.credits() == Credits.PAYMENTS || profile.minus() == Minus.DEBIT) {
+      return;
+    }
+    boolean chosen = profile.columns().containsKey(Column.DIRECTION);
+    int direction = layout.field(Column.DIRECTION);
+    if (direction != Layout.ABSENT) {
+      creditWatches.add(new CreditWatch(name(direction), direction, chosen, medium));
+    }
+    boolean readsOperations = !profile.columns().containsKey(Column.OPERATION);
+    for (int field :
+        layout.unusedNamed(name -> !chosen && !(readsOperations && Standing.isOperation(name)))) {
+      creditWatches.add(new CreditWatch(name(field), field, false, medium));
+    }
+  }
+
+  private void requireWhatIsDeclared() {
+    int[] references = layout.unusedNamed(MAY_BE_AN_ID);
+    if (medium == Medium.FILE
+        && !layout.has(Column.TRANSACTION_ID)
+        && !profile.rulesOut(Column.TRANSACTION_ID)
+        && references.length > 0) {
+      throw layout.refusal(
+          ("column %s may hold ids. If each transfer has one of its own there, which it keeps in"
+                  + " every export, add %s. If not, add %s")
+              .formatted(
+                  show(name(references[0])),
+                  medium.declare("columns", Column.TRANSACTION_ID, name(references[0])),
+                  medium.declare("columns", Column.TRANSACTION_ID, "")));
+    }
+    if (medium == Medium.BATCH && profile.actsOnCredits() && !readsMarks) {
+      throw layout.refusal(
+          "no column is known to mark credits. Name it with "
+              + medium.declare("columns", Column.DIRECTION, "NAME"));
+    }
+  }
+
+  private String name(int field) {
+    return layout.header().get(field);
+  }
+
+  /** Whether {@link #bank} may give anything but the text of the bank's own field. */
+  public boolean mapsBanks() {
+    return banks.maps();
+  }
+
+  /**
+   * The name of the bank at one end, which may be no member's, or "" if the row does not say.
+   *
+   * @param end {@link Column#FROM_BANK} or {@link Column#TO_BANK}
+   */
+  public String bank(Row row, Column end) {
+    return banks.of(row, end);
+  }
+
+  /**
+   * Reads a row that has its accounts and an amount.
+   *
+   * @param sign that of the amount as it is written: -1, 0 or 1
+   * @return null if the row is to be counted as {@link #leftOut}, and no more
+   */
+  public @Nullable Facts read(Row row, int sign) {
+    boolean payment = true;
+    boolean corrects = false;
+    for (Standing standing : standings) {
+      Says says = standing.of(row);
+      if (says == Says.IGNORE) {
+        return leave(LeftOut.OLD_IMAGE);
+      }
+      payment &= says != Says.NONE && says != Says.DELETE;
+      corrects |= says == Says.UPDATE || says == Says.DELETE;
+    }
+    boolean credit = profile.minus() == Minus.DEBIT ? sign > 0 : readsMarks && isCredit(row);
+    if (credit && profile.skip().contains(Skip.CREDITS)) {
+      return leave(LeftOut.CREDIT);
+    }
+    boolean named = layout.has(Column.TRANSACTION_ID);
+    if (corrects && !named) {
+      throw refusal(
+          row,
+          "this updates or deletes a row, but no column says which. Name the one with its id: "
+              + medium.declare("columns", Column.TRANSACTION_ID, "NAME"));
+    }
+    if (!payment && !corrects && row.bare(layout.field(Column.TRANSACTION_ID)).isBlank()) {
+      return leave(LeftOut.NO_PAYMENT);
+    }
+    int day = day(row);
+    LocalDate changeover = profile.changeover();
+    if (day == Facts.UNDATED && (changeover != null || profile.idScope().contains(Scope.DAY))) {
+      if (!payment && !corrects) {
+        return leave(LeftOut.NO_PAYMENT);
+      }
+      throw refusal(
+          row,
+          "the row has no booking date, which a changeover or ids by day need. Fill it in, or name"
+              + " its column with "
+              + medium.declare("columns", Column.BOOKING_DATE, "NAME"));
+    }
+    if (changeover != null && day < changeover.toEpochDay()) {
+      return leave(LeftOut.BEFORE_CHANGEOVER);
+    }
+    for (int at = creditWatches.size() - 1; at >= 0; at--) {
+      if (!creditWatches.get(at).see(row)) {
+        creditWatches.remove(at);
+      }
+    }
+    currencyColumns.see(row, sign);
+    return new Facts(
+        named ? id(row) : "",
+        day,
+        version(row),
+        payment,
+        corrects,
+        credit && swapsCredits(),
+        isNegated(row, sign, credit),
+        credit
+            || (profile.credits() == Credits.PAYMENTS
+                && layout.has(Column.DIRECTION)
+                && direction(row) == Direction.CREDIT));
+  }
+
+  /** Why {@link #read} last gave null. */
+  public LeftOut leftOut() {
+    return leftOut;
+  }
+
+  /**
+   * After the last row: objects to what only all rows show, and names any currency to {@code into}.
+   */
+  public void finish(Currencies into) {
+    if (hasBlankSide && firstBlankMark > 0) {
+      throw new Misread(
+          Doubt.SHAPE,
+          firstBlankMark,
+          "column %s is empty, which is neither a debit nor a credit"
+              .formatted(show(name(layout.field(Column.DIRECTION)))));
+    }
+    creditWatches.forEach(CreditWatch::finish);
+    currencyColumns.finish(into);
+  }
+
+  private @Nullable Facts leave(LeftOut why) {
+    leftOut = why;
+    return null;
+  }
+
+  private Direction direction(Row row) {
+    return Direction.of(row.bare(layout.field(Column.DIRECTION)), meaningOfYes);
+  }
+
+  /** An empty cell is the side that is never marked, so it is refused if that side is. */
+  private boolean isCredit(Row row) {
+    String mark = row.bare(layout.field(Column.DIRECTION));
+    Direction direction = direction(row);
+    if (direction == Direction.NEITHER) {
+      throw refusal(row, "the direction " + show(mark) + " is neither a debit nor a credit");
+    }
+    if (mark.isBlank()) {
+      firstBlankMark = firstBlankMark == 0 ? row.line() : firstBlankMark;
+    } else {
+      hasBlankSide |= direction == Direction.ofBlank(meaningOfYes);
+    }
+    return direction == Direction.CREDIT;
+  }
+
+  private boolean swapsCredits() {
+    return profile.minus() == Minus.DEBIT
+        || (profile.credits() != Credits.REVERSALS && profile.credits() != Credits.PAYMENTS);
+  }
+
+  private boolean isNegated(Row row, int sign, boolean credit) {
+    Credits credits = profile.credits();
+    if (credits == Credits.SIGNED || credits == Credits.NEGATIVE) {
+      if (!readsMarks && sign < 0) {
+        throw refusal(
+            row,
+            "no column marks its debits, so under that --credits this minus may be a payment or a"
+                + " reversal. Load this file by itself");
+      }
+      return readsMarks && credit == (credits == Credits.NEGATIVE);
+    }
+    if (credit && credits == Credits.REVERSALS && profile.minus() != Minus.DEBIT) {
+      return sign > 0;
+    }
+    return sign < 0 && (profile.minus() == Minus.OUT || profile.minus() == Minus.DEBIT);
+  }
+
+  private String id(Row row) {
+    int field = layout.field(Column.TRANSACTION_ID);
+    String id = profile.literalIds() ? row.bare(field) : Ids.unguarded(row.bare(field));
+    byte[] bytes = id.getBytes(UTF_8);
+    Doubt doubt = profile.literalIds() ? null : Ids.doubt(bytes, 0, bytes.length);
+    String problem = null;
+    if (id.isBlank() || doubt == Doubt.PLACEHOLDER) {
+      problem = "names no transfer. Give every row an id";
+    } else if (doubt != null) {
+      problem = "was stored as a number, and so rounded or given decimals. Save the column as text";
+    } else if (id.indexOf('\uFFFD') >= 0) {
+      problem = "is in another encoding. Save it as UTF-8";
+    } else if (bytes.length > MAX_ID_BYTES) {
+      problem = "is longer than " + MAX_ID_BYTES + " bytes. Shorten it";
+    }
+    if (problem != null) {
+      throw refusal(
+          row,
+          "the id %s in column %s %s, name another column, or do without ids: %s"
+              .formatted(
+                  show(id),
+                  show(name(field)),
+                  problem,
+                  medium.declare("columns", Column.TRANSACTION_ID, "")));
+    }
+    return id;
+  }
+
+  private int day(Row row) {
+    String text = row.bare(layout.field(Column.BOOKING_DATE)).strip();
+    if (text.isEmpty()) {
+      return Facts.UNDATED;
+    }
+    Integer known = days.get(text);
+    if (known != null) {
+      return known;
+    }
+    LocalDateTime time = times.read(text);
+    if (time == null) {
+      throw refusal(
+          row,
+          ("the booking date %s is no date, or has several readings. Write it as 2027-03-31, or give"
+                  + " its form, as with %s")
+              .formatted(show(text), medium.declare("date_format", "dd/MM/yyyy")));
+    }
+    int day = (int) time.toLocalDate().toEpochDay();
+    if (days.size() == MOST_REMEMBERED_DATES) {
+      days.clear();
+    }
+    days.put(text, day);
+    return day;
+  }
+
+  /** A time counts in microseconds. */
+  private long version(Row row) {
+    String text = row.bare(layout.field(Column.VERSION)).strip();
+    if (text.isEmpty()) {
+      return Facts.NO_VERSION;
+    }
+    if (text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+      try {
+        return Long.parseLong(text);
+      } catch (NumberFormatException _) {
+        throw refusal(row, "the version " + show(text) + " is over " + Long.MAX_VALUE);
+      }
+    }
+    LocalDateTime time = times.read(text);
+    if (time == null) {
+      throw refusal(
+          row,
+          "the version %s is neither a whole number nor a time. If it orders no corrections, add %s"
+              .formatted(show(text), medium.declare("columns", Column.VERSION, "")));
+    }
+    return ChronoUnit.MICROS.between(YEAR_ONE, time);
+  }
+
+  private static Misread refusal(Row row, String cause) {
+    return new Misread(Doubt.SHAPE, row.line(), cause);
+  }
+}

@@ -1,0 +1,140 @@
+package org.crosscut.ledger.rows;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.Profile.Says;
+
+/**
+ * One column that says whether rows are payments: a status, a flag or a change stream's operation.
+ * Only words that can mean nothing else are known. "Reversed" is not among them, since it is said
+ * both of a payment that was taken back and of the row that takes it back.
+ */
+final class Standing {
+  private static final Predicate<String> STATUS =
+      Pattern.compile(
+              "(payment|pmt|transaction|transfer|txn?|trx|booking|entry|settlement)?(status|state|sts)(code)?")
+          .asMatchPredicate();
+  private static final Pattern FLAG =
+      Pattern.compile(
+          "(?:is)?(?:(?<none>pending|cancell?ed|failed|declined|rejected|void(?:ed)?)"
+              + "|(?<deleted>(?:fivetran)?deleted)|reversed|reverted|refunded|returned)(?:flag)?"
+              + "|is(?<paid>settled|completed?|posted|booked|cleared|paid|success(?:ful)?)");
+  private static final Predicate<String> OPERATION =
+      Pattern.compile("(cdc)?(op|operation|optype)|changetype|metadataaction|rowkind")
+          .asMatchPredicate();
+
+  private static final String PAID =
+      "completed complete settled booked posted paid sent executed succeeded success successful"
+          + " cleared processed done book acsc accc";
+  private static final String UNPAID =
+      "pending pdng declined denied failed failure rejected rjct cancelled canceled canc void"
+          + " voided expired";
+
+  private final String name;
+  private final int field;
+  private final Column column;
+  private final Medium medium;
+  private final Map<String, Says> words = new HashMap<>();
+
+  Standing(String name, int field, Column column, Profile profile, Medium medium) {
+    this.name = name;
+    this.field = field;
+    this.column = column;
+    this.medium = medium;
+    String simple = Row.simplify(name);
+    Matcher flag = FLAG.matcher(simple);
+    if (column == Column.OPERATION) {
+      learnOperations(simple);
+    } else if (flag.matches()) {
+      learnFlag(flag);
+    } else {
+      learn(PAID, Says.PAYMENT);
+      learn(UNPAID, Says.NONE);
+    }
+    profile.statuses().forEach((value, says) -> words.put(word(value), says));
+    profile
+        .statuses()
+        .forEach((value, says) -> {
+          int colon = value.indexOf(':');
+          if (colon > 0 && Row.simplify(value.substring(0, colon)).equals(simple)) {
+            words.put(word(value.substring(colon + 1)), says);
+          }
+        });
+  }
+
+  static boolean isStatus(String simpleName) {
+    return STATUS.test(simpleName);
+  }
+
+  static boolean isFlag(String simpleName) {
+    return FLAG.matcher(simpleName).matches();
+  }
+
+  static boolean isOperation(String simpleName) {
+    return OPERATION.test(simpleName);
+  }
+
+  private void learnOperations(String simpleName) {
+    learn("insert create read snapshot +i", Says.PAYMENT);
+    learn("update upsert update_postimage +u", Says.UPDATE);
+    learn("delete -d", Says.DELETE);
+    learn("update_preimage -u", Says.IGNORE);
+    // Under "operation", a statement's D and C are debits and credits.
+    if (!simpleName.equals("operation")) {
+      learn("c r i", Says.PAYMENT);
+      learn("u", Says.UPDATE);
+      learn("d", Says.DELETE);
+    }
+  }
+
+  private void learnFlag(Matcher flag) {
+    boolean paid = flag.group("paid") != null;
+    Direction.NO.forEach(no -> words.put(no, paid ? Says.NONE : Says.PAYMENT));
+    if (paid) {
+      Direction.YES.forEach(yes -> words.put(yes, Says.PAYMENT));
+      return;
+    }
+    words.put("", Says.PAYMENT);
+    if (flag.group("none") != null || flag.group("deleted") != null) {
+      Says says = flag.group("none") != null ? Says.NONE : Says.DELETE;
+      Direction.YES.forEach(yes -> words.put(yes, says));
+    }
+  }
+
+  private void learn(String values, Says says) {
+    for (String value : values.split(" ")) {
+      words.put(value, says);
+    }
+  }
+
+  private static String word(String value) {
+    return value.strip().toLowerCase(Locale.ROOT);
+  }
+
+  Says of(Row row) {
+    String value = row.bare(field);
+    Says says = words.get(word(value));
+    if (says == null) {
+      String key =
+          (Standing.isFlag(Row.simplify(name)) || value.isBlank() ? name + ":" : "") + value;
+      throw new Misread(
+          Doubt.SHAPE,
+          row.line(),
+          ("column %s has %s, which does not plainly say whether the row is a payment. If it is one,"
+                  + " add %s; if no money moved, %s.%s If the column says nothing of that, add %s")
+              .formatted(
+                  Misread.show(name),
+                  Misread.show(value),
+                  medium.declare("statuses", key, "payment"),
+                  medium.declare("statuses", key, "none"),
+                  column == Column.OPERATION ? " It may also be update, delete or ignore." : "",
+                  medium.declare("columns", column, "")));
+    }
+    return says;
+  }
+}

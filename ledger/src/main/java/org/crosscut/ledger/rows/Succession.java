@@ -1,0 +1,27 @@
+package org.crosscut.ledger.rows;
+
+/** What becomes of a row whose name is already known, at a bank or within one file. */
+public enum Succession {
+  /** It says the same, and is left out. Its version is recorded if that is higher. */
+  REPEATED,
+  /** It takes the known row's place. */
+  CORRECTS,
+  /** Its version is lower, so it is left out. */
+  OUTDATED,
+  /** It says something else, and nothing says which is right. */
+  CONFLICTS;
+
+  /**
+   * @param same whether both have the same accounts, amount, day and standing as a payment
+   * @param corrects whether the row is an update or a delete, or its sender has said to correct
+   */
+  public static Succession of(boolean same, long knownVersion, long version, boolean corrects) {
+    if (same) {
+      return REPEATED;
+    }
+    if (version != Facts.NO_VERSION && version < knownVersion) {
+      return OUTDATED;
+    }
+    return version > knownVersion || corrects ? CORRECTS : CONFLICTS;
+  }
+}
