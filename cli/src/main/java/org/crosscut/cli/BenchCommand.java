@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.lab.bench.BulkBench;
+import org.crosscut.lab.bench.NameBench;
 import org.crosscut.lab.bench.Rig;
 import org.crosscut.lab.bench.RoundBench;
 import org.crosscut.lab.bench.StreamBench;
@@ -28,7 +29,8 @@ final class BenchCommand extends Action {
   private enum Kind {
     ROUND,
     STREAM,
-    BULK
+    BULK,
+    NAMES
   }
 
   @Parameters(
@@ -36,7 +38,8 @@ final class BenchCommand extends Action {
       description = {
         "round: the nightly round, over slow links.",
         "stream: live ingest and look-ups, during rounds and a leader's death.",
-        "bulk: loading a file into one bank with three voters."
+        "bulk: loading a file into one bank with three voters.",
+        "names: one voter's table of transaction ids, alone, as it grows."
       })
   private Kind kind;
 
@@ -71,6 +74,9 @@ final class BenchCommand extends Action {
           "stream: use this new cluster of bank0 to bank8, and kill no leader. It is left full of made-up transfers.")
   private @Nullable Path cluster;
 
+  @Option(names = "--names", paramLabel = "N", description = "names: how many; 24 bytes each.")
+  private long names = 100_000_000;
+
   @Override
   void run(Terminal terminal) throws IOException {
     long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
@@ -90,6 +96,7 @@ final class BenchCommand extends Action {
           }
         }
         case BULK -> new BulkBench(accounts, chosen).run(rig);
+        case NAMES -> NameBench.run(names, chosen, line -> terminal.print("%s", line));
       }
     }
   }

@@ -56,7 +56,7 @@ public final class BlockFile {
     return Envelope.version(sealedIndex(name, bytes));
   }
 
-  private static byte[] sealedIndex(String name, MemorySegment bytes) {
+  static byte[] sealedIndex(String name, MemorySegment bytes) {
     long end = bytes.byteSize() - Integer.BYTES;
     int length = new ByteReader(copy(name, bytes, end, bytes.byteSize())).readInt();
     return copy(name, bytes, end - length, end);

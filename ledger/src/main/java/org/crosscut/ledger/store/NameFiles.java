@@ -1,0 +1,153 @@
+package org.crosscut.ledger.store;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link NameTable}'s files, oldest first, and their merges. A search pays for each file, so
+ * neighbours of like size are joined. Large merges have a thread of their own, since they take a
+ * minute, in which small files would pile up.
+ */
+final class NameFiles implements AutoCloseable {
+  private static final int LEAST_INPUTS = 4;
+  private static final int MOST_INPUTS = 12;
+
+  /** No input has more than this share of a merge, so a record is rewritten only a few times. */
+  private static final double LARGEST_SHARE = 0.35;
+
+  /** In full memtables: 335 million records at the usual size, which need 8 GB to merge. */
+  private static final long LARGEST_FILE = 1280;
+
+  private static final long LARGEST_SMALL_MERGE = 40;
+
+  /** The inputs are neighbours. */
+  private record Merge(List<NameFile> inputs, long most, BitSet forgotten, boolean hasOldest) {}
+
+  private final Scratch scratch;
+  private final long unit;
+  private final Supplier<BitSet> forgotten;
+  private final List<Tidier> tidiers =
+      List.of(
+          new Tidier("name-merge-small", () -> tidy(false)),
+          new Tidier("name-merge-large", () -> tidy(true)));
+  private volatile boolean closed;
+
+  // Guarded by this.
+  private final List<NameFile> files = new ArrayList<>();
+  private final Set<NameFile> merging = new HashSet<>();
+
+  /**
+   * @param unit the records of a full memtable
+   * @param forgotten the bins, in a set that does not change afterwards
+   */
+  NameFiles(Scratch scratch, long unit, Supplier<BitSet> forgotten) {
+    this.scratch = scratch;
+    this.unit = unit;
+    this.forgotten = forgotten;
+  }
+
+  synchronized void add(NameFile newest) {
+    files.add(newest);
+  }
+
+  /** The files, oldest first. The same thread must release each. */
+  synchronized List<NameFile> hold() {
+    files.forEach(NameFile::hold);
+    return List.copyOf(files);
+  }
+
+  void wake() {
+    tidiers.forEach(Tidier::wake);
+  }
+
+  boolean isTidy() {
+    // Each wakes the other before it rests, so the first is asked again.
+    return tidiers.stream().allMatch(Tidier::isIdle) && tidiers.getFirst().isIdle();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    tidiers.forEach(Tidier::close);
+    List<NameFile> all = hold();
+    all.forEach(NameFile::release);
+    Tidier.attempt("delete names", () -> replace(all, List.of()));
+  }
+
+  private void tidy(boolean large) throws IOException {
+    for (Merge merge; !closed && (merge = claim(large)) != null; ) {
+      try {
+        replace(merge.inputs, merge.most == 0 ? List.of() : List.of(write(merge)));
+      } finally {
+        synchronized (this) {
+          merge.inputs.forEach(merging::remove);
+        }
+      }
+      wake();
+    }
+  }
+
+  /** The merge that removes a file, or half of one, for the least writing. */
+  private synchronized @Nullable Merge claim(boolean large) {
+    BitSet gone = forgotten.get();
+    Merge best = null;
+    for (int from = 0; from < files.size(); from++) {
+      long most = 0;
+      long weight = 0;
+      long largest = 0;
+      long bytes = 0;
+      for (int to = from; to < Math.min(files.size(), from + MOST_INPUTS); to++) {
+        NameFile file = files.get(to);
+        if (merging.contains(file)) break;
+        long needed = file.layout().needed(gone, from == 0);
+        most += needed;
+        weight += Math.max(unit, needed);
+        largest = Math.max(largest, Math.max(unit, needed));
+        bytes += (long) ((double) file.bytes() * needed / Math.max(1, file.records()));
+        int count = to + 1 - from;
+        boolean pays =
+            count == 1
+                ? 2 * needed <= file.records()
+                : count >= LEAST_INPUTS && largest <= LARGEST_SHARE * weight;
+        if (pays
+            && most <= LARGEST_FILE * unit
+            && large == most > LARGEST_SMALL_MERGE * unit
+            && (best == null || most * best.inputs.size() <= best.most * count)
+            && (most == 0 || scratch.hasRoomFor(bytes))) {
+          best = new Merge(List.copyOf(files.subList(from, to + 1)), most, gone, from == 0);
+        }
+      }
+    }
+    if (best != null) merging.addAll(best.inputs);
+    return best;
+  }
+
+  private NameFile write(Merge merge) throws IOException {
+    Int2LongOpenHashMap sizes = new Int2LongOpenHashMap();
+    for (NameFile input : merge.inputs) {
+      for (NameLayout.Bin bin : input.layout().bins()) {
+        if (bin.records() > 0) sizes.addTo(bin.number(), bin.records());
+      }
+    }
+    return scratch.checked(() -> {
+      NameMerge sorted =
+          new NameMerge(merge.inputs, merge.forgotten, merge.hasOldest, () -> closed);
+      return NameFile.write(scratch, sorted, merge.most, sizes);
+    });
+  }
+
+  private void replace(List<NameFile> old, List<NameFile> fresh) throws IOException {
+    synchronized (this) {
+      files.addAll(old.isEmpty() ? 0 : files.indexOf(old.getFirst()), fresh);
+      files.removeAll(old);
+    }
+    for (NameFile file : old) file.delete();
+  }
+}

@@ -1,0 +1,81 @@
+package org.crosscut.ledger.store;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+
+/**
+ * Some names that are sought in a {@link NameTable}, from its newest records to its oldest. They
+ * are in order, so each file is read from front to back. One thread at a time works on a search.
+ */
+final class NameSearch {
+  private final int[] indexes;
+  private final long[] leads;
+  private final int[] tails;
+  private final boolean[] settled;
+  private final ByteWriter finds = new ByteWriter();
+
+  private NameSearch(int[] highs, long[] lows, int[] indexes) {
+    this.indexes = indexes;
+    leads = new long[indexes.length];
+    tails = new int[indexes.length];
+    settled = new boolean[indexes.length];
+    for (int name = 0; name < indexes.length; name++) {
+      leads[name] = lows[indexes[name]];
+      tails[name] = highs[indexes[name]] & NameCursor.TAIL_MASK;
+    }
+  }
+
+  /** Divides the names among several searches, each of one stretch of every file. */
+  static List<NameSearch> divide(int[] highs, long[] lows, int count, int parts) {
+    long[] keys = new long[count];
+    Arrays.setAll(keys, index -> (lows[index] ^ Long.MIN_VALUE) & -1L << Integer.SIZE | index);
+    Arrays.sort(keys);
+    return IntStream.range(0, parts)
+        .mapToObj(part -> {
+          int from = (int) ((long) count * part / parts);
+          int[] indexes = new int[(int) ((long) count * (part + 1) / parts) - from];
+          Arrays.setAll(indexes, name -> (int) keys[from + name]);
+          return new NameSearch(highs, lows, indexes);
+        })
+        .toList();
+  }
+
+  int count() {
+    return indexes.length;
+  }
+
+  long lead(int name) {
+    return leads[name];
+  }
+
+  int tail(int name) {
+    return tails[name];
+  }
+
+  boolean isSettled(int name) {
+    return settled[name];
+  }
+
+  /** Takes the name's newest record. */
+  void settle(int name, int bin, byte[] value, int from, int to) {
+    settled[name] = true;
+    finds.writeInt(indexes[name]).writeInt(bin).writeByte(to - from).writeRaw(value, from, to);
+  }
+
+  void report(BitSet forgotten, NameTable.Finds listener) {
+    byte[] bytes = finds.toArray();
+    for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+      int index = in.readInt();
+      int bin = in.readInt();
+      int length = in.readByte();
+      if (!forgotten.get(bin)) {
+        listener.found(index, bin, bytes, in.position(), in.position() + length);
+      }
+      in.skip(length);
+    }
+  }
+}
