@@ -1,10 +1,14 @@
 package org.crosscut.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import org.crosscut.base.codec.UnsupportedFormat;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.exc.InvalidTypeIdException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The project's one JSON dialect: snake_case names, exact decimals, and no null fields. */
@@ -33,5 +37,32 @@ public final class Json {
   /** Throws Jackson's unchecked exceptions on malformed input. Unknown fields are ignored. */
   public static <T> T read(byte[] json, Class<T> type) {
     return MAPPER.readValue(json, type);
+  }
+
+  /**
+   * Reads what a node has stored. A node that left out a field would go on in another state than
+   * its peers, so a field that has been removed must be named in {@code @JsonIgnoreProperties}.
+   *
+   * @throws UnsupportedFormat for an unknown tag, field or constant
+   */
+  public static <T> T readStored(byte[] json, Class<T> type) {
+    try {
+      return MAPPER
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(json);
+    } catch (UnrecognizedPropertyException e) {
+      throw unknown(type, "field", e.getPropertyName());
+    } catch (InvalidTypeIdException e) {
+      throw e.getTypeId() == null ? e : unknown(type, "tag", e.getTypeId());
+    } catch (InvalidFormatException e) {
+      throw e.getTargetType().isEnum() ? unknown(type, "constant", e.getValue()) : e;
+    }
+  }
+
+  private static UnsupportedFormat unknown(Class<?> type, String kind, Object name) {
+    return UnsupportedFormat.newer(
+        "its %s has the %s \"%s\", which this release does not know"
+            .formatted(type.getSimpleName(), kind, name));
   }
 }

@@ -7,17 +7,17 @@ import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /** A round's entry in a bank's log. {@link BankState} says when each takes effect. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
 @JsonSubTypes({
-  @JsonSubTypes.Type(BankEvent.Joined.class),
-  @JsonSubTypes.Type(BankEvent.Prepared.class),
-  @JsonSubTypes.Type(BankEvent.Spending.class),
-  @JsonSubTypes.Type(BankEvent.Served.class),
-  @JsonSubTypes.Type(BankEvent.Closed.class),
-  @JsonSubTypes.Type(BankEvent.Missed.class),
-  @JsonSubTypes.Type(BankEvent.Lost.class),
-  @JsonSubTypes.Type(BankEvent.Doubted.class),
-  @JsonSubTypes.Type(BankEvent.LossAccepted.class)
+  @JsonSubTypes.Type(name = "Joined", value = BankEvent.Joined.class),
+  @JsonSubTypes.Type(name = "Prepared", value = BankEvent.Prepared.class),
+  @JsonSubTypes.Type(name = "Spending", value = BankEvent.Spending.class),
+  @JsonSubTypes.Type(name = "Served", value = BankEvent.Served.class),
+  @JsonSubTypes.Type(name = "Closed", value = BankEvent.Closed.class),
+  @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
+  @JsonSubTypes.Type(name = "Lost", value = BankEvent.Lost.class),
+  @JsonSubTypes.Type(name = "Doubted", value = BankEvent.Doubted.class),
+  @JsonSubTypes.Type(name = "LossAccepted", value = BankEvent.LossAccepted.class)
 })
 public sealed interface BankEvent {
   /**

@@ -48,7 +48,7 @@ public final class DryRun {
   }
 
   private static <T> T throughJson(T value, Class<T> type) {
-    return Json.read(Json.write(value), type);
+    return Json.readStored(Json.write(value), type);
   }
 
   /** Time stands still, so nothing is said twice and the run ends with the round. */

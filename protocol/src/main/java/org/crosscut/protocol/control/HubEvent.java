@@ -9,15 +9,15 @@ import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
 /** An entry in the hub's log. {@link HubState} says when each takes effect. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
 @JsonSubTypes({
-  @JsonSubTypes.Type(HubEvent.Requested.class),
-  @JsonSubTypes.Type(HubEvent.Retried.class),
-  @JsonSubTypes.Type(HubEvent.Spending.class),
-  @JsonSubTypes.Type(HubEvent.Published.class),
-  @JsonSubTypes.Type(HubEvent.Finished.class),
-  @JsonSubTypes.Type(HubEvent.Refused.class),
-  @JsonSubTypes.Type(HubEvent.CaughtUp.class)
+  @JsonSubTypes.Type(name = "Requested", value = HubEvent.Requested.class),
+  @JsonSubTypes.Type(name = "Retried", value = HubEvent.Retried.class),
+  @JsonSubTypes.Type(name = "Spending", value = HubEvent.Spending.class),
+  @JsonSubTypes.Type(name = "Published", value = HubEvent.Published.class),
+  @JsonSubTypes.Type(name = "Finished", value = HubEvent.Finished.class),
+  @JsonSubTypes.Type(name = "Refused", value = HubEvent.Refused.class),
+  @JsonSubTypes.Type(name = "CaughtUp", value = HubEvent.CaughtUp.class)
 })
 public sealed interface HubEvent {
   /**

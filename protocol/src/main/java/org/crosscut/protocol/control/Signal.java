@@ -6,17 +6,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A control message between sites. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
 @JsonSubTypes({
-  @JsonSubTypes.Type(Directive.class),
-  @JsonSubTypes.Type(Report.class),
-  @JsonSubTypes.Type(Signal.Ping.class),
-  @JsonSubTypes.Type(Signal.Claim.class),
-  @JsonSubTypes.Type(Signal.Fetch.class),
-  @JsonSubTypes.Type(Signal.Piece.class),
-  @JsonSubTypes.Type(Signal.Lacking.class),
-  @JsonSubTypes.Type(Signal.Mark.class),
-  @JsonSubTypes.Type(Signal.Retired.class)
+  @JsonSubTypes.Type(name = "Directive", value = Directive.class),
+  @JsonSubTypes.Type(name = "Report", value = Report.class),
+  @JsonSubTypes.Type(name = "Ping", value = Signal.Ping.class),
+  @JsonSubTypes.Type(name = "Claim", value = Signal.Claim.class),
+  @JsonSubTypes.Type(name = "Fetch", value = Signal.Fetch.class),
+  @JsonSubTypes.Type(name = "Piece", value = Signal.Piece.class),
+  @JsonSubTypes.Type(name = "Lacking", value = Signal.Lacking.class),
+  @JsonSubTypes.Type(name = "Mark", value = Signal.Mark.class),
+  @JsonSubTypes.Type(name = "Retired", value = Signal.Retired.class)
 })
 public sealed interface Signal
     permits Directive,

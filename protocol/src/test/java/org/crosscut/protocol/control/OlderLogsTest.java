@@ -62,6 +62,6 @@ class OlderLogsTest {
   }
 
   private static <T> T read(String json, Class<T> type) {
-    return Json.read(json.getBytes(UTF_8), type);
+    return Json.readStored(json.getBytes(UTF_8), type);
   }
 }

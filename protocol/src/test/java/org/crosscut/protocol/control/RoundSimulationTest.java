@@ -99,8 +99,8 @@ class RoundSimulationTest {
     HubState hub = simulation.hub.state;
     BankState bank = simulation.banks.getFirst().state;
     assertEquals(hub, run(7).hub.state);
-    assertEquals(hub, Json.read(Json.write(hub), HubState.class));
-    assertEquals(bank, Json.read(Json.write(bank), BankState.class));
+    assertEquals(hub, Json.readStored(Json.write(hub), HubState.class));
+    assertEquals(bank, Json.readStored(Json.write(bank), BankState.class));
   }
 
   private static Simulation run(long seed) {

@@ -24,9 +24,9 @@ class TrafficTest {
         {"readings": [{"site": 0, "tenure": 5, "counts": {"sent": [0, 30], "received": [0, 4]}},
                       {"site": 1, "tenure": 6, "counts": {"sent": [4, 0], "received": [30, 0]}}]}
         """;
-    Traffic traffic = Json.read(logged.getBytes(UTF_8), Traffic.class);
+    Traffic traffic = Json.readStored(logged.getBytes(UTF_8), Traffic.class);
     assertEquals(30, traffic.sentBy(0));
     assertEquals(34, traffic.total());
-    assertEquals(traffic, Json.read(Json.write(traffic), Traffic.class));
+    assertEquals(traffic, Json.readStored(Json.write(traffic), Traffic.class));
   }
 }

@@ -34,7 +34,7 @@ public final class RoundState<S extends SiteState> {
   }
 
   public static <E> E decode(byte[] bytes, Class<E> type) {
-    return Json.read(Envelope.open(EVENT, VERSION, bytes), type);
+    return Json.readStored(Envelope.open(EVENT, VERSION, bytes), type);
   }
 
   public S get() {
@@ -60,7 +60,7 @@ public final class RoundState<S extends SiteState> {
     set(
         folder == null
             ? empty
-            : Json.read(
+            : Json.readStored(
                 Envelope.open(FILE, VERSION, Files.readAllBytes(folder.resolve(FILE))), type));
   }
 }
