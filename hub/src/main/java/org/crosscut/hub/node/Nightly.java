@@ -8,14 +8,15 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.stream.Stream;
-import org.crosscut.protocol.control.HubState.Ended;
+import org.crosscut.protocol.control.Ended;
 import org.crosscut.site.NodeConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the scheduled round is due. It follows from the hub's log and the clock alone, so a new
  * leader neither repeats a night nor skips one. A round that is dated in the future ran under a
- * wrong clock, and counts for no night, nor do those before it. Nor does one that a hub which had
- * lost its data only heard of: it may be of any night, and the hub lacks its clustering.
+ * wrong clock, and counts for no night, nor do those before it. Nor does one whose time the hub
+ * does not know.
  */
 record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
   /** By which the clocks of two leaders may differ without a night being repeated. */
@@ -54,20 +55,17 @@ record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
     Instant future = now.plus(SKEW);
     List<Ended> tonight =
         ended.reversed().stream()
-            .filter(round -> !isHearsay(round))
-            .takeWhile(round ->
-                !round.requestedAt().isBefore(slot) && round.requestedAt().isBefore(future))
+            .filter(round -> round.requestedAt() != null)
+            .takeWhile(round -> isBetween(round.requestedAt(), slot, future))
             .toList();
     if (tonight.stream().anyMatch(round -> round.refusal() == null)) {
       return false;
     }
-    return tonight.isEmpty()
-        || tonight.getFirst().endedAt().isAfter(future)
-        || !now.isBefore(tonight.getFirst().endedAt().plus(retryAfter));
+    Instant last = tonight.isEmpty() ? null : tonight.getFirst().endedAt();
+    return last == null || last.isAfter(future) || !now.isBefore(last.plus(retryAfter));
   }
 
-  /** Such a round bears the moment at which the hub heard of it as both of its times. */
-  private static boolean isHearsay(Ended round) {
-    return round.refusal() == null && round.requestedAt().equals(round.endedAt());
+  private static boolean isBetween(@Nullable Instant time, Instant from, Instant before) {
+    return time != null && !time.isBefore(from) && time.isBefore(before);
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.hub.node;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -13,6 +14,7 @@ import org.crosscut.base.codec.Sha256;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
+import org.crosscut.protocol.control.Ended;
 import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
@@ -56,10 +58,10 @@ final class RoundDesk {
       String state,
       @Nullable String reason,
       @Nullable String stage,
-      Instant requestedAt,
+      @Nullable Instant requestedAt,
       String requestedBy,
       @Nullable Instant endedAt) {
-    static Standing of(HubState.Ended round) {
+    static Standing of(Ended round) {
       String state = round.refusal() == null ? "published" : "refused";
       return new Standing(
           round.round(),
@@ -67,7 +69,7 @@ final class RoundDesk {
           round.refusal(),
           null,
           round.requestedAt(),
-          round.requestedBy(),
+          Objects.requireNonNullElse(round.requestedBy(), "unknown"),
           round.endedAt());
     }
   }
@@ -224,8 +226,7 @@ final class RoundDesk {
       throw new CatchingUp();
     }
     Stream<Standing> current = Optional.ofNullable(state.current()).map(this::standing).stream();
-    Stream<HubState.Ended> known =
-        state.ended().reversed().stream().filter(round -> !round.forgotten());
+    Stream<Ended> known = state.ended().reversed().stream().filter(round -> !round.forgotten());
     return Stream.concat(current, known.map(Standing::of)).toList();
   }
 
@@ -242,7 +243,7 @@ final class RoundDesk {
     if (found.isEmpty() && behind) {
       throw new CatchingUp();
     }
-    Optional<HubState.Ended> unconfirmed =
+    Optional<Ended> unconfirmed =
         voter.state().unconfirmed().filter(round -> Long.toString(round.round()).equals(id));
     if (found.isEmpty() && unconfirmed.isPresent()) {
       throw new Unavailable(UNCONFIRMED.formatted(id, unconfirmed.get().refusal()));
@@ -250,8 +251,8 @@ final class RoundDesk {
     boolean forgotten =
         voter.state().ended().stream()
             .anyMatch(round -> round.forgotten() && Long.toString(round.round()).equals(id));
-    return found.orElseThrow(() ->
-        new ApiError(404, forgotten ? HubState.FORGOTTEN : "the hub remembers no round " + id));
+    return found.orElseThrow(
+        () -> new ApiError(404, forgotten ? Ended.FORGOTTEN : "the hub remembers no round " + id));
   }
 
   private Standing standing(HubState.Current round) {
@@ -259,7 +260,7 @@ final class RoundDesk {
     Optional<HubEvent.Refused> verdict = jury.verdict(id);
     if (verdict.isPresent()) {
       return Standing.of(
-          new HubState.Ended(
+          new Ended(
               id,
               round.requestedAt(),
               round.requestedBy(),

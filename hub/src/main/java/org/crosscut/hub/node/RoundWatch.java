@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.crosscut.protocol.control.Ended;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -60,7 +61,7 @@ final class RoundWatch {
         .watch("round", () -> voter.state().exhausted().map(RoundWatch::trouble));
   }
 
-  private static String trouble(HubState.Ended round) {
+  private static String trouble(Ended round) {
     return "round %d was refused: %s. Mend that, and run a round"
         .formatted(round.round(), round.refusal());
   }
@@ -92,12 +93,13 @@ final class RoundWatch {
 
   private static List<AuditEntry> steps(HubState state) {
     List<AuditEntry> steps = new ArrayList<>();
-    for (HubState.Ended round : state.ended()) {
-      if (round.forgotten()) continue;
-      Action end = round.refusal() == null ? Action.ROUND_PUBLISHED : Action.ROUND_REFUSED;
+    for (Ended round : state.ended()) {
       String by = round.requestedBy();
-      steps.add(began(round.requestedAt(), by, round.round()));
-      steps.add(AuditEntry.ofRound(round.endedAt(), end, by, round.round(), round.refusal()));
+      if (round.forgotten() || by == null) continue;
+      Action end = round.refusal() == null ? Action.ROUND_PUBLISHED : Action.ROUND_REFUSED;
+      Instant endedAt = Objects.requireNonNull(round.endedAt());
+      steps.add(began(Objects.requireNonNull(round.requestedAt()), by, round.round()));
+      steps.add(AuditEntry.ofRound(endedAt, end, by, round.round(), round.refusal()));
     }
     HubState.Current running = state.current();
     if (running != null) {

@@ -11,6 +11,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.base.files.Disk;
+import org.crosscut.protocol.control.Ended;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Voter;
@@ -48,11 +49,11 @@ final class Scheduler {
   }
 
   /** One refusal may be bad luck. Whatever refuses the retry as well needs an operator. */
-  static Optional<String> failing(List<HubState.Ended> ended) {
-    List<HubState.Ended> refused =
+  static Optional<String> failing(List<Ended> ended) {
+    List<Ended> refused =
         ended.reversed().stream()
             .takeWhile(round -> round.refusal() != null)
-            .filter(round -> round.requestedBy().equals(BY))
+            .filter(round -> BY.equals(round.requestedBy()))
             .limit(2)
             .toList();
     return refused.size() < 2

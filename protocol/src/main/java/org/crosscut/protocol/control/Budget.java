@@ -52,8 +52,9 @@ record Budget(List<String> banks, Tally tally) {
       return running.ageMillis();
     }
     Instant began = round.requestedAt().minusMillis(HEAD_START_MILLIS);
-    if (!state.ended().isEmpty() && state.ended().getLast().endedAt().isAfter(began)) {
-      began = state.ended().getLast().endedAt();
+    Instant lastEnd = state.ended().isEmpty() ? null : state.ended().getLast().endedAt();
+    if (lastEnd != null && lastEnd.isAfter(began)) {
+      began = lastEnd;
     }
     return Math.max(0, Duration.between(began, now).toMillis());
   }

@@ -48,13 +48,6 @@ public record HubState(
           Attempts.together(0),
           Reserved.NONE);
 
-  /** Stands for the reason of a round whose end the banks cannot tell either. */
-  public static final String FORGOTTEN =
-      "the hub's data was lost or restored, and it has no record of how this round ended";
-
-  static final String BROKEN_OFF =
-      "the hub's data was lost or restored, and no bank serves this round";
-
   private static final int ENDED_ROUNDS_KEPT = 1000;
 
   /** Checkpoints from when sites only ever began together do not list their attempts. */
@@ -81,49 +74,11 @@ public record HubState(
       @Nullable String key,
       @Nullable String overrule) {}
 
-  /**
-   * A round that is over: published, unless it has a reason for its refusal.
-   *
-   * @param unconfirmed whether that refusal holds only if the banks say that it was not published
-   */
-  public record Ended(
-      long round,
-      Instant requestedAt,
-      String requestedBy,
-      Instant endedAt,
-      @Nullable String refusal,
-      @Nullable String key,
-      boolean unconfirmed) {
-    public Ended(
-        long round,
-        Instant requestedAt,
-        String requestedBy,
-        Instant endedAt,
-        @Nullable String refusal) {
-      this(round, requestedAt, requestedBy, endedAt, refusal, null, false);
-    }
-
-    /** Whether nobody knows how it ended. It may have been published. */
-    public boolean forgotten() {
-      return unconfirmed || FORGOTTEN.equals(refusal);
-    }
-
-    /**
-     * With what the banks know of it. A publication displaces any ending, since a bank whose own
-     * data was old may have confirmed a refusal.
-     */
-    private Ended as(@Nullable Boolean published) {
-      if (published == null || !(published || forgotten())) return this;
-      String reason = published ? null : unconfirmed ? refusal : BROKEN_OFF;
-      return new Ended(round, requestedAt, requestedBy, endedAt, reason, key, false);
-    }
-  }
-
   /** The round that a request with this key opened, if it is remembered. */
   public Optional<Long> roundOf(String key) {
     return current != null && key.equals(current.key)
         ? Optional.of(attempt.round())
-        : ended.stream().filter(round -> key.equals(round.key)).map(Ended::round).findFirst();
+        : ended.stream().filter(round -> key.equals(round.key())).map(Ended::round).findFirst();
   }
 
   /** The round that has been neither committed nor refused. */
@@ -162,20 +117,20 @@ public record HubState(
   boolean denies(long round) {
     return current == null
         && round > latestAttempt().round()
-        && ended.stream().anyMatch(each -> each.round == round && each.refusal != null);
+        && ended.stream().anyMatch(each -> each.round() == round && each.refusal() != null);
   }
 
   /** Whether a round was refused since the last publication. */
   public boolean refusedSincePublication() {
-    return !ended.isEmpty() && ended.getLast().round > latestAttempt().round();
+    return !ended.isEmpty() && ended.getLast().round() > latestAttempt().round();
   }
 
   /** The newest round that has used up its attempts since the last publication. */
   public Optional<Ended> exhausted() {
     return ended.reversed().stream()
-        .takeWhile(round -> round.refusal != null && round.round > latestAttempt().round())
+        .takeWhile(round -> round.refusal() != null && round.round() > latestAttempt().round())
         .filter(round ->
-            String.valueOf(round.refusal)
+            String.valueOf(round.refusal())
                 .startsWith(Coordinator.MOST_ATTEMPTS + " attempts failed"))
         .findFirst();
   }
@@ -236,22 +191,23 @@ public record HubState(
   }
 
   private HubState caughtUp(HubEvent.CaughtUp e) {
-    String ending = e.published() == null ? FORGOTTEN : e.published() ? null : BROKEN_OFF;
+    String ending =
+        e.published() == null ? Ended.FORGOTTEN : e.published() ? null : Ended.BROKEN_OFF;
     String refusal =
-        open().isEmpty() ? null : e.attempt().round() == attempt.round() ? ending : FORGOTTEN;
+        open().isEmpty() ? null : e.attempt().round() == attempt.round() ? ending : Ended.FORGOTTEN;
     HubState idle = current == null ? this : end(current, e.at(), refusal, false, clusterings);
     AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
     List<Ended> history =
         newest.round() == attempt.round()
             ? idle.endedAs(e.attempt().round(), e.published())
-            : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), ending));
+            : idle.endedWith(Ended.heardOf(newest.round(), ending));
     long beyond = Math.max(version, e.version()) + 1;
     Attempts all = Attempts.together(newest.number());
     return new HubState(beyond, newest, all, null, history, clusterings, publishedBy, reserved);
   }
 
   private List<Ended> endedAs(long round, @Nullable Boolean published) {
-    return ended.stream().map(old -> old.round == round ? old.as(published) : old).toList();
+    return ended.stream().map(old -> old.round() == round ? old.as(published) : old).toList();
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {

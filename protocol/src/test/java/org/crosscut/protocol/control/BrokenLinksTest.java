@@ -40,7 +40,7 @@ class BrokenLinksTest {
     world.time.runFor(Timing.OUTAGE_MILLIS + 500);
     assertEquals(
         List.of("cannot reach bank0"),
-        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+        world.hub.state.ended().stream().map(Ended::refusal).toList());
   }
 
   @Test
@@ -51,7 +51,7 @@ class BrokenLinksTest {
     world.time.runFor(15_000);
     assertEquals(
         List.of("cannot reach bank0"),
-        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+        world.hub.state.ended().stream().map(Ended::refusal).toList());
   }
 
   /** In a large round the hub's voters wait 5 s before they elect. */
@@ -67,7 +67,7 @@ class BrokenLinksTest {
     world.time.runFor(15_000 - lostAtMillis);
     assertEquals(
         List.of("cannot reach bank0"),
-        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+        world.hub.state.ended().stream().map(Ended::refusal).toList());
   }
 
   @Test

@@ -149,7 +149,7 @@ final class Invariants {
   void afterCommit() {
     world.hub.state.latest().ifPresent(this::published);
     world.banks.forEach(this::neverPartial);
-    List<HubState.Ended> ended = world.hub.state.ended();
+    List<Ended> ended = world.hub.state.ended();
     assertTrue(
         ended.isEmpty() || !SimulatedHub.MIXED.equals(ended.getLast().refusal()),
         "RefusalsAreTrue");
@@ -237,7 +237,7 @@ final class Invariants {
       assertTrue(!knows || world.site(site).stale(), "StaleWithinTenSeconds");
     }
     world.hub.state.latest().filter(Clustering::finished).ifPresent(this::servedOrStale);
-    List<HubState.Ended> ended = world.hub.state.ended();
+    List<Ended> ended = world.hub.state.ended();
     if (!ended.isEmpty()
         && ended.getLast().refusal() != null
         && world.hub.state.current() == null) {

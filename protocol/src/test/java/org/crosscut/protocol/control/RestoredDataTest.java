@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,24 @@ class RestoredDataTest {
     assertPublishes(world, 3);
   }
 
+  @Test
+  void aRebuiltHubInventsNoTimes() {
+    Simulation world = afterRounds(1, 1);
+    world.hub.request();
+    world.time.runFor(500);
+    world.hub.restore(HubState.EMPTY);
+    world.time.runFor(5_000);
+
+    assertEquals(Ended.heardOf(2, Ended.BROKEN_OFF), world.hub.state.ended().getLast());
+  }
+
+  @Test
+  void theTimesThatAnEarlierReleaseInventedAreDropped() {
+    Instant heard = Instant.parse("2026-01-02T08:00:00Z");
+
+    assertEquals(Ended.heardOf(2, null), new Ended(2, heard, "unknown", heard, null));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRoundThatALostHubHadOpenIsRefusedOnlyIfNoBankCanBeServingIt(boolean aBankIsOut) {
@@ -38,13 +57,12 @@ class RestoredDataTest {
     world.hub.restore(HubState.EMPTY);
     world.time.runFor(9_000);
     assertEquals(
-        aBankIsOut ? HubState.FORGOTTEN : HubState.BROKEN_OFF,
+        aBankIsOut ? Ended.FORGOTTEN : Ended.BROKEN_OFF,
         world.hub.state.ended().getLast().refusal());
     world.cutSince[0] = -1;
     world.time.runFor(3_000);
     assertEquals(
-        List.of(HubState.BROKEN_OFF),
-        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+        List.of(Ended.BROKEN_OFF), world.hub.state.ended().stream().map(Ended::refusal).toList());
     assertPublishes(world, 2);
   }
 
@@ -73,7 +91,7 @@ class RestoredDataTest {
 
   @Test
   void norDoesOneThatWasNotOverruled() {
-    for (HubState.Ended round : restoredInMidRoundAndCutOff(null).hub.state.ended()) {
+    for (Ended round : restoredInMidRoundAndCutOff(null).hub.state.ended()) {
       assertTrue(round.refusal() == null || round.forgotten());
     }
   }
@@ -92,7 +110,7 @@ class RestoredDataTest {
     assertEquals(hearsABank, world.hub.state.unconfirmed().isEmpty());
     Arrays.fill(world.cutSince, -1);
     world.time.runFor(3_000);
-    HubState.Ended round = world.hub.state.ended().getLast();
+    Ended round = world.hub.state.ended().getLast();
     assertFalse(round.forgotten());
     assertTrue(String.valueOf(round.refusal()).startsWith("cannot reach"), round.refusal());
     assertPublishes(world, 2);
@@ -120,7 +138,7 @@ class RestoredDataTest {
       for (int second = 0; second < 40; second++) {
         if (second == 30) Arrays.fill(world.cutSince, -1);
         world.time.runFor(1000);
-        for (HubState.Ended round : world.hub.state.ended()) {
+        for (Ended round : world.hub.state.ended()) {
           assertTrue(round.refusal() == null || round.forgotten(), "seed " + seed);
         }
       }

@@ -40,7 +40,7 @@ class RoundSimulationTest {
     List<String> refusals =
         ends.stream()
             .flatMap(state -> state.ended().stream())
-            .map(HubState.Ended::refusal)
+            .map(Ended::refusal)
             .filter(Objects::nonNull)
             .toList();
     assertTrue(refusals.stream().anyMatch(reason -> reason.startsWith("cannot reach")));

@@ -26,7 +26,7 @@ class TakeoverTest {
     world.time.runFor(4_500);
     assertEquals(
         List.of("cannot reach bank0"),
-        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+        world.hub.state.ended().stream().map(Ended::refusal).toList());
   }
 
   @ParameterizedTest

@@ -45,8 +45,10 @@ final class LinkCount {
   /** Records the bytes of a round that has ended, published or not. */
   void ended(int round, JsonNode standing) {
     Span seen = seenRunning.remove(round);
-    Instant from = Instant.parse(standing.path("requested_at").asString());
-    Instant until = Instant.parse(standing.path("ended_at").asString());
+    // A hub that has only heard of the round has no times, which then count as wrong ones.
+    String never = Instant.EPOCH.toString();
+    Instant from = Instant.parse(standing.path("requested_at").asString(never));
+    Instant until = Instant.parse(standing.path("ended_at").asString(never));
     Span span =
         isTrue(from) && isTrue(until) ? new Span(from.toEpochMilli(), until.toEpochMilli()) : seen;
     if (span == null || cluster.file().link() == null) {

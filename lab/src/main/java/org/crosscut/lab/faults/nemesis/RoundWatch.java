@@ -30,7 +30,8 @@ record RoundWatch(SiteClient hub) {
         PATIENCE,
         () -> {
           JsonNode newest = standing();
-          long over = newest.path("id").asLong(0) - (newest.has("ended_at") ? 0 : 1);
+          boolean running = newest.path("state").asString("running").equals("running");
+          long over = newest.path("id").asLong(0) - (running ? 1 : 0);
           return over >= Math.max(1, round);
         });
   }

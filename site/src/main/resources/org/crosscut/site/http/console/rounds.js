@@ -42,7 +42,7 @@ export async function roundsPage(view) {
     [
       { title: 'Round', cell: (round) => String(round.id) },
       { title: 'State', cell: (round) => tag(round.state) },
-      { title: 'Asked for', cell: (round) => moment(round.requested_at) },
+      { title: 'Asked for', cell: (round) => round.requested_at && moment(round.requested_at) },
       { title: 'By', cell: (round) => round.requested_by },
       { title: 'Took', numeric: true, cell: duration },
       { title: 'Result', cell: (round) => outcome(view, round) },
