@@ -1,5 +1,8 @@
 # Sending groups instead of pairs
 
+Groups [were removed](#why-they-were-removed) in 0.5. Their last commit is 70aaa7d4, where `docs/groups.md` describes them.
+
+
 A sparsifier is made of real edges: the hub sees 37% of the pairs of an ordinary graph, under
 pseudonyms. We raced a round in which each bank first joins its accounts into groups of at least G.
 The hope was 6 bytes a vertex, half the round time, 95% of rings, and no pair leaving a bank.
@@ -144,3 +147,28 @@ With G = 1, every message and label has the same hash with and without this work
 `GroupsTest` measures 1 ± ε on the graph of groups, and covers several workers a site, broken
 attempts, islands, candidates and lasting ids. Two hard graphs passed `crosscut table` on real
 processes, one with three nodes a site. The fault test has not been run with groups.
+
+## Why they were removed
+
+Three rounds of mending (turns among the banks, a rival partition, a verdict on accounts) grew groups to about 1,900 lines, and did not make
+them sound. These are rounds in one process at 70aaa7d4, with three banks and G from 2 to 8, on 1,000 small hard graphs:
+
+| | Refused | Of those, sound | Published with a bound broken | A bound that `central` kept |
+|---|--:|--:|--:|--:|
+| With groups | 91 | 57 | 50 | 30 |
+| Without | 0 | 0 | 29 | 6 |
+
+On large graphs they refused 10 of 66 rounds, against none. They also voided 1 ± ε for any vector that is not constant on groups. In return
+they saved about a third of the bytes, of which a full-size round uses 18% of its bound. And they were in the way: every step of the solver
+carried a number of accounts for each vertex, which was 1 in any other round.
+
+What is lost is the only way to show the hub fewer real pairs. Someone may have chosen groups for that, so the choices for an old request were:
+
+| Option | Why not |
+|---|---|
+| Ignore `group_size` | The hub would see what the user had chosen to hide, in silence |
+| Drop the field, so that it is refused as unknown | Gives no reason, and breaks clients that send 1, as 0.4's own did |
+| Drop it from the logged round too | Logs are read leniently, so a round that 0.4 had begun would go on without groups |
+
+So a request is refused with the reason, and `RoundSpec` keeps the logged number only to refuse it. Each bank does that itself, before it reads
+a pair. Schedules and policies never had the setting. Manifests keep `group_size`, and `verify` still skips such a clustering's sparsifier.

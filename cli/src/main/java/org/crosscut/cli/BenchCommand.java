@@ -75,7 +75,7 @@ final class BenchCommand extends Action {
   void run(Terminal terminal) throws IOException {
     long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
     terminal.print("seed: %d", chosen);
-    RoundRequest round = new RoundRequest(k, null, chosen, null, null);
+    RoundRequest round = new RoundRequest(k, null, chosen, null);
     Duration phase = Duration.ofSeconds(phaseSeconds);
     try (Rig rig = new Rig(terminal, line -> terminal.print("%s", line))) {
       switch (kind) {

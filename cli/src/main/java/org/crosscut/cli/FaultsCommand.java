@@ -137,9 +137,6 @@ final class FaultsCommand extends Action {
   @Option(names = "--k", description = "Clusters, planted and sought.")
   private int k = 30;
 
-  @Option(names = "--group-size", paramLabel = "G", description = "Of every round.")
-  private int groupSize = 1;
-
   @Option(names = "--seed", description = "Default: a fresh one, which is printed.")
   private @Nullable Long seed;
 
@@ -207,6 +204,6 @@ final class FaultsCommand extends Action {
   }
 
   private Plan plan(long chosenSeed, List<String> names) {
-    return new Plan(chosenSeed, names, accounts, k, transfersASecond, groupSize);
+    return new Plan(chosenSeed, names, accounts, k, transfersASecond);
   }
 }

@@ -28,16 +28,14 @@ final class RoundFlags {
       description = "multilevel (the default), or textbook, which needs n x k numbers.")
   private Method method = Method.MULTILEVEL;
 
-  @Option(
-      names = "--group-size",
-      paramLabel = "G",
-      description = "Banks send the hub groups of about G accounts, from 1 to 8. Default: 1.")
+  /** Known only so that it is refused with the upgrade step. */
+  @Option(names = "--group-size", hidden = true)
   private int groupSize = 1;
 
   /** The request, checked by the hub's own rules so that a mistake shows before any work. */
   RoundRequest request() {
-    RoundSpec checked =
-        new RoundSpec(0, k, epsilon, 0, method, groupSize, List.of(), false, Weighting.AMOUNT);
-    return new RoundRequest(checked.k(), epsilon, seed, method.toString(), groupSize);
+    RoundSpec.checkNoGroups(groupSize);
+    RoundSpec checked = new RoundSpec(0, k, epsilon, 0, method, List.of(), false, Weighting.AMOUNT);
+    return new RoundRequest(checked.k(), epsilon, seed, method.toString());
   }
 }

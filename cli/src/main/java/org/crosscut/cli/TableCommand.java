@@ -53,9 +53,6 @@ final class TableCommand extends Action {
   @Option(names = "--method", paramLabel = "METHOD", description = "multilevel or textbook.")
   private Method method = Method.MULTILEVEL;
 
-  @Option(names = "--group-size", paramLabel = "G", description = "As for 'round'.")
-  private int groupSize = 1;
-
   @Option(names = "--mirrors", paramLabel = "WHICH", description = "with, without or both.")
   private Mirrors mirrors = Mirrors.BOTH;
 
@@ -69,9 +66,8 @@ final class TableCommand extends Action {
   void run(Terminal terminal) throws IOException {
     int clusters = k == null ? HardGraph.k(accounts) : k;
     RoundSpec checked =
-        new RoundSpec(
-            0, clusters, epsilon, seed, method, groupSize, List.of(), true, Weighting.AMOUNT);
-    RoundRequest round = new RoundRequest(checked.k(), epsilon, seed, method.toString(), groupSize);
+        new RoundSpec(0, clusters, epsilon, seed, method, List.of(), true, Weighting.AMOUNT);
+    RoundRequest round = new RoundRequest(checked.k(), epsilon, seed, method.toString());
     TableRun table = new TableRun(accounts, seed, round, nodesPerSite, keep, terminal);
     Row.heading().forEach(line -> terminal.print("%s", line));
     List<Row> rows = new ArrayList<>();

@@ -78,6 +78,7 @@ class MistakesTest {
         input, "from_bank,from_account,to_bank,to_account,amount\na,1,b,2,\"1,234\"\n");
     refuse("k must be", "run", input, "--k", 0, "--out", out);
     refuse("epsilon must be", "run", input, "--k", 2, "--epsilon", 1, "--out", out);
+    refuse("groups were removed", "run", input, "--k", 2, "--group-size", 4, "--out", out);
     refuse("line 2", "run", input, "--k", 2, "--out", out, "--all-banks");
     refuse(
         "without --bank",

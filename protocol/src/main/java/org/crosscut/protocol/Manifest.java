@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a published clustering says about itself, as HTTP and {@code clustering.json} give it.
  *
+ * @param groupSize above 1 only in a clustering that a release before 0.5 made with groups
  * @param cuts by bank
  * @param errors by bank: the sparsifier's error, and which part of it was measured
  * @param solver absent for the textbook method, and from the clusterings of earlier releases

@@ -2,15 +2,14 @@ package org.crosscut.protocol;
 
 import java.util.List;
 import org.crosscut.base.Method;
+import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
 
 /**
  * What a round was asked to do. The same for all its attempts, at every site.
  *
- * @param groupSize the least size that banks aim at for the groups of accounts that the hub sees.
- *     Groups save bytes between sites and the hub's memory. The default is 1, since they make no
- *     round faster and break the Quality promise more often. Raise it where links are slow or the
- *     hub is small (journal/groups.md).
+ * @param groupSize 1, except in a round with groups that a release before 0.5 has logged. Such a
+ *     round is read, and {@linkplain #checkRunnable never run}.
  * @param banks the members; a bank's site number is its place here, and the hub's is their count
  * @param audit whether sites keep what is needed to name the merged graph again
  * @param weights what a pair's transfers add up to
@@ -28,8 +27,10 @@ public record RoundSpec(
   public static final double DEFAULT_EPSILON = 0.5;
   public static final int MOST_CLUSTERS = 1 << 16;
 
-  /** Larger groups break the Quality promise on some of the hard graphs. */
-  public static final int LARGEST_GROUP_SIZE = 8;
+  private static final String NO_GROUPS =
+      "groups were removed in release 0.5, and without them the hub sees a sample of real pairs,"
+          + " under pseudonyms. Once the banks accept that, ask again without --group-size or"
+          + " group_size";
 
   /** The Traffic promise's allowance for each bank, whatever the size of the graph. */
   public static final long OVERHEAD_BYTES_A_BANK = 128 << 10;
@@ -44,11 +45,29 @@ public record RoundSpec(
     if (!(epsilon >= 0.1 && epsilon < 1)) {
       throw new IllegalArgumentException("epsilon must be from 0.1 to below 1, got " + epsilon);
     }
-    if (groupSize < 1 || groupSize > LARGEST_GROUP_SIZE) {
-      throw new IllegalArgumentException(
-          "the group size must be from 1 to " + LARGEST_GROUP_SIZE + ", got " + groupSize);
-    }
     banks = List.copyOf(banks);
+  }
+
+  public RoundSpec(
+      long round,
+      int k,
+      double epsilon,
+      long seed,
+      Method method,
+      List<String> banks,
+      boolean audit,
+      Weighting weights) {
+    this(round, k, epsilon, seed, method, 1, banks, audit, weights);
+  }
+
+  /** Throws {@link IllegalArgumentException}, with the upgrade step, if a user asks for groups. */
+  public static void checkNoGroups(int groupSize) {
+    if (groupSize != 1) throw new IllegalArgumentException(NO_GROUPS);
+  }
+
+  /** Refuses a round with groups: run without them, it would show the hub more than was asked. */
+  public void checkRunnable() {
+    if (groupSize > 1) throw new Refusal(NO_GROUPS);
   }
 
   /** The hub's site number. */
@@ -70,10 +89,5 @@ public record RoundSpec(
   public RoundSpec auditedOnlyIf(boolean allowed) {
     return new RoundSpec(
         round, k, epsilon, seed, method, groupSize, banks, audit && allowed, weights);
-  }
-
-  /** Whether the hub's vertices are groups of accounts. */
-  public boolean hasGroups() {
-    return groupSize > 1;
   }
 }

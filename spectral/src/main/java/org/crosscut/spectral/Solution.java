@@ -1,6 +1,5 @@
 package org.crosscut.spectral;
 
-import java.util.Optional;
 import org.crosscut.spectral.refine.Bar;
 
 /**
@@ -11,27 +10,15 @@ import org.crosscut.spectral.refine.Bar;
  * @param weakClusters those that the default method cannot tell from a cut through noise
  * @param sketched whether its first draft was so doubtful that it made one from a spectral sketch
  * @param bar what another partition must reach to be published in its place
- * @param rival where vertices are groups, a partition that may yet prove better on accounts
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Solution(
-    int[] label,
-    int islands,
-    int weakClusters,
-    boolean sketched,
-    Bar bar,
-    Optional<Solution> rival) {
-  /** One that has no rival. */
-  public Solution(int[] label, int islands, int weakClusters, boolean sketched, Bar bar) {
-    this(label, islands, weakClusters, sketched, bar, Optional.empty());
-  }
-
+public record Solution(int[] label, int islands, int weakClusters, boolean sketched, Bar bar) {
   /** A solution that was not tested. */
   public Solution(int[] label, int islands) {
     this(label, islands, 0, false, Bar.NONE);
   }
 
   public Solution relabelled(int[] other) {
-    return new Solution(other, islands, weakClusters, sketched, bar, rival);
+    return new Solution(other, islands, weakClusters, sketched, bar);
   }
 }

@@ -1,13 +1,10 @@
 package org.crosscut.spectral;
 
-import org.crosscut.base.Indices;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Tables;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.multilevel.Multilevel;
@@ -28,17 +25,13 @@ public final class Solver {
   /**
    * Sets the islands aside, and puts all other vertices in exactly k non-empty clusters. Where that
    * is impossible, throws {@link Refusal} on every rank. Collective.
-   *
-   * @param accounts for each owned vertex, the accounts that it stands for
    */
-  public static Solution solve(
-      Graph graph, int[] accounts, int k, Method method, long seed, Progress progress) {
-    return solve(
-        graph, islands(graph, accounts, k, progress), accounts, k, method, seed, false, progress);
+  public static Solution solve(Graph graph, int k, Method method, long seed, Progress progress) {
+    return solve(graph, islands(graph, k, progress), k, method, seed, false, progress);
   }
 
   /** Refuses an empty graph. Collective. */
-  public static Islands islands(Graph graph, int[] accounts, int k, Progress progress) {
+  public static Islands islands(Graph graph, int k, Progress progress) {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, got " + k);
     }
@@ -46,7 +39,7 @@ public final class Solver {
       throw new Refusal("there is nothing to cluster: no pair of accounts has a positive weight");
     }
     progress.stage("components");
-    return Islands.split(graph, accounts, k);
+    return Islands.split(graph, k);
   }
 
   /**
@@ -57,14 +50,13 @@ public final class Solver {
   public static Solution solve(
       Graph graph,
       Islands islands,
-      int[] accounts,
       int k,
       Method method,
       long seed,
       boolean sampled,
       Progress progress) {
     if (islands.clusteredVertices() < k) {
-      throw new Refusal(whyTooFew(graph, accounts, islands, k));
+      throw new Refusal(whyTooFew(graph, islands, k));
     }
     int[] island = islands.number();
     Solution solution;
@@ -77,10 +69,10 @@ public final class Solver {
               islands.apart(graph, rest -> SpectralClustering.textbook(rest, k, seed)),
               islands.count());
     } else {
-      solution = Multilevel.cluster(graph, accounts, islands, k, seed, sampled, progress);
+      solution = Multilevel.cluster(graph, islands, k, seed, sampled, progress);
     }
     labelIslands(solution.label(), island, k);
-    solution.rival().ifPresent(rival -> labelIslands(rival.label(), island, k));
+
     return solution;
   }
 
@@ -95,15 +87,9 @@ public final class Solver {
         });
   }
 
-  /** Collective. */
-  private static String whyTooFew(Graph graph, int[] accounts, Islands islands, int k) {
-    int[] clustered = Indices.where(graph.owned(), v -> islands.number()[v] < 0);
-    long left = Collectives.sum(graph.team(), Indices.sum(Tables.select(accounts, clustered)));
-    long vertices = Collectives.sum(graph.team(), Indices.sum(accounts));
-    if (left >= k) {
-      return "the %s accounts to cluster lie in %s groups, fewer than k = %s; use smaller groups"
-          .formatted(left, islands.clusteredVertices(), k);
-    }
+  private static String whyTooFew(Graph graph, Islands islands, int k) {
+    long left = islands.clusteredVertices();
+    long vertices = graph.partition().total();
     if (islands.count() == 0) {
       return "k = " + k + " is more than the graph's " + vertices + " vertices";
     }

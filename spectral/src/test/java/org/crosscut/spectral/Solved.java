@@ -1,10 +1,8 @@
 package org.crosscut.spectral;
 
-import java.util.Arrays;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.RawRefinement;
 
 /** The centralized run on a team of threads. */
@@ -19,15 +17,8 @@ public final class Solved {
         vertices,
         edges,
         graph -> {
-          Solution solution = Solver.solve(graph, ones(graph), k, method, seed, Progress.NONE);
+          Solution solution = Solver.solve(graph, k, method, seed, Progress.NONE);
           return RawRefinement.refineWhole(graph, solution.label(), k, seed);
         });
-  }
-
-  /** One account for each owned vertex. */
-  public static int[] ones(Graph graph) {
-    int[] ones = new int[graph.owned()];
-    Arrays.fill(ones, 1);
-    return ones;
   }
 }

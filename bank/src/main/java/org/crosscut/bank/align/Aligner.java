@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.FormatException;
@@ -26,13 +25,8 @@ import org.crosscut.protocol.Courier;
  *
  * @param sent this bank's greetings, by receiver
  * @param heard each bank's greeting to this one, and its own
- * @param sentBytes counts its messages
  */
-public record Aligner(
-    Courier courier, int bank, List<Greeting> sent, List<Greeting> heard, LongAdder sentBytes) {
-  public Aligner(Courier courier, int bank, List<Greeting> sent, List<Greeting> heard) {
-    this(courier, bank, sent, heard, new LongAdder());
-  }
+public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greeting> heard) {
 
   /** Returns the bank's own slices in the order given, with their vertices and true payers. */
   public List<Slice> run(List<Slice> slices) {
@@ -44,7 +38,7 @@ public record Aligner(
     List<byte[]> offers = Parallel.map(payers.size(), i -> payers.get(i).offer().encode());
     for (int i = 0; i < payers.size(); i++) {
       Slice ghosts = payers.get(i).ghosts();
-      send(ghosts.bank(), Tally.topic(ghosts.number()), offers.get(i));
+      courier.send(ghosts.bank(), Tally.topic(ghosts.number()), offers.get(i));
     }
     List<Slice> own = slices.stream().filter(slice -> slice.bank() == bank).toList();
     List<Census> counts = Parallel.map(own.size(), i -> new Census(own.get(i)));
@@ -93,7 +87,8 @@ public record Aligner(
   /** Returns those that expect a reply. */
   private List<PayeeSide> ask(int step, List<PayeeSide> payees) {
     for (PayeeSide payee : payees) {
-      send(payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
+      courier.send(
+          payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
     }
     return payees.stream().filter(payee -> !(payee.request() instanceof Request.Done)).toList();
   }
@@ -114,7 +109,7 @@ public record Aligner(
     List<byte[]> replies = Parallel.map(asked.size(), i -> asked.get(i).answer(requests.get(i)));
     for (int i = 0; i < asked.size(); i++) {
       Slice ghosts = asked.get(i).ghosts();
-      send(ghosts.bank(), Request.replyTopic(step, ghosts.number()), replies.get(i));
+      courier.send(ghosts.bank(), Request.replyTopic(step, ghosts.number()), replies.get(i));
     }
     return asked;
   }
@@ -141,10 +136,5 @@ public record Aligner(
     Map<ByteBuffer, Long> lacking = new LinkedHashMap<>();
     payees.forEach(payee -> payee.mark(payers, lacking));
     return slice.agreed(heard.get(bank), payers, lacking);
-  }
-
-  private void send(int peer, String topic, byte[] body) {
-    sentBytes.add(body.length);
-    courier.send(peer, topic, body);
   }
 }

@@ -6,10 +6,7 @@ import java.util.function.Supplier;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.close.Closing;
-import org.crosscut.bank.round.groups.Grouping;
-import org.crosscut.bank.round.names.OwnNames;
 import org.crosscut.bank.round.names.RowMap;
-import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
 import org.crosscut.base.Progress;
@@ -50,6 +47,7 @@ public final class BankRound {
       Voters voters,
       Progress progress,
       long roomBytes) {
+    spec.checkRunnable();
     team.renew(thisTeam);
     try (Opening opening =
         new Opening(spec, bank, team, courier, brief, voters, progress, roomBytes)) {
@@ -69,23 +67,10 @@ public final class BankRound {
     Supplier<Post> post =
         () -> {
           RowMap map = opening.aligned(built).map();
-          return new Post(spec, bank, opening.cuts(), courier, map, opening.alignmentBytes());
+          return new Post(spec, bank, opening.cuts(), courier, map);
         };
-    if (spec.hasGroups()) {
-      progress.stage("resistances");
-      OwnNames names = opening.aligned(built).names();
-      return new Closing(
-          built,
-          names,
-          post.get(),
-          isApart -> {
-            progress.stage("sample");
-            return Grouping.upload(share, post.get(), isApart);
-          });
-    }
     new Sparsifying(share, post, progress).upload(spec, bank, brief.isLarge());
     progress.stage("label table");
-    return new Closing(
-        built, opening.aligned(built).names(), post.get(), _ -> new HubPost(post.get()));
+    return new Closing(built, opening.aligned(built).names(), post.get());
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -51,7 +50,6 @@ final class Opening implements AutoCloseable {
   private final long roomBytes;
   private final Progress progress;
   private final Places places;
-  private final LongAdder alignmentBytes = new LongAdder();
   private List<Greeting> heard = List.of();
   private @Nullable Aside<Alignment> alignment;
   private @Nullable AlignedShare aligned;
@@ -111,11 +109,6 @@ final class Opening implements AutoCloseable {
       alignment = null;
     }
     return aligned;
-  }
-
-  /** What this rank has sent its peers, once it is {@link #aligned}. */
-  long alignmentBytes() {
-    return alignmentBytes.sum();
   }
 
   @Override
@@ -187,7 +180,7 @@ final class Opening implements AutoCloseable {
       Supplier<List<Slice>> slices =
           Objects.requireNonNull(accounts).toSlices(vertexOfPlace, mirrors);
       accounts = null;
-      Aligner aligner = new Aligner(courier, bank, brief.greetings(), heard, alignmentBytes);
+      Aligner aligner = new Aligner(courier, bank, brief.greetings(), heard);
       alignment = new Aside<>("align", () -> Alignment.of(aligner, slices.get()));
     }
 

@@ -9,7 +9,6 @@
  * <ol>
  *   <li>{@code build} makes the share, a graph of the pairs that the bank owns.
  *   <li>{@code names} agrees with the peers how its vertices are numbered.
- *   <li>{@code groups}, if the round has them, stands between the accounts and the hub.
  *   <li>{@code upload} samples the share and sends the sample.
  *   <li>{@code close} refines the hub's labels, scores them, and writes the label table.
  * </ol>

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BriefTest {
   private static final List<String> BANKS = List.of("a", "b");
   private static final RoundSpec SPEC =
-      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
+      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
   private static final byte[] SECRET = "a secret that stays on the voters".getBytes(UTF_8);
 
   @TempDir Path folder;

@@ -12,11 +12,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.base.Indices;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.outcome.Candidate;
@@ -50,13 +47,13 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
   /**
    * The best groups by the score that the sparsifier gives them; none except at rank 0. Collective.
    */
-  public static Shortlist of(Graph graph, int[] accounts, Partition banks, int[] label, int limit) {
-    int places = places(Collectives.sum(graph.team(), Indices.sum(accounts)));
+  public static Shortlist of(Graph graph, Partition banks, int[] label, int limit) {
+    int places = places(banks.total());
     RingSearch search =
         new RingSearch(
             banks, places, g -> Math.max(0, Candidate.score(g.acrossBanks(), g.links(), g.kept())));
     return new Shortlist(
-        search.find(graph, accounts, label, limit).stream()
+        search.find(graph, label, limit).stream()
             .map(group ->
                 new Proposal(
                     group.members(),
@@ -93,11 +90,11 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
         banks);
   }
 
-  /** A group's accounts at each bank. {@code accountsOf} counts a member's. */
-  private List<Long> accountsByBank(int number, IntUnaryOperator accountsOf) {
+  /** A group's accounts at each bank. */
+  private List<Long> accountsByBank(int number) {
     long[] byBank = new long[banks.ranks()];
     for (int member : groups.get(number).members()) {
-      byBank[banks.owner(member)] += accountsOf.applyAsInt(member);
+      byBank[banks.owner(member)]++;
     }
     return Arrays.stream(byBank).boxed().toList();
   }
@@ -105,15 +102,11 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
   /**
    * The groups that qualify on raw edges too, whichever way the banks rounded, best first.
    *
-   * @param accountsOf each member's number of accounts
    * @param labelled all banks' counts of members by group and published label
    */
   public List<Candidate> rank(
-      TallySums sums,
-      IntUnaryOperator accountsOf,
-      List<RingOverlaps.Cell> labelled,
-      int k,
-      ClusterTable clusters) {
+      TallySums sums, List<RingOverlaps.Cell> labelled, int k, ClusterTable clusters) {
+
     List<Int2IntSortedMap> byCluster =
         Stream.<Int2IntSortedMap>generate(Int2IntAVLTreeMap::new).limit(groups.size()).toList();
     labelled.forEach(
@@ -122,19 +115,15 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
         .filter(n ->
             Group.qualifies(
                 sums.leastInside(n), sums.mostCut(n), sums.acrossBanks(n), groups.get(n).links()))
-        .mapToObj(number -> candidate(number, sums, accountsOf, byCluster.get(number), k, clusters))
+        .mapToObj(number -> candidate(number, sums, byCluster.get(number), k, clusters))
         .sorted(Comparator.<Candidate>comparingDouble(Candidate::score).reversed())
         .toList();
   }
 
   private Candidate candidate(
-      int number,
-      TallySums sums,
-      IntUnaryOperator accountsOf,
-      Int2IntSortedMap byCluster,
-      int k,
-      ClusterTable clusters) {
-    List<Long> byBank = accountsByBank(number, accountsOf);
+      int number, TallySums sums, Int2IntSortedMap byCluster, int k, ClusterTable clusters) {
+
+    List<Long> byBank = accountsByBank(number);
     int main =
         Collections.max(
                 byCluster.int2IntEntrySet(), Comparator.comparingInt(Int2IntMap.Entry::getIntValue))

@@ -18,7 +18,6 @@ import org.crosscut.protocol.control.Custody;
 import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Stored;
-import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.site.node.Tenure;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +93,7 @@ final class HubErrands implements Coordinator.Errands {
     Threads.POOL.execute(() -> {
       try {
         long vertices =
-            IntStream.range(0, spec.hub()).mapToLong(bank -> vertices(spec, courier, bank)).sum();
+            IntStream.range(0, spec.hub()).mapToLong(bank -> vertices(courier, bank)).sum();
         tenure.tally().limitVertices(spec.round(), vertices);
         tenure.tally().vouch(spec.round(), vertices);
       } catch (Aborted e) {
@@ -118,9 +117,7 @@ final class HubErrands implements Coordinator.Errands {
     return juror.followed(round);
   }
 
-  private static long vertices(RoundSpec spec, Courier courier, int bank) {
-    return spec.hasGroups()
-        ? GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC), 1)[0]
-        : UploadHeader.decode(courier.receive(bank, UploadHeader.TOPIC)).vertices();
+  private static long vertices(Courier courier, int bank) {
+    return UploadHeader.decode(courier.receive(bank, UploadHeader.TOPIC)).vertices();
   }
 }

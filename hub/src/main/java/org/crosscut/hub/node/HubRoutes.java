@@ -52,9 +52,9 @@ final class HubRoutes {
       String field = e.getPath().isEmpty() ? "the body" : e.getPath().getLast().getPropertyName();
       throw new ApiError(
           400,
-          "cannot read %s: send a JSON object with k, and optionally epsilon, seed, method,"
+          "cannot read %s: send a JSON object with k, and optionally epsilon, seed, method"
                   .formatted(field)
-              + " group_size and weights");
+              + " and weights");
     }
     if (asked == null) {
       throw new ApiError(400, "k, the number of clusters, is required");

@@ -8,7 +8,11 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code POST /v1/rounds}. Only {@code k} is required. */
+/**
+ * The body of {@code POST /v1/rounds}. Only {@code k} is required.
+ *
+ * @param groupSize read only to refuse any but 1
+ */
 record RoundRequest(
     @Nullable Integer k,
     @Nullable Double epsilon,
@@ -27,13 +31,13 @@ record RoundRequest(
     if (k == null) {
       throw new IllegalArgumentException("k, the number of clusters, is required");
     }
+    RoundSpec.checkNoGroups(requireNonNullElse(groupSize, 1));
     return new RoundSpec(
         round,
         k,
         requireNonNullElse(epsilon, RoundSpec.DEFAULT_EPSILON),
         requireNonNullElse(seed, DEFAULT_SEED),
         method == null ? Method.MULTILEVEL : Method.parse(method),
-        requireNonNullElse(groupSize, 1),
         config.banks(),
         config.audit(),
         weights == null ? config.policy().weights() : Weighting.parse(weights));

@@ -2,13 +2,11 @@ package org.crosscut.hub.round;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Tables;
 import org.crosscut.hub.analysis.Descent;
 import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.Courier;
@@ -17,7 +15,6 @@ import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.EarlierRings;
-import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.lasting.LastingIds;
 import org.crosscut.spectral.lasting.Overlaps;
@@ -89,15 +86,15 @@ final class History {
   }
 
   /** The solution to publish in place of a fresh one. */
-  Solution carryOn(Solution fresh, int[] accounts, RoundSpec spec) {
+  Solution carryOn(Solution fresh, RoundSpec spec) {
     if (since == Lineage.NO_ROUND) {
       return fresh;
     }
-    Solution matched = LastingIds.match(graph, accounts, fresh, earlier, spec.k());
+    Solution matched = LastingIds.match(graph, fresh, earlier, spec.k());
     // Who asks for the textbook method asks for the clusters of tonight's eigenvectors.
     return spec.method() == Method.TEXTBOOK
         ? matched
-        : LastingIds.steady(graph, accounts, matched, earlier, spec.k(), spec.seed());
+        : LastingIds.steady(graph, matched, earlier, spec.k(), spec.seed());
   }
 
   /**
@@ -113,31 +110,14 @@ final class History {
    * Names the clusters by the overlaps of the labels that the banks have refined. Without the hub's
    * outcome of the earlier round, accounts that have left the graph go unnoticed.
    */
-  Names name(Supplier<Overlaps> refined, int k, int limit, @Nullable Outcome previous) {
+  Names name(int[] refined, int k, int limit, @Nullable Outcome previous) {
     if (since == Lineage.NO_ROUND) {
       return new Names(IntStream.range(0, limit).toArray(), Lineage.none(limit));
     }
-    Overlaps overlaps = refined.get();
+    Overlaps overlaps = Overlaps.count(graph, refined, earlier);
     int[] ids = LastingIds.ids(graph.team(), overlaps, k, limit);
     return new Names(
         ids, Descent.of(since, overlaps.renamed(ids), limit, id -> earlierSize(previous, id)));
-  }
-
-  Overlaps overlaps(int[] accounts, int[] label) {
-    return Overlaps.count(graph.team(), accounts, label, earlier);
-  }
-
-  /** With groups the hub lacks the accounts' labels, so the banks count. Not collective. */
-  Overlaps overlaps(List<byte[]> messages) {
-    List<int[]> byBank = messages.stream().map(GroupNumbers::decode).toList();
-    for (int bank = 0; bank < byBank.size(); bank++) {
-      boolean isWitness = Arrays.binarySearch(witnesses, bank) >= 0;
-      int[] triples = byBank.get(bank);
-      for (int i = 1; i < triples.length; i += 3) {
-        triples[i] = isWitness ? triples[i] - 1 : Overlaps.UNKNOWN;
-      }
-    }
-    return Overlaps.of(Tables.join(byBank));
   }
 
   private long earlierSize(@Nullable Outcome previous, int id) {

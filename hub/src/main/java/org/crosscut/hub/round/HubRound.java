@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
@@ -24,11 +23,9 @@ import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.ClusterSums;
-import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.spectral.Solution;
-import org.crosscut.spectral.lasting.Overlaps;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.jspecify.annotations.Nullable;
 
@@ -62,55 +59,40 @@ public final class HubRound {
       @Nullable Outcome previous,
       Instant requestedAt,
       Progress listener) {
+    spec.checkRunnable();
     team.renew(attemptTeam);
     StageClock progress = new StageClock(listener);
     Solving.Solved solved = solving.run(courier, progress);
     Merged merged = solved.merged();
     History history = solved.history();
-    GroupSizes sizes = solved.sizes();
+
     Graph graph = merged.graph();
-    int[] accounts = sizes.owned();
+    int vertices = graph.partition().total();
     int k = spec.k();
     progress.stage("lasting ids");
-    Solution first = history.carryOn(solved.fresh(), accounts, spec);
-    int limit = k + first.islands();
+    Solution solution = history.carryOn(solved.fresh(), spec);
+    int limit = k + solution.islands();
 
     progress.stage("labels");
-    new LabelPost(merged, first.label(), limit).send(courier, accounts, k);
-    progress.stage("refine at banks");
-    Trials.Tried tried =
-        spec.hasGroups() ? new Trials(spec, solved).run(first, courier) : new Trials.Tried(first);
-    Solution solution = tried.solution();
     LabelPost post = new LabelPost(merged, solution.label(), limit);
-    Shortlist found =
-        Shortlist.of(graph, accounts, merged.tiling().banks(), solution.label(), limit);
+    post.send(courier, k);
+    progress.stage("refine at banks");
+    Shortlist found = Shortlist.of(graph, merged.tiling().banks(), solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
     int[] refined = post.receiveChanges(courier, k);
-    Supplier<Overlaps> overlaps =
-        spec.hasGroups()
-            ? () -> history.overlaps(fromEachBank(courier, GroupNumbers.OVERLAPS_TOPIC))
-            : () -> history.overlaps(accounts, refined);
-    History.Names names = history.name(overlaps, k, limit, previous);
+    History.Names names = history.name(refined, k, limit, previous);
     post.sendIds(courier, names.ids());
     RingPost rings = proposing.finish();
     int[] label = Tables.select(names.ids(), refined);
     Lineage lineage = names.lineage();
-    // Refined labels split groups, so their cuts are checked under the hub's own.
-    ClusterTotals kept =
-        ClusterTotals.measure(graph, accounts, spec.hasGroups() ? solution.label() : label, k);
+    ClusterTotals kept = ClusterTotals.measure(graph, label, k);
     if (team.rank() > 0) {
       return Optional.empty();
     }
 
     progress.stage("score");
-    ClusterTable table = receiveSums(courier, ClusterSums.TOPIC, limit);
-    ClusterTable checked =
-        spec.hasGroups() ? receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit) : table;
-    Promises.checkClusters(spec, sizes.total(), checked, kept);
-    if (spec.hasGroups()) {
-      List<byte[]> strays = fromEachBank(courier, GroupNumbers.STRAYS_TOPIC);
-      Promises.checkGroups(spec, table, strays, tried);
-    }
+    ClusterTable table = receiveSums(courier, limit);
+    Promises.checkClusters(spec, vertices, table, kept);
     List<Candidate> candidates = rings.receive(courier, k, table);
     List<Trail> trails =
         Succession.of(
@@ -119,12 +101,11 @@ public final class HubRound {
             previous != null && previous.round() == lineage.since() ? previous : null,
             fromEachBank(courier, RingOverlaps.TOPIC).stream().map(RingOverlaps::decode).toList());
     Outcome outcome = new Outcome(spec.round(), k, table, candidates, lineage, trails);
-    return Optional.of(
-        conclude(courier, solved.uploads(), sizes.total(), solution, outcome, progress));
+    return Optional.of(conclude(courier, solved.uploads(), vertices, solution, outcome, progress));
   }
 
-  private ClusterTable receiveSums(Courier courier, String topic, int limit) {
-    List<byte[]> sums = fromEachBank(courier, topic);
+  private ClusterTable receiveSums(Courier courier, int limit) {
+    List<byte[]> sums = fromEachBank(courier, ClusterSums.TOPIC);
     return ClusterTable.of(
         limit, sums.stream().map(sum -> ClusterSums.decode(sum, limit)).toList());
   }

@@ -47,15 +47,15 @@ final class LabelPost {
     this.limit = limit;
   }
 
-  /** In the order in which the banks need them. {@code accounts} are by owned vertex. */
-  void send(Courier courier, int[] accounts, int k) {
+  /** In the order in which the banks need them. */
+  void send(Courier courier, int k) {
     boolean withGhosts = team.size() == 1;
     tellBanks(courier, Assignment.TOPIC, new Assignment(limit, withGhosts)::encode);
     if (withGhosts) {
       sendGhostLabels(courier);
     }
     sendPages(courier, Holds.measure(merged.graph(), label, k, merged.paid()));
-    byte[] totals = ClusterTotals.measure(merged.graph(), accounts, label, k).encode();
+    byte[] totals = ClusterTotals.measure(merged.graph(), label, k).encode();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));
   }
 

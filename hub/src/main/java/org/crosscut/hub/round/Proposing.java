@@ -57,12 +57,12 @@ final class Proposing {
     return send(
         incumbents == null
             ? empty
-            : incumbents.choose(first.receiveTouched(courier), solved.sizes().total()),
+            : incumbents.choose(first.receiveTouched(courier), empty.banks().total()),
         Watchlist.TOPIC);
   }
 
   private RingPost send(Shortlist list, String topic) {
-    RingPost post = new RingPost(solved.merged(), solved.sizes().owned(), list);
+    RingPost post = new RingPost(solved.merged(), list);
     post.send(courier, topic);
     return post;
   }

@@ -13,7 +13,6 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.hub.analysis.Shortlist;
 import org.crosscut.hub.round.GhostVertices.Stretch;
@@ -40,14 +39,11 @@ final class RingPost {
   /** The global ids of all groups' members, ascending. */
   private final int[] members;
 
-  /** Empty except at rank 0. */
-  private final int[] accountsOfMembers;
-
   /** By bank, the group that each of its tallies stands for. */
   private final List<int[]> groupOfTally = new ArrayList<>();
 
   /** Collective. */
-  RingPost(Merged merged, int[] accounts, Shortlist shortlist) {
+  RingPost(Merged merged, Shortlist shortlist) {
     this.merged = merged;
     this.layout = merged.layout();
     this.team = merged.graph().team();
@@ -55,7 +51,6 @@ final class RingPost {
     int[] all = Tables.join(shortlist.groups().stream().map(Shortlist.Proposal::members).toList());
     Arrays.sort(all);
     this.members = Collectives.broadcast(team, all);
-    this.accountsOfMembers = ofMembers(accounts);
   }
 
   /** Sends each bank its watchlist. Collective. */
@@ -106,10 +101,6 @@ final class RingPost {
     return triples.toIntArray();
   }
 
-  private int[] membersIn(int from, int to) {
-    return Arrays.stream(members).filter(id -> id >= from && id < to).toArray();
-  }
-
   /** Where the payer's list of ghosts at the payee's bank begins among its seats. */
   private int firstGhostSeat(int payer, int payee) {
     UploadHeader header = layout.header(payer);
@@ -135,14 +126,6 @@ final class RingPost {
     return new Watchlist(named, tallyOf.size(), seats, tally);
   }
 
-  /** At rank 0, the members' entries in a table by slot. Collective. */
-  private int[] ofMembers(int[] table) {
-    Graph graph = merged.graph();
-    int[] owned = membersIn(graph.first(), graph.first() + graph.owned());
-    return Collectives.gather(
-        team, Arrays.stream(owned).map(id -> table[id - graph.first()]).toArray());
-  }
-
   /** As rank 0, waits for the answers to a probe: the groups that any bank has found touched. */
   BitSet receiveTouched(Courier courier) {
     BitSet touched = new BitSet();
@@ -162,11 +145,6 @@ final class RingPost {
       labelled.addAll(RingOverlaps.decode(courier.receive(bank, RingOverlaps.TOPIC)).clusters());
       sums.add(courier.receive(bank, TallySums.TOPIC), groupOfTally.get(bank));
     }
-    return shortlist.rank(
-        sums,
-        member -> accountsOfMembers[Arrays.binarySearch(members, member)],
-        labelled,
-        k,
-        clusters);
+    return shortlist.rank(sums, labelled, k, clusters);
   }
 }

@@ -28,8 +28,7 @@ import org.crosscut.spectral.components.Islands;
  */
 final class Solving {
   /** The graph of the uploads that passed, its solution, and what the banks said of both. */
-  record Solved(
-      List<Upload> uploads, GroupSizes sizes, Merged merged, Solution fresh, History history) {}
+  record Solved(List<Upload> uploads, Merged merged, Solution fresh, History history) {}
 
   private final RoundSpec spec;
   private final Team team;
@@ -50,19 +49,13 @@ final class Solving {
             .toList();
     Layout layout = Layout.of(headers, bank -> RosterPage.count(headers.get(bank).vertices()));
     Tiling tiling = new Tiling(layout.rows(), team.size());
-    GroupSizes sizes =
-        spec.hasGroups()
-            ? GroupSizes.receive(team, tiling, courier)
-            : GroupSizes.ones(team, tiling);
-    Promises.checkGroupSize(spec, sizes.total());
     try (Aside<List<Upload>> indexes =
-        new Aside<>("indexes", () -> admit(courier, layout, sizes))) {
+        new Aside<>("indexes", () -> admit(courier, layout, tiling.banks().total()))) {
       for (boolean withRepairs : new boolean[] {false, true}) {
         Delivery delivery =
             new Delivery(
                 spec.round(), team.rank(), courier, layout, tiling, indexes::await, withRepairs);
-        Optional<Solved> solved =
-            solve(merge(delivery, sizes, progress), sizes, indexes, courier, progress);
+        Optional<Solved> solved = solve(merge(delivery, progress), indexes, courier, progress);
         if (solved.isPresent()) {
           return solved.get();
         }
@@ -74,23 +67,22 @@ final class Solving {
         "expected the parts that the uploads' indexes name, found another hash");
   }
 
-  private List<Upload> admit(Courier courier, Layout layout, GroupSizes sizes) {
+  private List<Upload> admit(Courier courier, Layout layout, int vertices) {
     List<Upload> uploads =
         IntStream.range(0, spec.hub())
             .mapToObj(bank -> layout.open(courier.receive(bank, Upload.TOPIC), spec.round(), bank))
             .toList();
-    Promises.checkUploads(spec, uploads, sizes.total());
+    Promises.checkUploads(spec, uploads, vertices);
     return uploads;
   }
 
-  private Merged merge(Delivery delivery, GroupSizes sizes, Progress progress) {
+  private Merged merge(Delivery delivery, Progress progress) {
     return keptMerged.get(
         team,
         delivery.layout().headers(),
         () -> {
           keptSolution.drop();
-          return new Merging(team, delivery, progress)
-              .run(graph -> Islands.split(graph, sizes.owned(), spec.k()));
+          return new Merging(team, delivery, progress).run(graph -> Islands.split(graph, spec.k()));
         });
   }
 
@@ -99,25 +91,20 @@ final class Solving {
    * not wait for them, since a repair changes no component.
    */
   private Optional<Solved> solve(
-      Merged merged,
-      GroupSizes sizes,
-      Aside<List<Upload>> indexes,
-      Courier courier,
-      Progress progress) {
+      Merged merged, Aside<List<Upload>> indexes, Courier courier, Progress progress) {
     try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-      Solution fresh = keptSolution.get(team, null, () -> cluster(merged, sizes.owned(), progress));
+      Solution fresh = keptSolution.get(team, null, () -> cluster(merged, progress));
       progress.stage("indexes");
       return merged.isOf(indexes.await())
-          ? Optional.of(new Solved(indexes.await(), sizes, merged, fresh, history.await()))
+          ? Optional.of(new Solved(indexes.await(), merged, fresh, history.await()))
           : Optional.empty();
     }
   }
 
-  private Solution cluster(Merged merged, int[] accounts, Progress progress) {
+  private Solution cluster(Merged merged, Progress progress) {
     Graph graph = merged.graph();
     Islands known = merged.islands();
-    Islands islands = known == null ? Solver.islands(graph, accounts, spec.k(), progress) : known;
-    return Solver.solve(
-        graph, islands, accounts, spec.k(), spec.method(), spec.seed(), true, progress);
+    Islands islands = known == null ? Solver.islands(graph, spec.k(), progress) : known;
+    return Solver.solve(graph, islands, spec.k(), spec.method(), spec.seed(), true, progress);
   }
 }

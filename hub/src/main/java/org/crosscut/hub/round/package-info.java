@@ -14,13 +14,12 @@
  *       more if the indexes name a repair.
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.
- *   <li>With groups, {@code Turns} paces the banks while they refine together.
  *   <li>{@code RingPost} has the banks score ring candidates.
  *   <li>{@code Promises} refuses a round that has broken one.
  * </ol>
  *
- * <p>{@link org.crosscut.hub.round.AuditGraph} keeps the merged graph for an audit. {@code
- * GroupSizes} counts the accounts behind each vertex, {@link org.crosscut.hub.round.HubMemory} says
- * what a rank needs, and {@code StageClock} times the stages.
+ * <p>{@link org.crosscut.hub.round.AuditGraph} keeps the merged graph for an audit. {@link
+ * org.crosscut.hub.round.HubMemory} says what a rank needs, and {@code StageClock} times the
+ * stages.
  */
 package org.crosscut.hub.round;

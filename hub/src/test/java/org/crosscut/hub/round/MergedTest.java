@@ -172,7 +172,7 @@ class MergedTest {
         };
     List<Upload> many = Collections.nCopies(210, Upload.open(uploads.getFirst().index(), 1, 0));
     RoundSpec spec =
-        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), true, Weighting.AMOUNT);
+        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), true, Weighting.AMOUNT);
     Refusal refusal = assertThrows(Refusal.class, () -> AuditGraph.encode(spec, many, large));
     assertTrue(String.valueOf(refusal.getMessage()).contains("turn the audit off"));
   }
@@ -219,7 +219,7 @@ class MergedTest {
 
   private Merged merge(Team team) {
     return new Merging(team, delivery(team, () -> {}), Progress.NONE)
-        .run(graph -> Islands.split(graph, new int[graph.owned()], 2));
+        .run(graph -> Islands.split(graph, 2));
   }
 
   private Delivery delivery(Team team, Runnable admit) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.function.Executable;
 
 class PromisesTest {
   private static final RoundSpec SPEC =
-      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), false, Weighting.AMOUNT);
+      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), false, Weighting.AMOUNT);
 
   @Test
   void uploadsPastTheBoundOrWithTooLargeAnErrorAreRefused() {
@@ -62,8 +62,7 @@ class PromisesTest {
     edges.add(0, 1, 1);
     edges.add(2, 3, 1);
     Graph graph = Graph.build(Team.SOLO, Partition.even(4, 1), List.of(edges));
-    ClusterTotals kept =
-        ClusterTotals.measure(graph, new int[] {1, 1, 1, 1}, new int[] {0, 1, 2, 2}, 2);
+    ClusterTotals kept = ClusterTotals.measure(graph, new int[] {0, 1, 2, 2}, 2);
     ClusterSums sums =
         ClusterSums.ofAll(accounts, new double[] {0, 0, 1}, new double[] {cut, cut, islandCut});
     Promises.checkClusters(SPEC, 4, ClusterTable.of(3, List.of(sums)), kept);

@@ -122,7 +122,7 @@ class SolvingTest {
   /** Returns the entries of the solved graph. The bank ends only once the hub has solved. */
   private int solve(Runnable restOfUpload) {
     RoundSpec spec =
-        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), false, Weighting.AMOUNT);
+        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), false, Weighting.AMOUNT);
     Progress listener =
         stage -> {
           if (stage.equals("indexes") && !stages.contains(stage)) restOfUpload.run();

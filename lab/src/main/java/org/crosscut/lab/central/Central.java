@@ -21,9 +21,8 @@ public final class Central {
   /** A label for each vertex; islands have k or more. */
   public static int[] cluster(Graph graph, int k, Method method, long seed, Progress progress) {
     Solver.checkFeasible(graph.owned(), k, method, Runtime.getRuntime().maxMemory());
-    int[] accounts = new int[graph.owned()];
-    Arrays.fill(accounts, 1);
-    int[] label = Solver.solve(graph, accounts, k, method, seed, progress).label();
+
+    int[] label = Solver.solve(graph, k, method, seed, progress).label();
     progress.stage("refine");
     return RawRefinement.refineWhole(graph, label, k, seed);
   }

@@ -69,7 +69,7 @@ class FaultRunTest {
 
   private static void assertPromisesHold(
       Path folder, Set<Fault.Kind> kinds, boolean large, List<String> staffed) throws IOException {
-    Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000, 1);
+    Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000);
     History history;
     try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
       bed.cluster().up(Testbed.spec(plan.banks(), 0, large), Reporter.SILENT);

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
  */
 record HonestRun(History history, long last, List<String> otherAttempt, List<String> oneBatchLater)
     implements AutoCloseable {
-  static final Plan PLAN = new Plan(2, List.of("north", "south"), 2000, 6, 4000, 1);
+  static final Plan PLAN = new Plan(2, List.of("north", "south"), 2000, 6, 4000);
 
   /** Records one for all the test classes of a process. */
   static final class Shared implements ParameterResolver {

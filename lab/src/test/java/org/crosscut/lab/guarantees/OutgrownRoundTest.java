@@ -29,7 +29,7 @@ class OutgrownRoundTest {
       LocalCluster cluster = scene.cluster();
       var before = cluster.nodes().stream().map(cluster::process).toList();
 
-      RoundRequest dense = new RoundRequest(600, null, null, "textbook", null);
+      RoundRequest dense = new RoundRequest(600, null, null, "textbook");
       Failure refusal =
           assertThrows(Failure.class, () -> scene.client().round(dense, Reporter.SILENT));
 
@@ -70,7 +70,7 @@ class OutgrownRoundTest {
   }
 
   private static void refuseForMemory(Scene scene) {
-    RoundRequest huge = new RoundRequest(3000, null, null, "textbook", null);
+    RoundRequest huge = new RoundRequest(3000, null, null, "textbook");
     Failure refusal =
         assertThrows(Failure.class, () -> scene.client().round(huge, Reporter.SILENT));
     String reason = String.valueOf(refusal.getMessage());

@@ -35,7 +35,7 @@ class RefusedTrafficTest {
       post(scene, PAYEES, i -> "bank0,payer,bank1," + id(i) + id(~i) + ",5");
       Instant asked = Instant.now();
 
-      RoundRequest loose = new RoundRequest(2, EPSILON, null, null, null);
+      RoundRequest loose = new RoundRequest(2, EPSILON, null, null);
       Failure refusal =
           assertThrows(Failure.class, () -> scene.client().round(loose, Reporter.SILENT));
 

@@ -118,7 +118,7 @@ class StalledRoundsTest {
 
   @Test
   void aCancelledSolverStopsBeforeItsNextStage() {
-    long slow = scene.client().startRound(new RoundRequest(500, null, null, "textbook", null));
+    long slow = scene.client().startRound(new RoundRequest(500, null, null, "textbook"));
     assertTrue(Tasks.await(PATIENCE, () -> scene.leaderOf("hub").stage().equals("eigenvectors")));
     scene
         .client()
@@ -135,7 +135,7 @@ class StalledRoundsTest {
         Failure.class, () -> scene.client().round(RoundRequest.of(50_000), Reporter.SILENT));
     assertEquals(List.of(), scene.leaderOf("hub").troubles());
 
-    RoundRequest large = new RoundRequest(3000, null, null, "textbook", null);
+    RoundRequest large = new RoundRequest(3000, null, null, "textbook");
     assertThrows(Failure.class, () -> scene.client().round(large, Reporter.SILENT));
     String said = scene.leaderOf("hub").troubles().toString();
     assertTrue(said.contains("was refused: not enough memory"), said);

@@ -189,7 +189,7 @@ class AlignmentTest {
   private List<Named> align(World world, long round, Switchboard board, int slices)
       throws IOException {
     RoundSpec spec =
-        new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
+        new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
     Path root = Files.createTempDirectory(folder, "ledgers");
     Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
     try {

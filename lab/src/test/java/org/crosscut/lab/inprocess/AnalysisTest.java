@@ -282,7 +282,7 @@ class AnalysisTest {
   /** Each round has a seed of its own, so that nothing lasts by being computed the same way. */
   private InProcessRound round(long id, int k) {
     RoundSpec spec =
-        new RoundSpec(id, k, 0.5, id, Method.MULTILEVEL, 1, banks, false, Weighting.AMOUNT);
+        new RoundSpec(id, k, 0.5, id, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
     return new InProcessRound(
         spec, ledgers.stream().map(LocalLedger::cut).toList(), _ -> Progress.NONE);
   }

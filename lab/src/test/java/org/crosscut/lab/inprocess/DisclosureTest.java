@@ -73,8 +73,7 @@ class DisclosureTest extends Rounds {
       ledger.add(banks.get(bank), "payer", "a", "payee", (4096 + 111 * bank) + ".37");
       snapshots.add(ledger.cut());
     }
-    RoundSpec spec =
-        new RoundSpec(1, 1, 0.1, 1, Method.MULTILEVEL, 1, banks, false, Weighting.AMOUNT);
+    RoundSpec spec = new RoundSpec(1, 1, 0.1, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
     Switchboard links = new Switchboard();
     new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, _ -> 1);
     assertEquals(
@@ -97,8 +96,7 @@ class DisclosureTest extends Rounds {
       ledger.add("b", "y", "a", "receives, only", "3");
       snapshots.add(ledger.cut());
     }
-    RoundSpec spec =
-        new RoundSpec(1, 1, 0.5, 1, Method.MULTILEVEL, 1, banks, true, Weighting.AMOUNT);
+    RoundSpec spec = new RoundSpec(1, 1, 0.5, 1, Method.MULTILEVEL, banks, true, Weighting.AMOUNT);
     Result result =
         new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(new Switchboard(), _ -> 2);
     ByteArrayOutputStream csv = new ByteArrayOutputStream();

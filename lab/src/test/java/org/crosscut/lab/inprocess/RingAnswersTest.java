@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What rounds say of rings, against graphs whose answers are known. Account n is at bank n % 3. */
@@ -75,7 +74,7 @@ class RingAnswersTest {
     pay(RING + 99, RING + 1, -9000);
     pay(RING, RING + 1, 500);
     IntStream.range(0, 3).forEach(_ -> pay(RING, RING + 1, -10));
-    round(3, 1);
+    round(3);
     Sum sum = new Sum(BigDecimal.valueOf(9470), 2);
     assertEquals(sum, flow(RING, 1).paid());
     assertEquals(sum, flow(RING + 1, 0).received());
@@ -85,7 +84,7 @@ class RingAnswersTest {
   void incomeWithoutMirrorsIsUnknownButNoIncomeIsZero() {
     mirrors = false;
     ringBesideTowns();
-    round(3, 1);
+    round(3);
     assertEquals(Sum.UNKNOWN, flow(RING + 1, 0).received());
     assertEquals(Sum.ZERO, flow(RING + 1, 2).received());
   }
@@ -96,7 +95,7 @@ class RingAnswersTest {
     cycle(RING, 6, 2e9);
     IntStream.range(0, 6).forEach(n -> pay(RING + n, n, 50));
     double expected = 300 / (volumeOfTowns + 300);
-    assertEquals(expected, round(1, 1).candidates().getFirst().conductance(), 0.02 * expected);
+    assertEquals(expected, round(1).candidates().getFirst().conductance(), 0.02 * expected);
   }
 
   @Test
@@ -110,7 +109,7 @@ class RingAnswersTest {
         pay(RING + 3 * ring + link % 3, random.nextInt(2000), 2 * amount * (1 / keep - 1) / 10);
       }
     }
-    Outcome outcome = round(5, 1);
+    Outcome outcome = round(5);
     List<Integer> listed =
         IntStream.range(0, 200)
             .filter(ring ->
@@ -126,20 +125,20 @@ class RingAnswersTest {
   @Test
   void townsAreNotCutIntoSlicesOfTheLargestSize() {
     towns(20, 200, 10, 0.03, 0.5);
-    List<Long> sizes = round(20, 1).candidates().stream().map(Candidate::accounts).toList();
+    List<Long> sizes = round(20).candidates().stream().map(Candidate::accounts).toList();
     assertEquals(Collections.nCopies(20, 200L), sizes);
   }
 
   @Test
-  void withGroupsTheLargestSizeCountsAccounts() {
+  void townsOfARingsSizeAreListedWhole() {
     towns(5, 200, 10, 0, 0.1);
-    assertEquals(5, round(5, 8).candidates().size());
+    assertEquals(5, round(5).candidates().size());
   }
 
   @Test
-  void withGroupsACandidateLiesInThePublishedClusters() {
+  void aCandidateLiesInThePublishedClusters() {
     towns(200, 15, 4, 0.2, 0);
-    Outcome outcome = round(30, 2);
+    Outcome outcome = round(30);
     assertFalse(outcome.candidates().isEmpty());
     for (Candidate candidate : outcome.candidates()) {
       Map<Integer, Long> byCluster =
@@ -155,22 +154,21 @@ class RingAnswersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"500, 1", "1, 1", "-500, 1", "-1, 1", "500, 2"})
-  void incomeThatIsPartlyMirroredIsUnknown(int unmirrored, int groupSize) {
+  @ValueSource(ints = {500, 1, -500, -1})
+  void incomeThatIsPartlyMirroredIsUnknown(int unmirrored) {
     ringBesideTowns();
     mirrors = false;
     pay(RING, RING + 1, unmirrored);
-    round(3, groupSize);
+    round(3);
     assertEquals(Sum.UNKNOWN, flow(RING + 1, 0).received());
     assertEquals(new Sum(BigDecimal.valueOf(9000), 1), flow(RING + 2, 1).received());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void whereAllIsMirroredAllIncomeIsKnown(int groupSize) {
+  @Test
+  void whereAllIsMirroredAllIncomeIsKnown() {
     towns(12, 200, 10, 0.02, 0.1);
     List<Ring.Flow> flows =
-        round(12, groupSize).candidates().stream()
+        round(12).candidates().stream()
             .flatMap(each -> tables.stream().flatMap(t -> t.ring(each.group()).flows().stream()))
             .toList();
     assertTrue(flows.size() > 1000, flows.size() + " flows");
@@ -184,44 +182,42 @@ class RingAnswersTest {
     cycle(RING + 60, 8, 9000);
     cycle(RING + 90, 4, 9000);
     pay(RING + 60, RING + 90, 9000);
-    Outcome first = round(3, 1);
+    Outcome first = round(3);
     String small = trail(first, RING).id();
     String whole = trail(first, RING + 90).id();
 
     IntStream.range(0, 6).forEach(n -> pay(RING + n, RING + 30 + n, 9000));
     pay(RING + 60, RING + 90, -9000);
-    Outcome second = round(3, 1);
+    Outcome second = round(3);
     assertEquals(whole, trail(second, RING + 60).id());
     assertEquals(whole, String.valueOf(trail(second, RING + 90).splitFrom()));
     assertEquals("[" + small + "]", trail(second, RING).absorbed().toString());
-    assertTrue(trail(round(3, 1), RING).answersTo(small));
+    assertTrue(trail(round(3), RING).answersTo(small));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void withNoNewTransfersNoCandidateIsNewOrChangedAndANewRingIsStillFound(int groupSize) {
+  @Test
+  void withNoNewTransfersNoCandidateIsNewOrChangedAndANewRingIsStillFound() {
     towns(2, 2000, 10, 0.05, 1.5);
-    List<String> ids = round(2, groupSize).trails().stream().map(Trail::id).toList();
+    List<String> ids = round(2).trails().stream().map(Trail::id).toList();
     assertTrue(ids.size() > 10, ids.toString());
     for (int night = 0; night < 2; night++) {
-      List<Trail> again = round(2, groupSize).trails();
+      List<Trail> again = round(2).trails();
       assertEquals(ids, again.stream().map(Trail::id).toList());
       assertEquals(
           List.of(Trail.Change.STEADY), again.stream().map(Trail::change).distinct().toList());
     }
     cycle(RING, 6, 90_000);
-    assertEquals(Trail.Change.NEW, trail(round(2, groupSize), RING).change());
+    assertEquals(Trail.Change.NEW, trail(round(2), RING).change());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void aTransferBetweenOtherAccountsChangesNoCandidate(int groupSize) {
+  @Test
+  void aTransferBetweenOtherAccountsChangesNoCandidate() {
     towns(2, 2000, 10, 0.05, 1.5);
-    List<String> ids = round(2, groupSize).trails().stream().map(Trail::id).toList();
+    List<String> ids = round(2).trails().stream().map(Trail::id).toList();
     assertTrue(ids.size() > 10, ids.toString());
     for (int amount : new int[] {20, -20}) {
       pay(RING, RING + 1, amount);
-      List<Trail> trails = round(2, groupSize).trails();
+      List<Trail> trails = round(2).trails();
       long news = trails.stream().filter(trail -> trail.change() != Trail.Change.STEADY).count();
       assertEquals(0, news, "new or changed, of " + trails.size());
       assertEquals(ids, trails.stream().map(Trail::id).toList());
@@ -232,21 +228,20 @@ class RingAnswersTest {
   @KnownBug("after a busy night the hub searches a new sample, which weak candidates follow")
   void norDoManyTransfersBetweenOtherAccounts() {
     towns(2, 2000, 10, 0.05, 1.5);
-    int listed = round(2, 1).trails().size();
+    int listed = round(2).trails().size();
     IntStream.range(0, 5000).forEach(pair -> pay(RING + 2 * pair, RING + 2 * pair + 1, 20));
-    long steady =
-        round(2, 1).trails().stream().filter(t -> t.change() == Trail.Change.STEADY).count();
+    long steady = round(2).trails().stream().filter(t -> t.change() == Trail.Change.STEADY).count();
     assertTrue(steady >= 0.9 * listed, steady + " of " + listed);
   }
 
   @Test
   void onlyCandidatesAtAccountsWithNewTransfersChange() {
     towns(2, 2000, 10, 0.05, 1.5);
-    Outcome first = round(2, 1);
+    Outcome first = round(2);
     int[] before = ranks(first, 4000);
     int[] active = random.ints(80, 0, 4000).toArray();
     IntStream.range(0, 40).forEach(n -> pay(active[2 * n], active[2 * n + 1], 300));
-    Outcome second = round(2, 1);
+    Outcome second = round(2);
     Set<Integer> touched = new HashSet<>();
     Arrays.stream(active).forEach(account -> touched.add(before[account]));
     long untouched =
@@ -262,13 +257,13 @@ class RingAnswersTest {
   @Test
   void onAQuietNightARingGainsAndLosesMembers() {
     ringBesideTowns();
-    round(3, 1);
+    round(3);
     pay(RING + 5, RING + 7, 9000);
     pay(RING + 7, RING, 9000);
-    assertEquals(1, trail(round(3, 1), RING + 7).joined());
+    assertEquals(1, trail(round(3), RING + 7).joined());
     pay(RING + 5, RING + 7, -9000);
     pay(RING + 7, RING, -9000);
-    assertEquals(1, trail(round(3, 1), RING).left());
+    assertEquals(1, trail(round(3), RING).left());
   }
 
   /** The payer is at another bank, which has no edge to the member afterwards. */
@@ -279,9 +274,9 @@ class RingAnswersTest {
     pay(1, RING, 1e6);
     IntStream.range(2, 300).forEach(payee -> pay(1, payee, 1e6));
     pay(RING, 0, 20);
-    assertEquals(Optional.empty(), round(3, 1).rankOf(label(RING).candidate()));
+    assertEquals(Optional.empty(), round(3).rankOf(label(RING).candidate()));
     pay(1, RING, -1e6);
-    assertEquals(Trail.Change.NEW, trail(round(3, 1), RING).change());
+    assertEquals(Trail.Change.NEW, trail(round(3), RING).change());
   }
 
   /** Every member keeps its amounts and its payer's bank. Only the other ends change. */
@@ -290,10 +285,10 @@ class RingAnswersTest {
     towns(3, 100, 10, 0.05, 0.5);
     IntStream.range(9, 900).forEach(n -> pay(n % 3, n / 3, 1e5));
     payThroughFirstAccounts(9000);
-    assertEquals(Optional.empty(), round(3, 1).rankOf(label(RING).candidate()));
+    assertEquals(Optional.empty(), round(3).rankOf(label(RING).candidate()));
     payThroughFirstAccounts(-9000);
     cycle(RING, 6, 9000);
-    assertEquals(Trail.Change.NEW, trail(round(3, 1), RING).change());
+    assertEquals(Trail.Change.NEW, trail(round(3), RING).change());
   }
 
   private void payThroughFirstAccounts(double amount) {
@@ -308,25 +303,6 @@ class RingAnswersTest {
     return IntStream.range(0, accounts)
         .map(account -> outcome.rankOf(label(account).candidate()).orElse(0))
         .toArray();
-  }
-
-  @Test
-  void withGroupsARingThatIsASmallClusterStaysWhenTheRoundIsRepeated() {
-    towns(3, 1000, 10, 0.05, 0.5);
-    for (int row = 0; row < 3000; row++) {
-      int web = RING + row % 10 * 30;
-      pay(web + random.nextInt(30), web + random.nextInt(30), 20);
-    }
-    IntStream.range(0, 10).forEach(web -> pay(RING + 30 * web, web, 20));
-    round(13, 4);
-    towns(3, 1000, 1, 0.05, 1.5);
-    List<String> ids = round(13, 4).trails().stream().map(Trail::id).toList();
-    assertTrue(ids.size() >= 5, ids.toString());
-    for (int night = 0; night < 3; night++) {
-      List<Trail> again = round(13, 4).trails();
-      assertEquals(ids, again.stream().map(Trail::id).toList());
-      assertTrue(again.stream().allMatch(trail -> trail.change() == Trail.Change.STEADY));
-    }
   }
 
   private void ringBesideTowns() {
@@ -362,10 +338,9 @@ class RingAnswersTest {
     }
   }
 
-  private Outcome round(int k, int groupSize) {
+  private Outcome round(int k) {
     RoundSpec spec =
-        new RoundSpec(
-            ++rounds, k, 0.5, 1, Method.MULTILEVEL, groupSize, BANKS, false, Weighting.AMOUNT);
+        new RoundSpec(++rounds, k, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
     InProcessRound round =
         new InProcessRound(
             spec, ledgers.stream().map(LocalLedger::cut).toList(), _ -> Progress.NONE);

@@ -57,21 +57,19 @@ class RoundTest extends Rounds {
   }
 
   /** Each bank has several slices and parts, and pays more ghosts than fit one message. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void listsOfManyPiecesReachTheirRanks(int groupSize) {
+  @Test
+  void listsOfManyPiecesReachTheirRanks() {
     Dataset data = new Payments(500_000, 1_300_000, K, 1).banks(2).away(0.5).build();
-    List<Snapshot> snapshots = snapshots(data, groupSize == 1);
+    List<Snapshot> snapshots = snapshots(data, true);
     RoundSpec spec =
-        new RoundSpec(
-            1, K, 0.5, 1, Method.MULTILEVEL, groupSize, data.bankNames(), false, Weighting.AMOUNT);
+        new RoundSpec(1, K, 0.5, 1, Method.MULTILEVEL, data.bankNames(), false, Weighting.AMOUNT);
     Switchboard links = new Switchboard();
     Result result =
         new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, site -> 5 - site);
     assertTableIsTrue(data, result);
     List<String> topics = links.messages().stream().map(Message::topic).toList();
     assertTrue(topics.containsAll(List.of("align/offer/2", "label-changes/1")));
-    assertTrue(topics.contains(groupSize == 1 ? "ghost-classes/1" : "ghost-groups/1"));
+    assertTrue(topics.contains("ghost-classes/1"));
     assertEquals(5, result.banks().getFirst().labelTable().size());
   }
 
@@ -203,14 +201,13 @@ class RoundTest extends Rounds {
 
   /** In so large a team, rank 0 owns no vertex. */
   @ParameterizedTest
-  @CsvSource({"MULTILEVEL, 1", "MULTILEVEL, 2", "TEXTBOOK, 1"})
-  void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method, int groupSize) {
+  @CsvSource({"MULTILEVEL", "TEXTBOOK"})
+  void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method) {
     List<Snapshot> snapshots = snapshots(PAYMENTS, true);
     List<Result> results = new ArrayList<>();
     for (int number = 1; number <= 2; number++) {
       RoundSpec spec =
-          new RoundSpec(
-              number, K, 0.5, 1, method, groupSize, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
+          new RoundSpec(number, K, 0.5, 1, method, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
       InProcessRound round = new InProcessRound(spec, snapshots, _ -> Progress.NONE);
       results.forEach(round::after);
       results.add(round.attempt(new Switchboard(), site -> site == HUB ? 17 : 1));

@@ -106,7 +106,7 @@ abstract class Rounds {
 
   static RoundSpec spec(Dataset data, long round, long seed) {
     return new RoundSpec(
-        round, K, 0.5, seed, Method.MULTILEVEL, 1, data.bankNames(), true, Weighting.AMOUNT);
+        round, K, 0.5, seed, Method.MULTILEVEL, data.bankNames(), true, Weighting.AMOUNT);
   }
 
   List<Snapshot> snapshots(Dataset data, boolean mirrors) {

@@ -161,7 +161,7 @@ class SmallCasesTest {
 
   /** Each account's label, having checked that all k are used. */
   private int[] cluster(int k) {
-    RoundSpec spec = new RoundSpec(1, k, 0.5, 1, method, 1, BANKS, false, Weighting.AMOUNT);
+    RoundSpec spec = new RoundSpec(1, k, 0.5, 1, method, BANKS, false, Weighting.AMOUNT);
     List<Snapshot> snapshots = ledgers().stream().map(LocalLedger::cut).toList();
     List<LabelTable> tables =
         new InProcessRound(spec, snapshots, _ -> Progress.NONE)

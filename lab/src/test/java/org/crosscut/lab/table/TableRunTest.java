@@ -19,7 +19,7 @@ class TableRunTest {
   @CsvSource({"RECEIVE_ONLY, 1, false", "PROCESSORS, 2, true", "CHAINS, 3, false"})
   void aHardGraphKeepsEveryPromiseOnRealProcesses(HardGraph graph, long seed, boolean mirrors)
       throws IOException {
-    RoundRequest round = new RoundRequest(10, 0.5, seed, null, null);
+    RoundRequest round = new RoundRequest(10, 0.5, seed, null);
     Row row = new TableRun(4000, seed, round, 1, null, Reporter.SILENT).run(graph, mirrors);
     assertEquals(List.of(), row.broken());
     assertTrue(row.figures().keySet().containsAll(Set.of("epsilon", "central_ratio", "ari")));

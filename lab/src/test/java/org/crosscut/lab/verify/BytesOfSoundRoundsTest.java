@@ -98,7 +98,7 @@ class BytesOfSoundRoundsTest {
 
   private static void assertFits(List<String> banks, List<Snapshot> cuts, double epsilon) {
     RoundSpec spec =
-        new RoundSpec(1, 20, epsilon, 1, Method.MULTILEVEL, 1, banks, false, Weighting.AMOUNT);
+        new RoundSpec(1, 20, epsilon, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
     Switchboard links = new Switchboard();
     InProcessRound round = new InProcessRound(spec, cuts, _ -> Progress.NONE);
     long vertices =

@@ -40,7 +40,7 @@ class LooseEpsilonTest {
     int k = HardGraph.k(accounts);
     RoundSpec spec =
         new RoundSpec(
-            seed, k, 0.99, seed, Method.MULTILEVEL, 1, data.bankNames(), false, Weighting.AMOUNT);
+            seed, k, 0.99, seed, Method.MULTILEVEL, data.bankNames(), false, Weighting.AMOUNT);
     try (Rounds rounds = new Rounds(data, folder)) {
       InProcessRound round = new InProcessRound(spec, rounds.load(true), _ -> Progress.NONE);
       Rounds.Labelled ours = rounds.labelled(round.attempt(new Switchboard(), _ -> 1));

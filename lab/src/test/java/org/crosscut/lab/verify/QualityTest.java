@@ -106,7 +106,7 @@ class QualityTest {
   private static Rounds.Labelled run(Rounds rounds, Dataset data, int k, long seed) {
     return rounds.labelled(
         rounds
-            .round(rounds.load(false), seed, k, Method.MULTILEVEL, 1)
+            .round(rounds.load(false), seed, k, Method.MULTILEVEL)
             .attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1));
   }
 
@@ -115,7 +115,7 @@ class QualityTest {
   void spareLabelsGoToNoChanceSets() {
     Dataset data = HardGraph.WIDE_AMOUNTS.build(10_000, 301);
     try (Rounds rounds = new Rounds(data, folder)) {
-      InProcessRound round = rounds.round(rounds.load(false), 301, 16, Method.MULTILEVEL, 1);
+      InProcessRound round = rounds.round(rounds.load(false), 301, 16, Method.MULTILEVEL);
       Rounds.Comparison both =
           rounds.compare(round.attempt(new Switchboard(), _ -> 2), 16, Method.MULTILEVEL, 301);
       both.assertWithinTwice(16);
@@ -128,7 +128,7 @@ class QualityTest {
   @Test
   void stretchesOfALongChainAreNoRings() {
     try (Rounds rounds = new Rounds(HardGraph.CHAINS.build(3000, 503), folder)) {
-      InProcessRound round = rounds.round(rounds.load(false), 503, 30, Method.MULTILEVEL, 1);
+      InProcessRound round = rounds.round(rounds.load(false), 503, 30, Method.MULTILEVEL);
       rounds
           .compare(round.attempt(new Switchboard(), _ -> 3), 30, Method.MULTILEVEL, 503)
           .assertWithinTwice(30);

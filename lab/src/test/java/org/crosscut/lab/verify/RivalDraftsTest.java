@@ -1,6 +1,5 @@
 package org.crosscut.lab.verify;
 
-import static org.crosscut.lab.generate.Dataset.UNPLANTED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -57,7 +56,7 @@ class RivalDraftsTest {
       int seed) {
     Dataset base = new Towns(towns, size, payments, leaving, spread).build(seed);
     try (Rounds rounds = new Rounds(Towns.withChains(base, chains, longest, chainSpread), folder)) {
-      Result result = run(round(rounds, seed, towns, 1), 1 + seed / 10 % 3);
+      Result result = run(round(rounds, seed, towns), 1 + seed / 10 % 3);
       rounds.compare(result, towns, Method.MULTILEVEL, seed).assertWithinTwice(towns);
     }
   }
@@ -100,7 +99,7 @@ class RivalDraftsTest {
                   sink.transfer(payer, size * town + random.nextInt(size), amount);
                 }));
     try (Rounds rounds = new Rounds(couples, folder)) {
-      assertGrain(rounds, run(round(rounds, seed, 8, 1), 2), 8);
+      assertGrain(rounds, run(round(rounds, seed, 8), 2), 8);
     }
   }
 
@@ -120,23 +119,23 @@ class RivalDraftsTest {
     Result first;
     try (Rounds rounds =
         new Rounds(withOnly(towns, flows.toArray(Flow[]::new)), folder.resolve("1"))) {
-      first = run(round(rounds, 1, 20, 1), 1);
+      first = run(round(rounds, 1, 20), 1);
     }
     flows.addAll(towns.flows());
     try (Rounds rounds =
         new Rounds(withOnly(towns, flows.toArray(Flow[]::new)), folder.resolve("2"))) {
-      assertGrain(rounds, run(round(rounds, 2, 20, 1).after(first), 2), 20);
+      assertGrain(rounds, run(round(rounds, 2, 20).after(first), 2), 20);
     }
   }
 
   @Test
-  void withGroupsAnIdGoesToTheClusterThatHasMostOfItsAccounts() {
+  void anIdGoesToTheClusterThatHasMostOfItsAccounts() {
     Result earlier = null;
     int[] before = new int[0];
     for (int night = 1; night <= 10; night++) {
       Dataset data = new Towns(100, 31, 3 + night, 0.2, 1.5).build(night);
       try (Rounds rounds = new Rounds(data, folder.resolve("night" + night))) {
-        InProcessRound round = round(rounds, night, 50, 2);
+        InProcessRound round = round(rounds, night, 50);
         earlier = run(earlier == null ? round : round.after(earlier), 1);
         int[] now = rounds.labels(earlier);
         assertClearHeirsHaveTheIds(before, now, 50);
@@ -145,43 +144,10 @@ class RivalDraftsTest {
     }
   }
 
-  /** Ten towns with a home bank, and twenty webs of twelve accounts at each of two banks. */
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void withGroupsSmallTightWebsAreStillClusters(int seed) {
-    byte[] bank = new byte[10_480];
-    IntStream.range(0, bank.length)
-        .forEach(a -> bank[a] = (byte) (a < 10_000 ? a / 1000 % 3 : (a - 10_000) / 12 % 2));
-    List<Flow> flows = new ArrayList<>(new Towns(10, 1000, 10, 0.1, 0.5).build(seed).flows());
-    flows.add(
-        new Flow(
-            480,
-            (index, random, sink) -> {
-              int payer = 10_000 + (int) index;
-              int half = payer - (int) index % 12;
-              double amount = Amounts.logNormal(0, Double.POSITIVE_INFINITY).draw(random);
-              for (int step = 1; step <= 8; step++) {
-                sink.transfer(payer, half + ((int) index + step) % 12, amount);
-              }
-              for (int link = 0; link < 2; link++) {
-                sink.transfer(
-                    payer, 10_000 + 12 * ((int) index / 12 ^ 1) + random.nextInt(12), amount);
-                sink.transfer(payer, random.nextInt(10_000), amount);
-              }
-            }));
-    Dataset data = new Dataset(3, bank, _ -> UNPLANTED, Map.of(), flows, seed);
-    try (Rounds rounds = new Rounds(data, folder)) {
-      Result result = run(round(rounds, seed, 30, 8), 1);
-      rounds.compare(result, 30, Method.MULTILEVEL, seed).assertWithinTwice(30);
-    }
-  }
-
   @Test
   void spareLabelsKeepTheBoundAgainstCentral() {
     try (Rounds rounds = new Rounds(new Towns(3, 500, 8, 0.02, 2).build(765), folder)) {
-      rounds
-          .compare(run(round(rounds, 765, 9, 1), 2), 9, Method.MULTILEVEL, 765)
-          .assertWithinTwice(9);
+      rounds.compare(run(round(rounds, 765, 9), 2), 9, Method.MULTILEVEL, 765).assertWithinTwice(9);
     }
   }
 
@@ -202,7 +168,7 @@ class RivalDraftsTest {
   })
   void withKTooHighTheHubTakesAPartitionThatKeepsEveryBound(
       int towns, int size, int payments, double leaving, int k, int seed) {
-    assertEveryBound(new Towns(towns, size, payments, leaving, 2).build(seed), k, 1, seed, 2);
+    assertEveryBound(new Towns(towns, size, payments, leaving, 2).build(seed), k, seed, 2);
   }
 
   /** Whole towns have too little grain, and their halves are far looser than they are. */
@@ -221,7 +187,7 @@ class RivalDraftsTest {
   }
 
   private void assertRefused(Dataset data, int k, int seed) {
-    Refusal refused = assertThrows(Refusal.class, () -> assertEveryBound(data, k, 1, seed, 2));
+    Refusal refused = assertThrows(Refusal.class, () -> assertEveryBound(data, k, seed, 2));
     assertTrue(String.valueOf(refused.getMessage()).contains("try another k"), refused::toString);
   }
 
@@ -229,7 +195,7 @@ class RivalDraftsTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 5, 9, 10})
   void spareLabelsGoToPiecesWherePairsWouldBreakABound(int seed) {
-    assertEveryBound(new Towns(6, 100, 3, 0.02, 0).build(seed), 12, 1, seed, 2);
+    assertEveryBound(new Towns(6, 100, 3, 0.02, 0).build(seed), 12, seed, 2);
   }
 
   /** In each, the centralized run alone made no sketch, and fused the towns. */
@@ -237,26 +203,26 @@ class RivalDraftsTest {
   @ValueSource(ints = {0, 17, 20, 23, 35})
   void sparseMixedTownsBesideChainsKeepTheBoundAgainstCentral(int offset) {
     Dataset towns = new Towns(8, 365, 4, 0.37, 1.9).build(4_000_388 + offset);
-    assertEveryBound(Towns.withChains(towns, 3, 300, 1), 8, 1, 8_000_777 + offset, 1);
+    assertEveryBound(Towns.withChains(towns, 3, 300, 1), 8, 8_000_777 + offset, 1);
   }
 
   /** A shop that serves several pieces of its town passes for a processor. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void piecesAroundShopsKeepTheGrain(int seed) {
-    assertEveryBound(new Towns(4, 500, 12, 0.15, 1.3).shopping(5, 5, 0, seed), 12, 1, seed, 2);
+    assertEveryBound(new Towns(4, 500, 12, 0.15, 1.3).shopping(5, 5, 0, seed), 12, seed, 2);
   }
 
   /** Without a sketch in every contest, the runs took unlike drafts. */
   @Test
   void mixedTownsBesideRingsKeepTheBoundAgainstCentral() {
-    assertEveryBound(mixedTownsWithRings(35), 5, 1, 35, 1);
+    assertEveryBound(mixedTownsWithRings(35), 5, 35, 1);
   }
 
   @Test
   @KnownBug("with rings among heavily mixed towns, a round may be over twice the centralized run")
   void alsoOnAnotherGraphOfThatShape() {
-    assertEveryBound(mixedTownsWithRings(37), 5, 1, 37, 1);
+    assertEveryBound(mixedTownsWithRings(37), 5, 37, 1);
   }
 
   private static Dataset mixedTownsWithRings(int seed) {
@@ -283,19 +249,18 @@ class RivalDraftsTest {
   @KnownBug("towns that a sample hardly shows may be published fused, with too little grain")
   void faintTownsBesideChainsKeepTheGrain() {
     assertEveryBound(
-        Towns.withChains(new Towns(4, 234, 3, 0.35, 1.4).build(44), 5, 150, 0), 4, 1, 44, 1);
+        Towns.withChains(new Towns(4, 234, 3, 0.35, 1.4).build(44), 5, 150, 0), 4, 44, 1);
   }
 
   @Test
   @KnownBug("with long chains and k too high, the textbook run has far lower conductances")
   void longChainsKeepTheTextbooksBound() {
-    assertEveryBound(
-        Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0), 20, 1, 1, 1);
+    assertEveryBound(Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0), 20, 1, 1);
   }
 
-  private void assertEveryBound(Dataset data, int k, int groupSize, int seed, int hubRanks) {
+  private void assertEveryBound(Dataset data, int k, int seed, int hubRanks) {
     try (Rounds rounds = new Rounds(data, folder)) {
-      Rounds.Labelled ours = rounds.labelled(run(round(rounds, seed, k, groupSize), hubRanks));
+      Rounds.Labelled ours = rounds.labelled(run(round(rounds, seed, k), hubRanks));
       Quality quality =
           new Quality(
               ours.graph(),
@@ -350,8 +315,8 @@ class RivalDraftsTest {
         accounts.seed());
   }
 
-  private static InProcessRound round(Rounds rounds, long number, int k, int groupSize) {
-    return rounds.round(rounds.load(false), number, k, Method.MULTILEVEL, groupSize);
+  private static InProcessRound round(Rounds rounds, long number, int k) {
+    return rounds.round(rounds.load(false), number, k, Method.MULTILEVEL);
   }
 
   /** All these graphs have three banks. */

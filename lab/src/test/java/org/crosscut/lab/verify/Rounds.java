@@ -69,18 +69,10 @@ final class Rounds implements AutoCloseable {
   }
 
   /** An audited round, whose number is also its seed. */
-  InProcessRound round(List<Snapshot> cuts, long number, int k, Method method, int groupSize) {
+  InProcessRound round(List<Snapshot> cuts, long number, int k, Method method) {
     RoundSpec spec =
-        new RoundSpec(
-            number,
-            k,
-            EPSILON,
-            number,
-            method,
-            groupSize,
-            data.bankNames(),
-            true,
-            Weighting.AMOUNT);
+        new RoundSpec(number, k, EPSILON, number, method, data.bankNames(), true, Weighting.AMOUNT);
+
     return new InProcessRound(spec, cuts, _ -> Progress.NONE);
   }
 

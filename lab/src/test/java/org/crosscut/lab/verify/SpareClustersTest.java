@@ -40,7 +40,7 @@ class SpareClustersTest {
     try (Rounds rounds = new Rounds(graph.build(ACCOUNTS, seed), folder)) {
       Result result =
           rounds
-              .round(rounds.load(true), seed, K, Method.MULTILEVEL, 1)
+              .round(rounds.load(true), seed, K, Method.MULTILEVEL)
               .attempt(new Switchboard(), _ -> 1);
       rounds.compare(result, K, Method.MULTILEVEL, seed).assertWithinTwice(K);
     }
@@ -51,30 +51,30 @@ class SpareClustersTest {
         .boxed()
         .flatMap(seed ->
             Stream.of(CHAINS, PROCESSORS, MANY_RINGS, EQUAL_AMOUNTS, LEAVES)
-                .flatMap(graph ->
-                    Stream.of(arguments(graph, 30, 1, seed), arguments(graph, 16, 8, seed))));
+                .flatMap(
+                    graph -> Stream.of(arguments(graph, 30, seed), arguments(graph, 16, seed))));
   }
 
   /** Each of those listed broke the factor of 2, for a cause of its own. */
   @ParameterizedTest
   @MethodSource("range")
   @CsvSource({
-    "CHAINS, 16, 1, 1004",
-    "CHAINS, 10, 1, 1118",
-    "CHAINS, 16, 8, 1100",
-    "PROCESSORS, 30, 1, 1108",
-    "PROCESSORS, 10, 8, 1002",
-    "MANY_RINGS, 16, 1, 1113",
-    "MANY_RINGS, 16, 8, 1000",
-    "EQUAL_AMOUNTS, 10, 8, 201",
-    "EQUAL_AMOUNTS, 16, 8, 1001"
+    "CHAINS, 16, 1004",
+    "CHAINS, 10, 1118",
+    "CHAINS, 16, 1100",
+    "PROCESSORS, 30, 1108",
+    "PROCESSORS, 10, 1002",
+    "MANY_RINGS, 16, 1113",
+    "MANY_RINGS, 16, 1000",
+    "EQUAL_AMOUNTS, 10, 201",
+    "EQUAL_AMOUNTS, 16, 1001"
   })
-  void soIsARoundOnThreeThousandAccounts(HardGraph graph, int k, int groupSize, long seed) {
+  void soIsARoundOnThreeThousandAccounts(HardGraph graph, int k, long seed) {
     try (Rounds rounds = new Rounds(graph.build(3000, seed), folder)) {
       int hubRanks = 1 + (int) (seed % 3);
       Result result =
           rounds
-              .round(rounds.load(false), seed, k, Method.MULTILEVEL, groupSize)
+              .round(rounds.load(false), seed, k, Method.MULTILEVEL)
               .attempt(new Switchboard(), site -> site == 9 ? hubRanks : 1);
       rounds.compare(result, k, Method.MULTILEVEL, seed).assertWithinTwice(k);
     }

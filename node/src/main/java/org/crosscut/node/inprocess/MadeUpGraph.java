@@ -1,6 +1,5 @@
 package org.crosscut.node.inprocess;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.crosscut.base.Method;
@@ -37,8 +36,6 @@ final class MadeUpGraph {
   }
 
   void solve(long seed) {
-    int[] accounts = new int[VERTICES];
-    Arrays.fill(accounts, 1);
-    Solver.solve(graph, accounts, COMMUNITIES, Method.MULTILEVEL, seed, Progress.NONE);
+    Solver.solve(graph, COMMUNITIES, Method.MULTILEVEL, seed, Progress.NONE);
   }
 }

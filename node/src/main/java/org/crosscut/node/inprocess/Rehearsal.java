@@ -118,7 +118,6 @@ public record Rehearsal(boolean hub, boolean team) {
             RoundSpec.DEFAULT_EPSILON,
             round,
             Method.MULTILEVEL,
-            1,
             BANKS,
             false,
             Weighting.AMOUNT);

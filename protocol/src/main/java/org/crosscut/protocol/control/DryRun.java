@@ -36,8 +36,7 @@ public final class DryRun {
   /** Returns the clustering as the bank serves it in the end. */
   public static Clustering run() {
     DryRun world = new DryRun();
-    RoundSpec spec =
-        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
+    RoundSpec spec = new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
     world.hub.propose(new HubEvent.Requested(spec, Instant.now(), "nobody", TENURE));
     while (!world.pending.isEmpty()) {
       world.pending.remove().run();

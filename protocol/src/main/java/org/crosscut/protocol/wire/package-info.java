@@ -17,7 +17,6 @@
  *   <li>{@link org.crosscut.protocol.wire.TallySums} and {@link
  *       org.crosscut.protocol.wire.RingOverlaps}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.ClusterSums}: bank to hub.
- *   <li>{@link org.crosscut.protocol.wire.GroupNumbers}: whatever a round with groups adds.
  * </ul>
  *
  * <p>Nearly all are numbers coded by {@link org.crosscut.protocol.wire.SymbolWriter}, rows through

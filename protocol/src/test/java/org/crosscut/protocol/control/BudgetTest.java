@@ -51,6 +51,6 @@ class BudgetTest {
   }
 
   private static RoundSpec spec(long round) {
-    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
+    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
   }
 }

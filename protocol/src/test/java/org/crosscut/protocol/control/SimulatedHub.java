@@ -41,7 +41,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   }
 
   static RoundSpec spec(long round, List<String> banks) {
-    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, banks, false, Weighting.AMOUNT);
+    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
   }
 
   /** Asks for a round, as the HTTP call does: only if none is running and all are reachable. */

@@ -64,17 +64,6 @@ class FormatsTest {
   }
 
   @Test
-  void groupNumbers() {
-    forEachSeed(random -> {
-      int[] numbers = random.ints(random.nextInt(200), 0, 1 << random.nextInt(30)).toArray();
-      byte[] coded = GroupNumbers.encode(numbers);
-      assertArrayEquals(numbers, GroupNumbers.decode(coded, numbers.length));
-      assertThrows(FormatException.class, () -> GroupNumbers.decode(coded, numbers.length + 1));
-      assertTruncationRefused(coded, GroupNumbers::decode);
-    });
-  }
-
-  @Test
   void labelsHoldsAndClasses() {
     forEachSeed(random -> {
       int rows = random.nextInt(200);

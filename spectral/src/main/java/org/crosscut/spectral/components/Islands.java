@@ -23,29 +23,26 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
 
   private static final int GRAIN = 1 << 16;
 
-  /**
-   * Finds the islands. Collective.
-   *
-   * @param accounts for each owned vertex, the accounts that it stands for
-   */
-  public static Islands split(Graph graph, int[] accounts, int k) {
+  /** Finds the islands. Collective. */
+  public static Islands split(Graph graph, int k) {
     Team team = graph.team();
     Components components = Components.find(graph);
     int[] root = components.root();
     int giant = components.giant();
     Roots rest = Roots.of(graph, root, Indices.where(graph.owned(), v -> root[v] != giant));
-    int[] restAccounts = Arrays.stream(rest.vertices()).map(v -> accounts[v]).toArray();
-    long[] totals =
-        Collectives.sum(team, new long[] {Indices.sum(accounts), Indices.sum(restAccounts)});
+    int[] ones = new int[rest.vertices().length];
+    Arrays.fill(ones, 1);
+    int vertices = graph.partition().total();
+    long outsideGiant = Collectives.sum(team, (long) ones.length);
     // By root, first its component's accounts and then its number.
     int[] number = new int[graph.slots()];
-    rest.combineIntoRoots(number, restAccounts, 0, Math::addExact);
+    rest.combineIntoRoots(number, ones, 0, Math::addExact);
     int[] ownRoots = Indices.where(graph.owned(), v -> root[v] == graph.first() + v);
     boolean ownsGiant = graph.partition().owner(giant) == team.rank() && graph.owned() > 0;
     if (ownsGiant) {
-      number[giant - graph.first()] = Math.toIntExact(totals[0] - totals[1]);
+      number[giant - graph.first()] = Math.toIntExact(vertices - outsideGiant);
     }
-    int[] clustered = largest(graph, ownRoots, number, totals[0], k);
+    int[] clustered = largest(graph, ownRoots, number, vertices, k);
     int count = numberRoots(graph, ownRoots, clustered, number);
 
     rest.copyFromRootsInPlace(number);

@@ -47,8 +47,8 @@ public final class LastingIds {
   private LastingIds() {}
 
   /** The same partition, with each cluster and island named after its forerunner. */
-  public static Solution match(Graph graph, int[] accounts, Solution fresh, int[] earlier, int k) {
-    Overlaps overlaps = Overlaps.count(graph.team(), accounts, fresh.label(), earlier);
+  public static Solution match(Graph graph, Solution fresh, int[] earlier, int k) {
+    Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
     int[] id = ids(graph.team(), overlaps, k, k + fresh.islands());
     int[] label = new int[graph.slots()];
     Arrays.parallelSetAll(label, slot -> id[fresh.label()[slot]]);
@@ -68,8 +68,7 @@ public final class LastingIds {
    * bar that the fresh one had to. Islands are always today's, and so is every cluster that is far
    * tighter than those in which its accounts were.
    */
-  public static Solution steady(
-      Graph graph, int[] accounts, Solution matched, int[] earlier, int k, long seed) {
+  public static Solution steady(Graph graph, Solution matched, int[] earlier, int k, long seed) {
     int[] fresh = matched.label();
     int[] old = fresh.clone();
     Parallel.RangeSums restore =
@@ -77,7 +76,7 @@ public final class LastingIds {
           for (int v = from; v < to; v++) {
             if (fresh[v] < k && earlier[v] >= 0 && earlier[v] < k) {
               old[v] = earlier[v];
-              counts[old[v] == fresh[v] ? 0 : 1] += accounts[v];
+              counts[old[v] == fresh[v] ? 0 : 1]++;
             }
           }
         };
@@ -89,13 +88,13 @@ public final class LastingIds {
     graph.refreshChanged(
         old,
         mark -> IntStream.of(Indices.where(graph.owned(), v -> old[v] != fresh[v])).forEach(mark));
-    Standing today = Standing.measure(graph, accounts, fresh, k);
-    boolean[] tight = newlyTight(graph, accounts, fresh, today.conductance(), old);
+    Standing today = Standing.measure(graph, fresh, k);
+    boolean[] tight = newlyTight(graph, fresh, today.conductance(), old);
     // The earlier holders of a tight cluster's id make way by taking today's labels too.
     Arrays.parallelSetAll(
         old, v -> fresh[v] < k && (tight[fresh[v]] || tight[old[v]]) ? fresh[v] : old[v]);
-    int[] refined = Refinement.refine(graph, accounts, old, k, SWEEPS, seed);
-    Standing kept = Standing.measure(graph, accounts, refined, k);
+    int[] refined = Refinement.refine(graph, old, k, SWEEPS, seed);
+    Standing kept = Standing.measure(graph, refined, k);
     boolean passes =
         isNearlyAsGood(kept.ranks(), today.ranks())
             && kept.grain() >= TUNING.keptGrain() * today.grain()
@@ -104,15 +103,14 @@ public final class LastingIds {
   }
 
   /** By fresh cluster, whether its mean account's earlier cluster has a far higher conductance. */
-  private static boolean[] newlyTight(
-      Graph graph, int[] accounts, int[] fresh, double[] today, int[] old) {
+  private static boolean[] newlyTight(Graph graph, int[] fresh, double[] today, int[] old) {
     int k = today.length;
-    double[] before = Standing.measure(graph, accounts, old, k).conductance();
+    double[] before = Standing.measure(graph, old, k).conductance();
     double[] own = new double[2 * k];
     for (int v = 0; v < graph.owned(); v++) {
       if (fresh[v] < k) {
-        own[fresh[v]] += accounts[v];
-        own[k + fresh[v]] += accounts[v] * before[old[v]];
+        own[fresh[v]]++;
+        own[k + fresh[v]] += before[old[v]];
       }
     }
     double[] sums = Collectives.sum(graph.team(), own);

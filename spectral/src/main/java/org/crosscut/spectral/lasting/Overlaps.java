@@ -6,6 +6,7 @@ import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
 
 /**
  * The contingency table of two clusterings: cell i has {@code accounts[i]} accounts, labelled
@@ -23,10 +24,10 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   private static final int GRAIN = 1 << 16;
 
   /** The arrays are by owned vertex. Collective. */
-  public static Overlaps count(Team team, int[] accounts, int[] label, int[] earlier) {
+  public static Overlaps count(Graph graph, int[] label, int[] earlier) {
+    Team team = graph.team();
     Long2IntOpenHashMap mine = new Long2IntOpenHashMap();
-    Parallel.mapRanges(
-            accounts.length, GRAIN, (from, to) -> countChunk(accounts, label, earlier, from, to))
+    Parallel.mapRanges(graph.owned(), GRAIN, (from, to) -> countChunk(label, earlier, from, to))
         .forEach(chunk ->
             chunk
                 .long2IntEntrySet()
@@ -41,7 +42,7 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   }
 
   /** The sum of cells that are given as triples of now, before and accounts. */
-  public static Overlaps of(int[] all) {
+  private static Overlaps of(int[] all) {
     Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
     for (int i = 0; i < all.length; i += 3) {
       cells.addTo(key(all[i], all[i + 1]), all[i + 2]);
@@ -65,11 +66,10 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
     return table;
   }
 
-  private static Long2IntOpenHashMap countChunk(
-      int[] accounts, int[] label, int[] earlier, int from, int to) {
+  private static Long2IntOpenHashMap countChunk(int[] label, int[] earlier, int from, int to) {
     Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
     for (int v = from; v < to; v++) {
-      cells.addTo(key(label[v], earlier[v]), accounts[v]);
+      cells.addTo(key(label[v], earlier[v]), 1);
     }
     return cells;
   }

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.ClusterTotals;
@@ -24,14 +23,6 @@ import org.crosscut.spectral.search.Merit;
  * are collective, and every rank comes to the same choice.
  */
 final class Contest {
-  /** Between groups, the true communities had at least these shares of a fused partition's. */
-  private static final double RIVAL_GRAIN = 0.93;
-
-  private static final double RIVAL_MERIT = 0.72;
-
-  /** One whose grain is within this share, and its merit within thrice that, is the same again. */
-  private static final double ALIKE = 0.01;
-
   private final Drafts plain;
 
   /** In the order of preference: the drafts by merit, and then the reserves, trusted ones first. */
@@ -58,12 +49,11 @@ final class Contest {
    * The partition to publish.
    *
    * @param bar what any other would have to reach
-   * @param rival where vertices are groups, one that may yet prove finer on accounts
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Winner(int[] label, int weak, Standing standing, Bar bar, Optional<Winner> rival) {
+  record Winner(int[] label, int weak, Standing standing, Bar bar) {
     private Winner(Entry entry, Bar bar) {
-      this(entry.label, entry.weak, entry.standing, bar, Optional.empty());
+      this(entry.label, entry.weak, entry.standing, bar);
     }
   }
 
@@ -101,10 +91,10 @@ final class Contest {
 
   private Entry entry(int[] label, Optional<Finished> draft, double favour) {
     Votes votes = plain.votes();
-    Standing standing = Standing.measure(plain.graph(), plain.accounts(), label, plain.k());
+    Standing standing = Standing.measure(plain.graph(), label, plain.k());
     Merit merit =
         Merit.of(
-            ClusterTotals.measure(votes.graph(), plain.accounts(), label, plain.k()),
+            ClusterTotals.measure(votes.graph(), label, plain.k()),
             standing.totals(),
             plain.sizes(label, votes::weightOfAccounts),
             votes.noiseRetention());
@@ -166,27 +156,7 @@ final class Contest {
         Stream.concat(entries.stream(), lastResorts.stream())
             .min(Comparator.comparingDouble(e -> bar.excess(e.standing)))
             .orElseThrow();
-    return new Winner(safest.label, safest.weak, safest.standing, bar, rivalWithGroups(safest));
-  }
-
-  /**
-   * Mixed groups blur the borders between communities, which costs a fine partition more merit and
-   * grain than one that fuses them. So the finest reserve is left for the banks to try.
-   */
-  private Optional<Winner> rivalWithGroups(Entry chosen) {
-    if (!plain.hasGroups()) {
-      return Optional.empty();
-    }
-    return entries.stream()
-        .filter(e -> e.preference == 0 && e.grain() >= RIVAL_GRAIN * chosen.grain())
-        .filter(e -> e.worth >= RIVAL_MERIT * chosen.worth)
-        .filter(
-            e -> IntStream.range(0, plain.k()).allMatch(c -> e.standing.totals().accounts(c) > 0))
-        .filter(e ->
-            Math.abs(e.grain() / chosen.grain() - 1) > ALIKE
-                || Math.abs(e.worth / chosen.worth - 1) > 3 * ALIKE)
-        .max(Comparator.comparingDouble(Entry::grain))
-        .map(e -> new Winner(e, Bar.NONE));
+    return new Winner(safest, bar);
   }
 
   /**

@@ -36,18 +36,18 @@ final class DanglingTrees {
   /** Reaches the vertex that each of those hangs on. Null if no rank has peeled any. */
   private @Nullable Remote anchors;
 
-  private DanglingTrees(Graph graph, int[] accounts, long mostAccounts) {
+  private DanglingTrees(Graph graph, long mostAccounts) {
     this.graph = graph;
     this.mostAccounts = mostAccounts;
     int[] start = graph.start();
     this.neighbours = Vertices.map(graph.owned(), v -> start[v + 1] - start[v]);
     this.parent = new int[graph.owned()];
-    this.carried = Arrays.copyOf(accounts, graph.owned());
+    this.carried = Vertices.map(graph.owned(), _ -> 1);
   }
 
   /** Peels the trees of at most {@code mostAccounts} accounts. Collective. */
-  static DanglingTrees peel(Graph graph, int[] accounts, long mostAccounts) {
-    DanglingTrees trees = new DanglingTrees(graph, accounts, mostAccounts);
+  static DanglingTrees peel(Graph graph, long mostAccounts) {
+    DanglingTrees trees = new DanglingTrees(graph, mostAccounts);
     int[] leaves = Indices.where(graph.owned(), trees::isLeaf);
     int round = 0;
     for (; round < MOST_ROUNDS && Collectives.sum(graph.team(), leaves.length) > 0; round++) {

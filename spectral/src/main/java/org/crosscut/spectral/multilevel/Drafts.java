@@ -23,11 +23,9 @@ import org.crosscut.spectral.sketch.Sketch;
 /**
  * The ways to a {@link Draft}. Each makes aggregates, gives them first labels, and lets the {@link
  * Search} go on from those. All methods are collective.
- *
- * @param accounts by owned vertex
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progress progress) {
+record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
   /** From the communities that tiles show, and regions that grow around random seeds. */
   Draft fromSeeds(long seed) {
     progress.stage("regions");
@@ -54,7 +52,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
   }
 
   Drafts with(Core other) {
-    return new Drafts(graph, votes, accounts, other, k, progress);
+    return new Drafts(graph, votes, other, k, progress);
   }
 
   /** The rings' accounts are then like any others. */
@@ -64,16 +62,12 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return with(Core.of(graph, core.trees(), label, 0));
   }
 
-  boolean hasGroups() {
-    return Vertices.sum(graph, v -> accounts[v]) > graph.partition().total();
-  }
-
   /** By label below k, its accounts, each with its owned vertex's weight. */
   double[] sizes(int[] label, IntToDoubleFunction weight) {
     double[] own = new double[k];
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0) {
-        own[label[v]] += accounts[v] * weight.applyAsDouble(v);
+        own[label[v]] += weight.applyAsDouble(v);
       }
     }
     return Collectives.sum(graph.team(), own);
@@ -119,7 +113,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Arrays.setAll(
         open,
         v -> core.label()[v] == Regions.FREE && !votes.isProcessor(v) ? open[v] : Regions.OUT);
-    int[] label = Smoothing.of(votes.graph(), accounts, open, draft.communities(), seed);
+    int[] label = Smoothing.of(votes.graph(), open, draft.communities(), seed);
     return new Draft(
         Vertices.map(graph.slots(), v -> label[v] < 0 ? draft.community()[v] : label[v]),
         draft.verdict());
@@ -139,7 +133,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
-    regions.merge(core.trees()::inherit, accounts, spareNodes());
+    regions.merge(core.trees()::inherit, spareNodes());
     progress.stage("purify");
     regions.purify();
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
@@ -160,7 +154,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Regions regions =
         new Regions(votes.within(community), label, part.rings(), part.free(), parts, seed);
     regions.grow();
-    regions.merge(core.trees()::inherit, accounts, spareNodes());
+    regions.merge(core.trees()::inherit, spareNodes());
     long[] own = new long[regions.count()];
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0) {
@@ -173,12 +167,12 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
 
   private Level level(int[] label, Regions regions) {
     int[] node = core.trees().inherit(label);
-    IntToDoubleFunction size = v -> accounts[v] * votes.weightOfAccounts(v);
+
     List<Aggregates> layers =
         Contraction.of(
             List.of(
-                Aggregates.weighting(votes.graph(), size),
-                Aggregates.weighting(graph, v -> accounts[v])),
+                Aggregates.weighting(votes.graph(), votes::weightOfAccounts),
+                Aggregates.weighting(graph, _ -> 1)),
             node,
             regions.count());
     return new Level(graph.team(), label, regions.closed(), layers.getFirst(), layers.getLast());

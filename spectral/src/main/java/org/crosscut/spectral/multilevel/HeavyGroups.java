@@ -10,7 +10,6 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.DisjointSets;
 import org.crosscut.spectral.rings.HeavyEdges;
-import org.crosscut.spectral.rings.Ungrouped;
 
 /**
  * Finds small groups that several heavy edges hold together: cycles, chains, stars or any other
@@ -39,9 +38,9 @@ final class HeavyGroups {
    * @param label by slot, with the halo filled on return; only {@link Regions#FREE} vertices join a
    *     group
    */
-  static int labelInPlace(Graph whole, int[] accounts, double[] degree, int[] label, int k) {
-    Graph graph = Ungrouped.of(whole, accounts);
-    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
+  static int labelInPlace(Graph graph, double[] degree, int[] label, int k) {
+
+    long all = graph.partition().total();
     long wanted = all / VERTICES_A_HEAVY_EDGE + (long) HEAVY_EDGES_A_GROUP * k;
     long edges = Collectives.sum(graph.team(), graph.entries()) / 2;
     long budget =
@@ -58,14 +57,13 @@ final class HeavyGroups {
   }
 
   /** The core with {@link Paths} as rings too, new or extended. Collective. */
-  static Core withPaths(
-      Graph whole, int[] accounts, float[] degree, Votes votes, Core core, int k) {
+  static Core withPaths(Graph graph, float[] degree, Votes votes, Core core, int k) {
     int[] label = core.label().clone();
-    Graph graph = Ungrouped.of(whole, accounts);
-    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
+
+    long all = graph.partition().total();
     HeavyEdges paths = Paths.of(graph, degree, v -> label[v] != Regions.OUT);
     int[] members =
-        without(graph, members(graph, paths, k, all), Paths.nearUnevenLinks(whole, degree, votes));
+        without(graph, members(graph, paths, k, all), Paths.nearUnevenLinks(graph, degree, votes));
     // A threshold of weight may have cut a path into several rings, which are joined again.
     int first = core.rings();
     IntStream.Builder meetings = IntStream.builder();

@@ -29,7 +29,6 @@ public final class Multilevel {
   private static final int TEXTBOOK_COST = 4;
 
   private final Graph graph;
-  private final int[] accounts;
   private final Islands islands;
   private final int k;
   private final long seed;
@@ -39,10 +38,8 @@ public final class Multilevel {
   /** So many labels may be in doubt. */
   private final double tolerated;
 
-  private Multilevel(
-      Graph graph, int[] accounts, Islands islands, int k, long seed, Progress progress) {
+  private Multilevel(Graph graph, Islands islands, int k, long seed, Progress progress) {
     this.graph = graph;
-    this.accounts = accounts;
     this.islands = islands;
     this.k = k;
     this.seed = seed;
@@ -50,27 +47,19 @@ public final class Multilevel {
     double[] ownDegree = graph.degrees();
     this.degree = Votes.sharedDegrees(graph, ownDegree);
     Core core = core(ownDegree);
-    this.plain =
-        new Drafts(graph, Votes.of(graph, degree, accounts, k), accounts, core, k, progress);
+    this.plain = new Drafts(graph, Votes.of(graph, degree, k), core, k, progress);
   }
 
   /**
    * Exactly k non-empty clusters, with the label -1 on islands.
    *
-   * @param accounts by owned vertex
    * @param islands leave at least k vertices, in at most k components
    * @param sampled whether the graph is a sample of the one on which the clusters are judged
    */
   public static Solution cluster(
-      Graph graph,
-      int[] accounts,
-      Islands islands,
-      int k,
-      long seed,
-      boolean sampled,
-      Progress progress) {
+      Graph graph, Islands islands, int k, long seed, boolean sampled, Progress progress) {
     progress.stage("trees and rings");
-    return new Multilevel(graph, accounts, islands, k, seed, progress).cluster(sampled);
+    return new Multilevel(graph, islands, k, seed, progress).cluster(sampled);
   }
 
   private Solution cluster(boolean sampled) {
@@ -116,13 +105,7 @@ public final class Multilevel {
             () -> reference(TEXTBOOK_COST, rest -> SpectralClustering.textbook(rest, k, seed)),
             sampled);
     checkChoice(winner, atRisk);
-    return solution(winner, sketched);
-  }
-
-  private Solution solution(Contest.Winner winner, boolean sketched) {
-    Optional<Solution> rival = winner.rival().map(other -> solution(other, sketched));
-    return new Solution(
-        winner.label(), islands.count(), winner.weak(), sketched, winner.bar(), rival);
+    return new Solution(winner.label(), islands.count(), winner.weak(), sketched, winner.bar());
   }
 
   /** The clusters that are mostly accounts in chains, and more than so many. */
@@ -164,8 +147,8 @@ public final class Multilevel {
     }
     return Optional.of(
         new Reference(
-            Standing.measure(graph, accounts, label, k),
-            Refinement.refine(graph, accounts, label, k, REFINING_SWEEPS, seed)));
+            Standing.measure(graph, label, k),
+            Refinement.refine(graph, label, k, REFINING_SWEEPS, seed)));
   }
 
   /**
@@ -177,7 +160,7 @@ public final class Multilevel {
       return finished(plain, first);
     }
     Drafts drafts =
-        plain.with(HeavyGroups.withPaths(graph, accounts, degree, plain.votes(), plain.core(), k));
+        plain.with(HeavyGroups.withPaths(graph, degree, plain.votes(), plain.core(), k));
     Draft draft = first;
     for (int cut = 0; cut < TUNING.mostRecuts(); cut++) {
       draft = drafts.recut(draft, Goal.Cut.WHOLE, Hashing.mix(seed, cut));
@@ -199,8 +182,7 @@ public final class Multilevel {
   private Finished finished(Drafts drafts, Draft draft, boolean avoidsPairs) {
     drafts.progress().stage("refine");
     int[] label =
-        new SpareLabels(graph, accounts, degree, drafts.core(), drafts, k)
-            .filled(draft, avoidsPairs, seed);
+        new SpareLabels(graph, degree, drafts.core(), drafts, k).filled(draft, avoidsPairs, seed);
     ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label);
     return new Finished(drafts, draft, refined(drafts.core(), label));
   }
@@ -210,15 +192,8 @@ public final class Multilevel {
    *     ones, which excuse its bound.
    */
   private void checkChoice(Contest.Winner winner, Optional<Reference> atRisk) {
-    // With a rival, the choice is not made yet.
-    boolean farFromCentral =
-        winner.rival().isEmpty()
-            && winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral();
-    // Groups hide the pairs of accounts from both partitions.
-    if (farFromCentral
-        || atRisk
-            .filter(run -> !plain.hasGroups() && Bar.breaks(winner.standing(), run.standing()))
-            .isPresent()) {
+    if (winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral()
+        || atRisk.filter(run -> Bar.breaks(winner.standing(), run.standing())).isPresent()) {
       throw new Refusal(
           ("the graph has unlike partitions into %s clusters, and none was found that is sure to"
                   + " keep the promised quality; try another k")
@@ -228,14 +203,14 @@ public final class Multilevel {
 
   private Core core(double[] ownDegree) {
     int[] island = islands.number();
-    long all = Vertices.sum(graph, v -> island[v] < 0 ? accounts[v] : 0);
-    DanglingTrees trees = DanglingTrees.peel(graph, accounts, all / k / 2);
+    long all = islands.clusteredVertices();
+    DanglingTrees trees = DanglingTrees.peel(graph, all / k / 2);
     int owned = graph.owned();
     int[] label =
         Vertices.map(
             graph.slots(),
             v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
-    int rings = HeavyGroups.labelInPlace(graph, accounts, ownDegree, label, k);
+    int rings = HeavyGroups.labelInPlace(graph, ownDegree, label, k);
     return Core.of(graph, trees, label, rings);
   }
 
@@ -244,7 +219,7 @@ public final class Multilevel {
     int[] ring =
         core.trees().inherit(Vertices.map(label.length, v -> Math.max(-1, core.label()[v])));
     int[] open = Vertices.map(label.length, v -> ring[v] >= 0 ? -1 : label[v]);
-    int[] refined = Refinement.refine(graph, accounts, open, k, REFINING_SWEEPS, seed);
+    int[] refined = Refinement.refine(graph, open, k, REFINING_SWEEPS, seed);
     return Vertices.map(label.length, v -> ring[v] >= 0 ? label[v] : refined[v]);
   }
 }

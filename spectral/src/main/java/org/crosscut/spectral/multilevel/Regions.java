@@ -170,13 +170,12 @@ final class Regions {
    * Joins the regions until a few for each cluster are left; see {@link Merging}.
    *
    * @param widen makes the labels by slot that count, with any vertices that take no part in voting
-   * @param accounts by owned vertex
    * @param spare so many more are left
    */
-  void merge(UnaryOperator<int[]> widen, int[] accounts, int spare) {
+  void merge(UnaryOperator<int[]> widen, int spare) {
     int target = TUNING.nodesACluster() * k + spare;
     if (Merging.isNeeded(count(), target)) {
-      Aggregates nodes = Aggregates.of(graph, widen.apply(label), count(), v -> accounts[v]);
+      Aggregates nodes = Aggregates.of(graph, widen.apply(label), count(), _ -> 1);
       int[] number =
           graph.team().rank() == 0
               ? Merging.toAbout(nodes, closed, target, k + k / 4).number()

@@ -24,8 +24,7 @@ final class Separation {
   static double least(Drafts drafts, int[] label) {
     Votes votes = drafts.votes();
     Aggregates clusters =
-        Aggregates.of(
-            votes.graph(), label, drafts.k(), v -> votes.inChain()[v] ? 0 : drafts.accounts()[v]);
+        Aggregates.of(votes.graph(), label, drafts.k(), v -> votes.inChain()[v] ? 0 : 1);
     double all = Arrays.stream(drafts.sizes(label, _ -> 1)).sum();
     double fewest = Math.min(TUNING.fewestAccounts(), all / drafts.k() / 4);
     double[] least = {least(clusters, fewest)};

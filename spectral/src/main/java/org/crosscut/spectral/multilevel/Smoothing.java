@@ -33,11 +33,10 @@ final class Smoothing {
   /**
    * The labels with the lowest sum of conductances that the sweeps reach. Collective.
    *
-   * @param accounts by owned vertex
    * @param label by slot, below {@code count}, or {@link Regions#OUT} to take no part; overwritten
    */
-  static int[] of(Graph votes, int[] accounts, int[] label, int count, long seed) {
-    ClusterTotals first = ClusterTotals.measure(votes, accounts, label, count);
+  static int[] of(Graph votes, int[] label, int count, long seed) {
+    ClusterTotals first = ClusterTotals.measure(votes, label, count);
     int[] best = label.clone();
     double lowest = conductances(first, first);
     for (int turn = 0, idle = 0; turn < 2 * TUNING.mostSmoothingSweeps() && idle < PATIENCE; ) {
@@ -49,7 +48,7 @@ final class Smoothing {
           ballot.apply();
         }
       }
-      double sum = conductances(ClusterTotals.measure(votes, accounts, label, count), first);
+      double sum = conductances(ClusterTotals.measure(votes, label, count), first);
       double border = votes.partition().total() * sum / count;
       boolean hopeful = moved > RESTLESS_SHARE * border && sum < MOST_RISE * lowest;
       boolean gained = sum < (1 - TUNING.leastSmoothingGain()) * lowest;

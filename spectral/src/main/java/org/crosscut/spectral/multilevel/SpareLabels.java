@@ -18,7 +18,7 @@ import org.crosscut.spectral.refine.ClusterTotals;
  * account. All other labels go to {@link TightPairs}.
  */
 @SuppressWarnings("ArrayRecordComponent")
-record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Drafts drafts, int k) {
+record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k) {
   /**
    * Labels by slot, trees included, with all k in use.
    *
@@ -30,12 +30,11 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     if (spare == 0) {
       return label;
     }
-    ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
+    ClusterTotals totals = ClusterTotals.measure(graph, label, k);
     long[] size =
         IntStream.range(0, draft.communities()).mapToLong(c -> (long) totals.accounts(c)).toArray();
     TightPairs pairs = pairs(label, totals);
-    long inTrees =
-        Vertices.sum(graph, v -> label[v] >= 0 && draft.community()[v] < 0 ? accounts[v] : 0);
+    long inTrees = Vertices.sum(graph, v -> label[v] >= 0 && draft.community()[v] < 0 ? 1 : 0);
     int[] largestFirst =
         IntStream.range(0, size.length)
             .boxed()
@@ -57,7 +56,7 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     ClusterTotals inUse = totals;
     if (cut.length > 0) {
       filled = withPieces(draft, cut, labels, seed);
-      inUse = ClusterTotals.measure(graph, accounts, filled, k);
+      inUse = ClusterTotals.measure(graph, filled, k);
       pairs = pairs(filled, inUse);
     }
     pairs.labelInPlace(filled, k, unused(inUse));
@@ -99,7 +98,7 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
   }
 
   private TightPairs pairs(int[] label, ClusterTotals totals) {
-    return TightPairs.inCore(graph, accounts, degree, core, label, totals, unused(totals).length);
+    return TightPairs.inCore(graph, degree, core, label, totals, unused(totals).length);
   }
 
   private int[] unused(ClusterTotals totals) {

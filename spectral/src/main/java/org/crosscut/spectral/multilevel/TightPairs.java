@@ -80,23 +80,15 @@ final class TightPairs {
   /**
    * So many of the pairs that can be spared from the core, or all if there are fewer. Collective.
    *
-   * @param accounts by owned vertex
    * @param degree by slot
    * @param label by slot, below k; vertices with a negative one are not taken
    * @param totals of those labels
    */
   static TightPairs inCore(
-      Graph graph,
-      int[] accounts,
-      float[] degree,
-      Core core,
-      int[] label,
-      ClusterTotals totals,
-      int count) {
-    // Two groups would take too much from their cluster, and a cluster keeps its last vertex.
+      Graph graph, float[] degree, Core core, int[] label, ClusterTotals totals, int count) {
+    // A cluster keeps its last vertex.
     int[] open = Vertices.map(label.length, v -> core.label()[v] == Regions.FREE ? label[v] : NONE);
-    IntArrayList staying = IntArrayList.wrap(Indices.where(graph.owned(), v -> accounts[v] > 1));
-    for (int v : lastOfEach(graph, label, totals.k())) staying.add(v);
+    IntArrayList staying = IntArrayList.wrap(lastOfEach(graph, label, totals.k()));
     staying.forEach(v -> open[v] = NONE);
     graph.refreshChanged(open, staying::forEach);
     IntPredicate mayLeave =
@@ -111,13 +103,6 @@ final class TightPairs {
             .toArray();
     double floor = TUNING.pairFloor() * conductances[conductances.length / 2];
     return new TightPairs(graph, degree, mayLeave, floor, count);
-  }
-
-  /** This rank's ends, as global ids, of the tightest pairs among the allowed slots. Collective. */
-  static int[] ends(Graph graph, float[] degree, IntPredicate allowed, int count) {
-    return IntStream.of(new TightPairs(graph, degree, allowed, 0, count).ends)
-        .map(graph::globalId)
-        .toArray();
   }
 
   /**

@@ -30,9 +30,6 @@ import org.crosscut.graph.Graph;
 @SuppressWarnings("ArrayRecordComponent")
 record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) {
 
-  /** A group may hold this many stretches of a chain, and has two neighbours for each. */
-  private static final int MOST_STRETCHES = 3;
-
   /**
    * Parisi's constant: a random graph's best bisection keeps this share of its spectral edge
    * (Dembo, Montanari and Sen, 2017).
@@ -59,10 +56,10 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
     return shared;
   }
 
-  /** The degrees are by slot, and the accounts by owned vertex. Collective. */
-  static Votes of(Graph graph, float[] degree, int[] accounts, int k) {
+  /** The degrees are by slot. Collective. */
+  static Votes of(Graph graph, float[] degree, int k) {
     float[] vote = damped(graph, degree);
-    GroupVotes.raiseInPlace(graph, vote, accounts);
+
     int[] start = graph.start();
     double vertices = graph.partition().total();
     double most =
@@ -77,7 +74,7 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            kind[v] = kind(start[v + 1] - start[v], accounts[v], most);
+            kind[v] = kind(start[v + 1] - start[v], most);
           }
         });
     int[] odd = Indices.where(graph.owned(), v -> kind[v] > 0);
@@ -97,7 +94,7 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
   }
 
   /** {@code usual} adds up, over the rows, the squares of their votes over their sum. */
-  static double noiseRetention(double usual, double allVotes) {
+  private static double noiseRetention(double usual, double allVotes) {
     double spectralEdge = Math.min(1, 2 * Math.sqrt(usual / allVotes));
     return BISECTION_SHARE * spectralEdge;
   }
@@ -174,8 +171,8 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
     return kind[slot] > LINK;
   }
 
-  private static int kind(int neighbours, int accounts, double most) {
-    if (neighbours <= 2 * Math.min(accounts, MOST_STRETCHES)) {
+  private static int kind(int neighbours, double most) {
+    if (neighbours <= 2) {
       return LINK;
     }
     return neighbours > most ? neighbours : 0;
@@ -198,7 +195,7 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
     return graph.withWeights(inside);
   }
 
-  /** What each account of an owned vertex adds to a cluster's size. */
+  /** What an owned vertex adds to a cluster's size. */
   double weightOfAccounts(int v) {
     return inChain[v] ? TUNING.chainShare() : 1;
   }

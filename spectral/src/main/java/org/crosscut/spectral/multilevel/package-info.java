@@ -8,7 +8,6 @@
  *   <li>{@code DanglingTrees} peels trees, which follow the vertex that they hang on. {@code
  *       HeavyGroups} and {@code HeavyLinkage} find rings. The {@code Core} is what is left.
  *   <li>{@code Votes} are weights in which large payments, processors and chains count for little.
- *       {@code GroupVotes} corrects them where vertices are groups.
  *   <li>{@code Tiles} finds the communities that stand together in the order of the rows: each
  *       {@code Tile} grows {@code Patches}, merges them, votes, and joins {@code Siblings}. {@code
  *       Regions} makes a {@code Cover} of the rest by plurality {@code Ballot}, and {@code Merging}
@@ -28,8 +27,5 @@
  * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank
  * 0. {@code Numbering}, {@code Members} and {@code Vertices} are the steps' shared arrays and
  * loops.
- *
- * <p>{@link org.crosscut.spectral.multilevel.BankRegions} runs steps 2 and 3, without tiles, at a
- * bank, for a round with groups.
  */
 package org.crosscut.spectral.multilevel;

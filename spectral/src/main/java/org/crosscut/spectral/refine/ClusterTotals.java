@@ -37,11 +37,10 @@ public final class ClusterTotals {
   /**
    * Collective. Vertices whose label is not below k are left out.
    *
-   * @param accounts by owned vertex
    * @param label by slot
    */
-  public static ClusterTotals measure(Graph graph, int[] accounts, int[] label, int k) {
-    return measure(graph, accounts, label, k, (_, _, _) -> {});
+  public static ClusterTotals measure(Graph graph, int[] label, int k) {
+    return measure(graph, label, k, (_, _, _) -> {});
   }
 
   /** Hears of each vertex that is measured. Several threads call it. */
@@ -49,7 +48,7 @@ public final class ClusterTotals {
     void measured(int v, double degree, double cut);
   }
 
-  static ClusterTotals measure(Graph graph, int[] accounts, int[] label, int k, Listener listener) {
+  static ClusterTotals measure(Graph graph, int[] label, int k, Listener listener) {
     int[] start = graph.start();
     Parallel.RangeSums rows =
         (from, to, into) -> {
@@ -71,7 +70,7 @@ public final class ClusterTotals {
                   volume += weight[e];
                   cut += weight[e] - ifSame(own, other[e], weight[e]);
                 }
-                into[FIELDS * own + ACCOUNTS] += accounts[v];
+                into[FIELDS * own + ACCOUNTS]++;
                 into[FIELDS * own + VOLUME] += volume;
                 into[FIELDS * own + CUT] += cut;
                 listener.measured(v, volume, cut);
@@ -115,14 +114,6 @@ public final class ClusterTotals {
     double[] sum = new double[values.length];
     Arrays.setAll(sum, i -> Math.max(0, values[i] + change[i]));
     return new ClusterTotals(sum);
-  }
-
-  /** Those of two banks' shares add. */
-  public ClusterTotals plus(ClusterTotals other) {
-    if (other.k() != k()) {
-      throw new FormatException("totals for " + other.k() + " clusters, expected " + k());
-    }
-    return plus(other.values);
   }
 
   public byte[] encode() {

@@ -15,7 +15,6 @@ import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves single vertices between clusters to lower the sum of cut / volume.
@@ -65,7 +64,7 @@ public final class Refinement {
   private static final int QUIET = Integer.MIN_VALUE;
 
   /** What a processor's edges count for: only those follow it who pay little else. */
-  static final float QUIET_SHARE = 0.04f;
+  private static final float QUIET_SHARE = 0.04f;
 
   /** As evidence, a one-off large payment is cut down as a vote is, but by no more than this. */
   private static final float MOST_DAMPING = 4;
@@ -75,7 +74,6 @@ public final class Refinement {
   private static final int GRAIN = 1 << 12;
 
   private final Graph graph;
-  private final int[] accounts;
   private final int[] firstLabel;
   private final byte[] hold;
   private final int[] label;
@@ -88,14 +86,12 @@ public final class Refinement {
   private final double meanAccounts;
   private final Tally.Pool tallies;
   private ClusterTotals totals;
-  private @Nullable Pulls pulls;
 
   /** A vertex's move, with its degree and its weight to the cluster left and the one joined. */
   private record Move(int vertex, int to, double degree, double weightLeft, double weightJoined) {}
 
   Refinement(
       Graph graph,
-      int[] accounts,
       int[] label,
       byte[] hold,
       boolean[] firm,
@@ -103,7 +99,6 @@ public final class Refinement {
       int fewestToJoin) {
     this.graph = graph;
     this.fewestToJoin = fewestToJoin;
-    this.accounts = accounts;
     this.firstLabel = label;
     this.hold = hold;
     this.label = label.clone();
@@ -117,34 +112,21 @@ public final class Refinement {
   /**
    * Refines clusters 0 to k - 1 of a whole graph, and empties none. Collective.
    *
-   * @param accounts by owned vertex
    * @param label by slot; any other label than those k stays, and attracts nothing
    * @return the new labels by slot
    */
-  public static int[] refine(
-      Graph graph, int[] accounts, int[] label, int k, int sweeps, long seed) {
+  public static int[] refine(Graph graph, int[] label, int k, int sweeps, long seed) {
     boolean[] firm = new boolean[graph.owned()];
     ClusterTotals totals =
         ClusterTotals.measure(
-            graph,
-            accounts,
-            label,
-            k,
-            (v, degree, cut) -> firm[v] = degree - cut >= FIRM_SHARE * degree);
-    return new Refinement(
-            graph, accounts, label, Holds.pins(graph, label, k, v -> firm[v]), firm, totals, 0)
+            graph, label, k, (v, degree, cut) -> firm[v] = degree - cut >= FIRM_SHARE * degree);
+    return new Refinement(graph, label, Holds.pins(graph, label, k, v -> firm[v]), firm, totals, 0)
         .run(sweeps, seed);
   }
 
   /** How far a cluster's cut / volume falls when both change. */
   public static double gain(double cut, double volume, double moreCut, double moreVolume) {
     return (cut / volume * moreVolume - moreCut) / (volume + moreVolume);
-  }
-
-  /** Counts these beside the graph's own edges. */
-  Refinement hearing(Pulls unseen) {
-    pulls = unseen;
-    return this;
   }
 
   int[] run(int sweeps, long seed) {
@@ -228,10 +210,10 @@ public final class Refinement {
       for (Move move : moves) {
         int from = FIELDS * label[move.vertex];
         int to = FIELDS * move.to;
-        change[from + ACCOUNTS] -= accounts[move.vertex];
+        change[from + ACCOUNTS]--;
         change[from + VOLUME] -= move.degree;
         change[from + CUT] -= move.degree - 2 * move.weightLeft;
-        change[to + ACCOUNTS] += accounts[move.vertex];
+        change[to + ACCOUNTS]++;
         change[to + VOLUME] += move.degree;
         change[to + CUT] += move.degree - 2 * move.weightJoined;
         label[move.vertex] = move.to;
@@ -291,12 +273,6 @@ public final class Refinement {
         all += weight[e];
         inside += ClusterTotals.ifSame(own, heard[e], weight[e]);
       }
-      if (pulls != null) {
-        for (int p = pulls.start()[v]; p < pulls.start()[v + 1]; p++) {
-          all += pulls.weight()[p];
-          inside += ClusterTotals.ifSame(own, pulls.label()[p], pulls.weight()[p]);
-        }
-      }
       firm[v] = inside >= FIRM_SHARE * all;
       return inside < SETTLED_SHARE * all;
     }
@@ -313,7 +289,7 @@ public final class Refinement {
       for (int place = 0; place < weights.size(); place++) {
         int other = weights.label(place);
         double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
-        double score = leaving + joining + accounts[v] * worthOfEvidence(own, other);
+        double score = leaving + joining + worthOfEvidence(own, other);
         hasRival |= other != own && isRival(other, own);
         if (other != own
             && score > bestScore
@@ -363,18 +339,6 @@ public final class Refinement {
       float all = 0;
       for (int e = from; e < to; e++) {
         all += neighbours.weights()[e];
-      }
-      if (pulls != null) {
-        for (int p = pulls.start()[v]; p < pulls.start()[v + 1]; p++) {
-          all += pulls.weight()[p];
-        }
-        for (int p = pulls.start()[v]; p < pulls.start()[v + 1]; p++) {
-          int payers = pulls.payers()[p];
-          add(
-              pulls.label()[p],
-              pulls.weight()[p],
-              payers * evidenceOf(pulls.weight()[p] / payers, all));
-        }
       }
       for (int e = from; e < to; e++) {
         boolean quiet = heard[e] < QUIET + k;

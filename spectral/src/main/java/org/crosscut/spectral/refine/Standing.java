@@ -17,22 +17,20 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
   /**
    * Collective. Vertices whose label is not from 0 to k - 1 are left out.
    *
-   * @param accounts by owned vertex
    * @param label by slot
    */
-  public static Standing measure(Graph graph, int[] accounts, int[] label, int k) {
+  public static Standing measure(Graph graph, int[] label, int k) {
     float[] stays = new float[graph.owned()];
     ClusterTotals totals =
         ClusterTotals.measure(
             graph,
-            accounts,
             label,
             k,
             (v, degree, cut) -> stays[v] = degree > 0 ? (float) (1 - cut / degree) : 0);
     double[] own = new double[k];
     for (int v = 0; v < stays.length; v++) {
       if (stays[v] > 0) {
-        own[label[v]] += accounts[v] * (double) stays[v];
+        own[label[v]] += stays[v];
       }
     }
     double[] staying = Collectives.sum(graph.team(), own);
@@ -41,20 +39,6 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
         IntStream.range(0, k)
             .filter(c -> staying[c] > 0)
             .mapToDouble(c -> staying[c] * StrictMath.log(all / totals.accounts(c)))
-            .sum();
-    return new Standing(totals, conductances(totals), nats / all / StrictMath.log(2));
-  }
-
-  /** From sums alone, as if each account kept the same share of its money as its cluster does. */
-  public static Standing of(ClusterTotals totals) {
-    double all = totals.allAccounts();
-    double nats =
-        IntStream.range(0, totals.k())
-            .filter(c -> totals.accounts(c) > 0 && totals.volume(c) > 0)
-            .mapToDouble(c ->
-                totals.accounts(c)
-                    * (1 - totals.cut(c) / totals.volume(c))
-                    * StrictMath.log(all / totals.accounts(c)))
             .sum();
     return new Standing(totals, conductances(totals), nats / all / StrictMath.log(2));
   }

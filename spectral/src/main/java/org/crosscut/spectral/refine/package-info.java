@@ -7,8 +7,6 @@
  *       the edges that it owns or by the centralized run on all.
  *   <li>{@link org.crosscut.spectral.refine.ClusterTotals} and {@link
  *       org.crosscut.spectral.refine.Holds}: what the hub tells a bank about the rest of the graph.
- *   <li>{@link org.crosscut.spectral.refine.Pulls}: what other banks tell it, in a round with
- *       groups.
  *   <li>{@code Processors}: the accounts that the sweeps hardly hear.
  *   <li>{@link org.crosscut.spectral.refine.Tally}: one vertex's edges, summed by neighbours'
  *       label.

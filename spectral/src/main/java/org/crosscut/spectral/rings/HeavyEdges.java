@@ -31,26 +31,14 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
   private static final int GRAIN = 1 << 14;
 
   /**
-   * Looks at no more than the {@code budget} heaviest edges. Collective.
+   * Looks at no more than the {@code budget} heaviest edges, and leaves out those that are the only
+   * heavy one at both ends. Most are, and they are no part of a ring. Collective.
    *
    * @param degree by owned vertex
    * @param allowed whether an owned vertex may be an end; called from several threads
    */
-  public static HeavyEdges gather(Graph graph, double[] degree, long budget, IntPredicate allowed) {
-    return gather(graph, degree, budget, allowed, true);
-  }
-
-  /**
-   * The same, without the edges that are the only heavy one at both ends. Most are, and in a whole
-   * graph they are no part of a ring.
-   */
   public static HeavyEdges gatherLinked(
       Graph graph, double[] degree, long budget, IntPredicate allowed) {
-    return gather(graph, degree, budget, allowed, false);
-  }
-
-  private static HeavyEdges gather(
-      Graph graph, double[] degree, long budget, IntPredicate allowed, boolean keepPairs) {
     float threshold = threshold(graph, Math.min(budget, MOST_EDGES));
     // By slot: 0 for a vertex that is no end, 1 for one that needs a linked partner, else 2.
     int[] heavy = new int[graph.slots()];
@@ -60,7 +48,7 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
         (from, to) -> {
           for (int v = from; v < to; v++) {
             int edges = heavyEdgesOfEnd(graph, v, degree[v], threshold);
-            heavy[v] = edges > 0 && allowed.test(v) ? (keepPairs ? 2 : Math.min(edges, 2)) : 0;
+            heavy[v] = edges > 0 && allowed.test(v) ? Math.min(edges, 2) : 0;
           }
         });
     graph.refresh(heavy);

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.base.Indices;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 
@@ -31,17 +29,15 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
   /**
    * At rank 0, disjoint groups, the best first; elsewhere, none. Collective.
    *
-   * @param accounts by owned vertex
    * @param label by slot, each vertex's cluster or island, below {@code limit}
    */
-  public List<Group> find(Graph graph, int[] accounts, int[] label, int limit) {
-    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
+  public List<Group> find(Graph graph, int[] label, int limit) {
+    long all = graph.partition().total();
     long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
-    HeavyEdges heavy =
-        HeavyEdges.gatherLinked(Ungrouped.of(graph, accounts), graph.degrees(), budget, _ -> true);
+    HeavyEdges heavy = HeavyEdges.gatherLinked(graph, graph.degrees(), budget, _ -> true);
     int mostAccounts = Group.mostAccounts(all);
     List<Group> whole =
-        new SmallClusters(graph, accounts, banks, label, limit, mostAccounts).best(most, score);
+        new SmallClusters(graph, banks, label, limit, mostAccounts).best(most, score);
     return combine(Dendrogram.groups(heavy, banks, mostAccounts), whole)
         .sorted(Comparator.comparingDouble(score).reversed())
         .limit(most)

@@ -41,15 +41,14 @@ final class SmallClusters {
   private final double[] sums;
 
   /** Collective. {@code label} is by slot, and below {@code limit}. */
-  SmallClusters(
-      Graph graph, int[] accounts, Partition banks, int[] label, int limit, int mostAccounts) {
+  SmallClusters(Graph graph, Partition banks, int[] label, int limit, int mostAccounts) {
     this.graph = graph;
     this.banks = banks;
     this.label = label;
     Parallel.RangeSums count =
         (from, to, into) -> {
           for (int v = from; v < to; v++) {
-            into[label[v]] += accounts[v];
+            into[label[v]]++;
           }
         };
     double[] size =

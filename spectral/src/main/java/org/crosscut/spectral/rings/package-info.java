@@ -4,7 +4,6 @@
  *
  * <ol>
  *   <li>{@link org.crosscut.spectral.rings.HeavyEdges} picks a bounded set of edges over the team.
- *       {@code Ungrouped} hides those that are sums between groups.
  *   <li>{@code Dendrogram} joins them, heaviest first, and chooses among the nested groups. It does
  *       not look at clusters, so it finds the same groups whatever k is.
  *   <li>{@code SmallClusters} adds the clusters and islands that qualify as they stand.

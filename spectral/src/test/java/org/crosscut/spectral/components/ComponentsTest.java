@@ -9,12 +9,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.SmallGraphs;
-import org.crosscut.spectral.Solved;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,7 +57,7 @@ class ComponentsTest {
       }
       Graph whole = SmallGraphs.build(Team.SOLO, vertices, edges);
       int[] root = Components.of(whole);
-      int[] number = Islands.split(whole, Solved.ones(whole), 3).number();
+      int[] number = Islands.split(whole, 3).number();
       LocalTeams.run(
           ranks,
           team -> {
@@ -66,7 +67,7 @@ class ComponentsTest {
                 IntStream.of(ids).map(id -> root[id]).toArray(), Components.of(graph));
             assertArrayEquals(
                 IntStream.of(ids).map(id -> number[id]).toArray(),
-                Islands.split(graph, Solved.ones(graph), 3).number());
+                Islands.split(graph, 3).number());
             return true;
           });
     }
@@ -89,29 +90,34 @@ class ComponentsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void islandsAreTheSmallComponentsAndThoseBeyondTheLargestK(int ranks) {
-    // Five pairs that stand for 2, 50, 4, 50 and 14 accounts: n = 120.
-    int[] accounts = {1, 1, 25, 25, 2, 2, 25, 25, 7, 7};
-    assertArrayEquals(new int[] {0, -1, 1, 2, 3}, islandOfEachPair(ranks, accounts, 1));
-    assertArrayEquals(new int[] {0, -1, 1, -1, -1}, islandOfEachPair(ranks, accounts, 3));
-    assertArrayEquals(new int[] {0, -1, -1, -1, -1}, islandOfEachPair(ranks, accounts, 5));
-    assertArrayEquals(new int[] {-1, -1, -1, -1, -1}, islandOfEachPair(ranks, accounts, 6));
+    int[] sizes = {2, 50, 4, 50, 14};
+    assertArrayEquals(new int[] {0, -1, 1, 2, 3}, islandOfEachPath(ranks, sizes, 1));
+    assertArrayEquals(new int[] {0, -1, 1, -1, -1}, islandOfEachPath(ranks, sizes, 3));
+    assertArrayEquals(new int[] {0, -1, -1, -1, -1}, islandOfEachPath(ranks, sizes, 5));
+    assertArrayEquals(new int[] {-1, -1, -1, -1, -1}, islandOfEachPath(ranks, sizes, 6));
   }
 
-  private static int[] islandOfEachPair(int ranks, int[] accounts, int k) {
+  private static int[] islandOfEachPath(int ranks, int[] sizes, int k) {
+    Partition paths = Partition.ofSizes(sizes);
+    EdgeList edges = new EdgeList();
+    IntStream.range(1, paths.total())
+        .filter(v -> paths.owner(v - 1) == paths.owner(v))
+        .forEach(v -> edges.add(v - 1, v, 1));
     int[] number =
         SmallGraphs.byVertex(
             ranks,
-            10,
-            SmallGraphs.cliques(5, 2, 0),
+            paths.total(),
+            edges,
             graph -> {
-              int[] own =
-                  Arrays.copyOfRange(accounts, graph.first(), graph.first() + graph.owned());
-              Islands islands = Islands.split(graph, own, k);
-              assertEquals(5, islands.count() + islands.clusteredComponents());
-              assertEquals(2L * islands.clusteredComponents(), islands.clusteredVertices());
+              Islands islands = Islands.split(graph, k);
+              assertEquals(sizes.length, islands.count() + islands.clusteredComponents());
+              int[] own = Arrays.copyOf(islands.number(), graph.owned());
+              long clustered = Arrays.stream(own).filter(n -> n == Islands.CLUSTERED).count();
+              assertEquals(Collectives.sum(graph.team(), clustered), islands.clusteredVertices());
               return islands.number();
             });
-    IntStream.range(0, 5).forEach(pair -> assertEquals(number[2 * pair], number[2 * pair + 1]));
-    return IntStream.range(0, 5).map(pair -> number[2 * pair]).toArray();
+    IntStream.range(0, paths.total())
+        .forEach(v -> assertEquals(number[paths.first(paths.owner(v))], number[v]));
+    return IntStream.range(0, sizes.length).map(path -> number[paths.first(path)]).toArray();
   }
 }

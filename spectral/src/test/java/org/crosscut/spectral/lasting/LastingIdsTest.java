@@ -65,11 +65,11 @@ class LastingIdsTest {
             vertices,
             edges,
             graph -> {
-              int[] ones = Solved.ones(graph);
-              int[] before = Arrays.copyOfRange(night, graph.first(), graph.first() + ones.length);
-              Solution fresh = Solver.solve(graph, ones, k, Method.MULTILEVEL, 2, Progress.NONE);
-              Solution matched = LastingIds.match(graph, ones, fresh, before, k);
-              return LastingIds.steady(graph, ones, matched, before, k, 2).label();
+              int[] before =
+                  Arrays.copyOfRange(night, graph.first(), graph.first() + graph.owned());
+              Solution fresh = Solver.solve(graph, k, Method.MULTILEVEL, 2, Progress.NONE);
+              Solution matched = LastingIds.match(graph, fresh, before, k);
+              return LastingIds.steady(graph, matched, before, k, 2).label();
             });
 
     assertArrayEquals(
@@ -123,16 +123,10 @@ class LastingIdsTest {
               Graph graph = Graph.build(team, Partition.even(VERTICES, team.size()), mine);
               int[] ids = IntStream.range(0, graph.slots()).map(graph::globalId).toArray();
               int[] before = Arrays.stream(ids, 0, graph.owned()).map(earlier).toArray();
-              int[] accounts = Arrays.stream(before).map(_ -> 1).toArray();
+
               Solution now = new Solution(Arrays.stream(ids).map(fresh).toArray(), 0);
-              Solution matched =
-                  LastingIds.match(
-                      graph,
-                      IntStream.generate(() -> 1).limit(graph.owned()).toArray(),
-                      now,
-                      before,
-                      K);
-              int[] label = LastingIds.steady(graph, accounts, matched, before, K, 1).label();
+              Solution matched = LastingIds.match(graph, now, before, K);
+              int[] label = LastingIds.steady(graph, matched, before, K, 1).label();
               return Collectives.gather(team, Arrays.copyOf(label, graph.owned()));
             })
         .getFirst();

@@ -311,7 +311,7 @@ class MultilevelTest {
 
   private static double medianConductance(Planted planted, int[] label, int k) {
     Graph graph = Graph.build(Team.SOLO, Partition.even(label.length, 1), List.of(planted.edges()));
-    ClusterTotals totals = ClusterTotals.measure(graph, Solved.ones(graph), label, k);
+    ClusterTotals totals = ClusterTotals.measure(graph, label, k);
     return IntStream.range(0, k)
         .mapToDouble(c -> totals.cut(c) / totals.volume(c))
         .sorted()
@@ -363,7 +363,7 @@ class MultilevelTest {
             13,
             edges,
             graph ->
-                DanglingTrees.peel(graph, Solved.ones(graph), 100)
+                DanglingTrees.peel(graph, 100)
                     .inherit(Vertices.map(graph.slots(), graph::globalId)));
     assertArrayEquals(new int[] {0, 1, 2, 0, 0, 0, 0, 2, 2, 10, 10, 10, 10}, anchor);
   }

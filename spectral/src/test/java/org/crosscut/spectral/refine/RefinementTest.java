@@ -16,7 +16,6 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
-import org.crosscut.spectral.Solved;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,7 +101,7 @@ class RefinementTest {
 
     Graph merged = SmallGraphs.build(Team.SOLO, vertices, whole);
     int[] label = byClique(merged);
-    ClusterTotals totals = ClusterTotals.measure(merged, Solved.ones(merged), label, 3);
+    ClusterTotals totals = ClusterTotals.measure(merged, label, 3);
     Graph share = SmallGraphs.build(Team.SOLO, vertices, made);
     byte[] hold = new byte[vertices];
     int[] blind = RawRefinement.refine(share, v -> v == 0, label, hold, totals, 1);
@@ -129,7 +128,7 @@ class RefinementTest {
   void totalsTravelRoundedAndRefuseTruncation() {
     Graph graph = SmallGraphs.build(Team.SOLO, 3 * CLIQUE, SmallGraphs.cliques(3, CLIQUE, 0.37f));
     int[] label = labels(graph, id -> id / CLIQUE);
-    byte[] bytes = ClusterTotals.measure(graph, Solved.ones(graph), label, 2).encode();
+    byte[] bytes = ClusterTotals.measure(graph, label, 2).encode();
     ClusterTotals totals = ClusterTotals.decode(bytes);
     assertEquals(2, totals.k());
     assertEquals(CLIQUE, totals.accounts(1));

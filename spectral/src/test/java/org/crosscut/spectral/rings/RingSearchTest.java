@@ -121,8 +121,8 @@ class RingSearchTest {
                     Graph graph = Graph.build(team, Partition.even(VERTICES, ranks), mine);
                     int[] bySlot =
                         IntStream.range(0, graph.slots()).map(graph::globalId).map(label).toArray();
-                    int[] ones = IntStream.generate(() -> 1).limit(graph.owned()).toArray();
-                    return new RingSearch(BANKS, 10, Group::inside).find(graph, ones, bySlot, 2);
+
+                    return new RingSearch(BANKS, 10, Group::inside).find(graph, bySlot, 2);
                   })
               .getFirst();
       assertEquals(

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
@@ -13,7 +12,7 @@ import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.bank.round.names.OwnNames;
 import org.crosscut.bank.round.names.RowMap;
-import org.crosscut.bank.round.upload.HubLink;
+import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Progress;
@@ -27,13 +26,8 @@ import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A bank's round from its upload on: earlier labels, refinement, rings, sums and the result.
- *
- * @param link ends the upload. It is given the seats that the hub must know singly.
- */
-public record Closing(
-    BuiltShare built, OwnNames names, Post post, Function<IntPredicate, HubLink> link) {
+/** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
+public record Closing(BuiltShare built, OwnNames names, Post post) {
   /**
    * The labels are stored while the hub checks the sums. Collective.
    *
@@ -49,14 +43,14 @@ public record Closing(
       Activity activity =
           new Activity(built, names, map, earlier == null ? new byte[0] : earlier.checksums());
       boolean isQuiet = activity.isQuiet();
-      int[] ring = isQuiet ? table.earlierRings() : new int[0];
-      HubLink hub = link.apply(seat -> isQuiet && ring[seat] >= 0);
+
+      HubPost hub = new HubPost(post);
       hub.sendEarlierLabels(since, labels);
       if (earlier != null) {
-        EarlierRings told = isQuiet ? asSent(ring, hub.sentAs()) : EarlierRings.UNTOLD;
+        EarlierRings told = isQuiet ? asSent(table.earlierRings()) : EarlierRings.UNTOLD;
         post.tellHub(EarlierRings.TOPIC, told::encode);
       }
-      List<String> audit = spec.audit() ? storePseudonyms(voters, hub) : List.of();
+      List<String> audit = spec.audit() ? storePseudonyms(voters) : List.of();
       LabelIndex.Rings rings = refine(hub, table, activity, since, voters, progress);
       List<String> files = table.awaitFiles();
       if (map.team().rank() > 0) {
@@ -68,25 +62,25 @@ public record Closing(
     }
   }
 
-  /** At rank 0, all ranks' members. Both arrays are by seat. */
-  private EarlierRings asSent(int[] ring, int[] sentAs) {
+  /** At rank 0, all ranks' members. The rings are by seat. */
+  private EarlierRings asSent(int[] ring) {
     int[] own =
         Arrays.stream(Indices.where(ring.length, seat -> ring[seat] >= 0))
-            .flatMap(seat -> IntStream.of(sentAs[seat], ring[seat]))
+            .flatMap(seat -> IntStream.of(post.map().seats().first() + seat, ring[seat]))
             .toArray();
     return new EarlierRings(true, Collectives.gather(post.map().team(), own));
   }
 
   /** At rank 0, returns all ranks' files. */
-  private List<String> storePseudonyms(Voters voters, HubLink hub) {
+  private List<String> storePseudonyms(Voters voters) {
     Team team = post.map().team();
-    byte[] part = AuditPseudonyms.encodePart(post.map(), names, hub.sentAs());
+    byte[] part = AuditPseudonyms.encodePart(post.map(), names);
     return Gathering.fileNames(team, List.of(voters.store(team.rank(), part)));
   }
 
   /** From the hub's labels to the last sums. At rank 0, returns the bank's part of the rings. */
   private LabelIndex.Rings refine(
-      HubLink hub,
+      HubPost hub,
       TableDraft table,
       Activity activity,
       long since,
@@ -96,7 +90,7 @@ public record Closing(
     progress.stage("solve at hub");
     try (RingEvidence evidence =
         new RingEvidence(map.team(), post.bank(), post.spec().weights(), voters)) {
-      HubLink.Labels assigned = hub.receiveLabels(0);
+      HubPost.Labels assigned = hub.receiveLabels();
       progress.stage("refine");
       Refining refining = new Refining(built.share(), post, hub, assigned);
       if (activity.isQuiet()) {

@@ -3,65 +3,104 @@ package org.crosscut.bank.round.close;
 import java.util.Arrays;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.names.RowMap;
-import org.crosscut.bank.round.upload.HubLink;
+import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
+import org.crosscut.bank.round.upload.Sparsifying;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
+import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.refine.RawRefinement;
 
 /** From the hub's labels to the final ones, and their exact sums. Both steps use the raw edges. */
 final class Refining {
+  private static final int UNMOVED = -1;
   private static final int GRAIN = 1 << 13;
 
   private final Post post;
   private final RowMap map;
   private final Graph graph;
   private final int limit;
-  private final Trial chosen;
+
+  /** The refined labels by seat, which are final for the rows. */
+  private final int[] bySeat;
+
+  /** The same by slot. The ghosts' are the hub's until their own banks have been heard. */
+  private final int[] bySlot;
 
   /** By label, the id under which it is published. */
   private final int[] ids;
 
   /** Refines the hub's labels, tells the other sites, and waits for the ids. Collective. */
-  Refining(Share share, Post post, HubLink hub, HubLink.Labels first) {
+  Refining(Share share, Post post, HubPost hub, HubPost.Labels assigned) {
     this.post = post;
     this.map = post.map();
     this.graph = share.graph();
-    this.limit = first.assignment().limit();
-    Trial trial = new Trial(share, post, first);
-    this.chosen = post.spec().hasGroups() ? choose(share, hub, trial) : trial;
-    HubLink.Labels assigned = chosen.assigned();
-    hub.sendChanges(
-        assigned, chosen.bySeat(), () -> sums(assigned.labels(), map.toSlots(assigned.labels())));
+    this.limit = assigned.assignment().limit();
+    byte[] hold = Sparsifying.narrow(map.toVertices(assigned.holds()));
+    ClusterTotals totals =
+        ClusterTotals.decode(Assignment.decodeTotals(post.hearHub(Assignment.TOTALS_TOPIC)));
+    int[] before = map.toSlots(assigned.labels());
+    bySlot = RawRefinement.refine(graph, share::isOwn, before, hold, totals, post.spec().seed());
+    int[] moves = new int[graph.owned()];
+    Arrays.setAll(moves, v -> bySlot[v] == before[v] ? UNMOVED : bySlot[v]);
+    int[] moved = map.fromVertices(moves, map.seats().table(UNMOVED));
+    tellPeers(map.toPaid(moved));
+    bySeat = assigned.labels().clone();
+    Arrays.setAll(bySeat, seat -> moved[seat] == UNMOVED ? bySeat[seat] : moved[seat]);
+    hub.sendChanges(assigned, bySeat);
     ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), limit);
   }
 
-  /** Refines the hub's rival too, if it has one, and keeps the partition that it takes. */
-  private Trial choose(Share share, HubLink hub, Trial first) {
-    if (!first.report()) {
-      return first;
-    }
-    Trial rival = new Trial(share, post.inTrial(1), hub.receiveLabels(1));
-    return rival.report() ? rival : first;
+  private void tellPeers(int[] movesAsPaid) {
+    post.sendToPeers(
+        map.paid(),
+        LabelChanges.TOPIC,
+        piece -> {
+          int[] moves = piece.of(movesAsPaid);
+          int[] places = Indices.where(moves.length, i -> moves[i] != UNMOVED);
+          return new LabelChanges(places, Tables.select(moves, places))
+              .encode(post.spec().k(), piece.size());
+        });
+  }
+
+  private void hearPeers() {
+    int[] movesBySeat = map.seats().table(UNMOVED);
+    post.receiveFromPeers(
+        map.seats(),
+        LabelChanges.TOPIC,
+        (piece, message) -> {
+          LabelChanges changes = LabelChanges.decode(message, post.spec().k(), piece.size());
+          for (int i = 0; i < changes.places().length; i++) {
+            movesBySeat[piece.from() + changes.places()[i]] = changes.labels()[i];
+          }
+        });
+    int[] moves = map.toVertices(movesBySeat);
+    int[] moved = Indices.where(moves.length, v -> moves[v] != UNMOVED);
+    Arrays.stream(moved).forEach(v -> bySlot[v] = moves[v]);
+    graph.refreshChanged(bySlot, mark -> Arrays.stream(moved).forEach(mark));
   }
 
   /** By seat, the published ids: final for the rows. */
   int[] labels() {
-    return Tables.select(ids, chosen.bySeat());
+    return Tables.select(ids, bySeat);
   }
 
   /** Waits for the ghosts that their own banks moved. Collective. */
   void sendSums() {
-    ClusterSums sums = sums(labels(), Tables.select(ids, chosen.bySlot()));
+    hearPeers();
+    ClusterSums sums = sums(labels(), Tables.select(ids, bySlot));
     post.tellHub(ClusterSums.TOPIC, () -> sums.encode(limit));
   }
 
   /** The same labels are given by seat and by slot. */
-  private ClusterSums sums(int[] bySeat, int[] label) {
+  private ClusterSums sums(int[] ofSeat, int[] label) {
     int[] start = graph.start();
     int[] target = graph.target();
     float[] weight = graph.weight();
@@ -83,7 +122,7 @@ final class Refining {
         };
     double[] own = Arrays.copyOf(Parallel.sums(graph.owned(), grain, 2 * limit, rows), 3 * limit);
     for (int row = 0, count = map.seats().heldRows(); row < count; row++) {
-      own[2 * limit + bySeat[row]]++;
+      own[2 * limit + ofSeat[row]]++;
     }
     double[] all = Collectives.sum(graph.team(), own);
     return ClusterSums.ofAll(

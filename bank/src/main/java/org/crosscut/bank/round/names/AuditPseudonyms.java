@@ -21,13 +21,15 @@ import org.crosscut.ledger.Names;
 import org.crosscut.ledger.rows.Cells;
 
 /**
- * The account, or the group of accounts, behind each row of a bank's upload, which names the hub's
- * audit graph again. It is made only in an audited round, and stays at the bank.
+ * The account behind each row of a bank's upload, which names the hub's audit graph again. It is
+ * made only in an audited round, and stays at the bank.
  *
  * <pre>
  * Index = Envelope("audit-pseudonyms", 3, part:string*)                 their content names, by rank
  * Part  = Envelope("audit-pseudonyms", 2, (row:varint name:bytes)*)     earlier releases stored one
  * </pre>
+ *
+ * <p>Where a release before 0.5 made groups, a row has several accounts.
  */
 public final class AuditPseudonyms {
   private static final String NAME = "audit-pseudonyms";
@@ -36,12 +38,8 @@ public final class AuditPseudonyms {
 
   private AuditPseudonyms() {}
 
-  /**
-   * This rank's part, with the accounts of its seats in the order of their own rows. Collective.
-   *
-   * @param sentAs by seat, the row under which the hub knows it
-   */
-  public static byte[] encodePart(RowMap map, OwnNames names, int[] sentAs) {
+  /** This rank's part, with the accounts of its seats in the order of their rows. Collective. */
+  public static byte[] encodePart(RowMap map, OwnNames names) {
     Team team = map.team();
     int[] rows = Tables.join(names.rows());
     int[] holder = Arrays.stream(rows).map(new Owners(map.seats().holders())::of).toArray();
@@ -54,7 +52,7 @@ public final class AuditPseudonyms {
     }
     ByteWriter out = new ByteWriter(arrived.bytes().length);
     for (int row = 0; row < nameOfRow.length; row++) {
-      arrived.write(nameOfRow[row], out.writeVarInt(sentAs[row]));
+      arrived.write(nameOfRow[row], out.writeVarInt(map.seats().first() + row));
     }
     return Envelope.seal(NAME, PART, out.toArray());
   }

@@ -91,11 +91,6 @@ public final class RowMap {
     return paidRows().fetch(bySeat);
   }
 
-  /** Raises each row to the most that any of its payers gives it. */
-  public void raiseFromPaid(int[] asPaid, int[] bySeat) {
-    paidRows().combineInto(bySeat, asPaid, Math::max);
-  }
-
   /** Adds to each row what its payers give it. */
   public void addFromPaid(int[] asPaid, int[] bySeat) {
     paidRows().combineInto(bySeat, asPaid, Integer::sum);

@@ -1,13 +1,10 @@
 package org.crosscut.bank.round.upload;
 
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.crosscut.bank.round.names.Pieces;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.Assignment;
-import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GhostLabels;
@@ -15,15 +12,20 @@ import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.LabelRuns;
 import org.crosscut.protocol.wire.Watchlist;
 
-/** The link to a hub whose vertices are the rows of the post's own map. */
-public record HubPost(Post post) implements HubLink {
-  @Override
-  public int[] sentAs() {
-    Pieces seats = post.map().seats();
-    return IntStream.range(seats.first(), seats.first() + seats.heldRows()).toArray();
-  }
+/**
+ * What a bank and the hub say to each other about the bank's accounts, once its upload has left.
+ * Arrays are by seat, and all methods are collective.
+ */
+public record HubPost(Post post) {
+  /**
+   * The hub's clustering.
+   *
+   * @param holds for a row, a class of the weight that other banks pay it from within its cluster
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Labels(Assignment assignment, int[] labels, int[] holds) {}
 
-  @Override
+  /** Sends the labels of the given round, which may be {@link Lineage#NO_ROUND}. */
   public void sendEarlierLabels(long round, int[] labels) {
     post.tellHub(EarlierLabels.TOPIC, () -> EarlierLabels.encodeRound(round));
     if (round != Lineage.NO_ROUND) {
@@ -32,12 +34,7 @@ public record HubPost(Post post) implements HubLink {
     }
   }
 
-  @Override
-  public Labels receiveLabels(int trial) {
-    return new HubPost(post.inTrial(trial)).receiveLabels();
-  }
-
-  private Labels receiveLabels() {
+  public Labels receiveLabels() {
     Pieces seats = post.map().seats();
     Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
     int[] labels = seats.table(0);
@@ -68,8 +65,8 @@ public record HubPost(Post post) implements HubLink {
     post.receiveFromPeers(map.seats(), GhostLabels.TOPIC, decode);
   }
 
-  @Override
-  public void sendChanges(Labels assigned, int[] labels, Supplier<ClusterSums> assignedSums) {
+  /** Tells the hub what refinement changed. */
+  public void sendChanges(Labels assigned, int[] labels) {
     post.sendRows(
         LabelChanges.TOPIC,
         page ->
@@ -77,7 +74,7 @@ public record HubPost(Post post) implements HubLink {
                 .encode(post.spec().k(), page.size()));
   }
 
-  @Override
+  /** The same at every rank. */
   public Watchlist receiveWatchlist(String topic) {
     return Watchlist.decode(post.hearHub(topic), post.map().seats().total());
   }

@@ -10,7 +10,6 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.TrialCourier;
 import org.crosscut.protocol.wire.Topics;
 
 /**
@@ -19,22 +18,10 @@ import org.crosscut.protocol.wire.Topics;
  * account's name or a raw edge.
  *
  * @param cuts each bank's log position, as it told this one
- * @param alignmentBytes what this rank sent while it aligned, ids included
  */
-public record Post(
-    RoundSpec spec, int bank, List<Long> cuts, Courier courier, RowMap map, long alignmentBytes) {
+public record Post(RoundSpec spec, int bank, List<Long> cuts, Courier courier, RowMap map) {
   public long cut() {
     return cuts.get(bank);
-  }
-
-  /** The same way, for another numbering. */
-  public Post with(RowMap other) {
-    return new Post(spec, bank, cuts, courier, other, alignmentBytes);
-  }
-
-  /** The same way, under one trial's topics. */
-  public Post inTrial(int trial) {
-    return new Post(spec, bank, cuts, TrialCourier.of(courier, trial), map, alignmentBytes);
   }
 
   /** Sends a message that the whole team has, or only rank 0, once. */

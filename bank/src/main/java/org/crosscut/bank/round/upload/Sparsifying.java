@@ -42,10 +42,6 @@ public final class Sparsifying {
     this.progress = progress;
   }
 
-  public void upload(RoundSpec spec, int bank) {
-    upload(spec, bank, false);
-  }
-
   /** {@code isLarge} asks for early pairs whatever the share's size. */
   public void upload(RoundSpec spec, int bank, boolean isLarge) {
     long entries = Collectives.sum(share.graph().team(), (long) share.graph().entries());

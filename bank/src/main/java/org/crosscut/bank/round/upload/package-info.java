@@ -4,6 +4,6 @@
  *
  * <p>{@code Sparsifying} swaps classes with the peers and samples the share. {@code Pages} codes
  * the sample in layers as it grows, and {@code Uploading} sends them. From then on the hub is
- * reached by a {@code HubLink}, which is a {@code HubPost} unless the accounts are in groups.
+ * reached by a {@code HubPost}.
  */
 package org.crosscut.bank.round.upload;

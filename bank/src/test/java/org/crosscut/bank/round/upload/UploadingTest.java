@@ -169,13 +169,13 @@ class UploadingTest {
   }
 
   private static RoundSpec spec() {
-    return new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), false, Weighting.AMOUNT);
+    return new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), false, Weighting.AMOUNT);
   }
 
   private Uploading uploading() {
     Graph share = Graph.build(Team.SOLO, Partition.even(ROWS, 1), List.of());
     RowOrder order = RowOrder.of(Team.SOLO, 1, new int[ROWS], new int[1][0]);
     RowMap map = new RowMap(share, order, new Pieces(Team.SOLO, ROWS, new int[1]), order.rows());
-    return new Uploading(new Post(spec(), 0, List.of(1L), courier, map, 0));
+    return new Uploading(new Post(spec(), 0, List.of(1L), courier, map));
   }
 }

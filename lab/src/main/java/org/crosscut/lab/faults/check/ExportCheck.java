@@ -37,9 +37,7 @@ record ExportCheck(History history, Snapshots snapshots, Findings findings) {
               check.detail());
         }
       }
-      if (manifest.groupSize() <= 1) {
-        checkOwners(manifest.id(), export.resolve("sparsifier.csv"), sums);
-      }
+      checkOwners(manifest.id(), export.resolve("sparsifier.csv"), sums);
       report.figures().forEach((name, value) -> worst.merge(name, value, Math::max));
       if (report.failures().isEmpty()) {
         Files.delete(sums);

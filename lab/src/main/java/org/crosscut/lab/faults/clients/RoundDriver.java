@@ -113,8 +113,7 @@ final class RoundDriver {
 
   /** The new round's id, or the largest number if the hub named none. */
   private long ask(Caller hub, int round) {
-    RoundRequest request =
-        new RoundRequest(plan.k(), null, plan.seed() + round, null, plan.groupSize());
+    RoundRequest request = new RoundRequest(plan.k(), null, plan.seed() + round, null);
     Optional<Reply> reply =
         hub.call(Call.Kind.ASK_ROUND, 0, Request.postJson("/v1/rounds", request))
             .filter(Reply::succeeded);

@@ -7,10 +7,8 @@ import org.crosscut.client.Failure;
  * All that decides what the clients send.
  *
  * @param transfersASecond owned rows at all banks together; mirrors come on top
- * @param groupSize of every round; at most 1 for no groups
  */
-public record Plan(
-    long seed, List<String> banks, int accounts, int k, int transfersASecond, int groupSize) {
+public record Plan(long seed, List<String> banks, int accounts, int k, int transfersASecond) {
   private static final int BATCHES_A_SECOND = 120;
   private static final int LEAST_BATCH_ROWS = 100;
 

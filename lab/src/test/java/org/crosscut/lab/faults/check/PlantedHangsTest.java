@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * seconds.
  */
 class PlantedHangsTest {
-  private static final Plan PLAN = new Plan(3, List.of("north", "south"), 2000, 6, 4000, 1);
+  private static final Plan PLAN = new Plan(3, List.of("north", "south"), 2000, 6, 4000);
   private static final String RUNNING = "{\"state\":\"running\"}";
   private static final String PUBLISHED = "{\"state\":\"published\"}";
 

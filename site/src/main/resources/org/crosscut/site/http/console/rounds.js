@@ -62,9 +62,9 @@ export async function roundsPage(view) {
 
 /** Keeps the last round's settings, so that the next clustering can be compared with it. */
 function requestForm(view) {
-  const { k, epsilon, seed, method, group_size, weights } = view.manifest ?? {};
+  const { k, epsilon, seed, method, weights } = view.manifest ?? {};
   const submit = async (text) => {
-    await post('rounds', { k: Number(text), epsilon, seed, method, group_size, weights });
+    await post('rounds', { k: Number(text), epsilon, seed, method, weights });
     await view.refresh();
   };
   return el(
