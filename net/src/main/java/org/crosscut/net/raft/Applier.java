@@ -43,6 +43,7 @@ final class Applier extends BaseStateMachine {
   private volatile @Nullable Checkpoint checkpoint;
   private volatile History history;
   private volatile boolean stopped;
+  private volatile boolean broken;
   private volatile long offeredIndex;
   private volatile long backlogBytes;
   private volatile long appliedNanos = System.nanoTime();
@@ -89,6 +90,19 @@ final class Applier extends BaseStateMachine {
       }
     }
     return known.committedTo(committedIndex);
+  }
+
+  History applied() {
+    return history;
+  }
+
+  /** Whether the machine is known to hold exactly the applied entries. */
+  boolean sound() {
+    return !broken;
+  }
+
+  void markBroken() {
+    broken = true;
   }
 
   long idleNanos() {
@@ -146,7 +160,7 @@ final class Applier extends BaseStateMachine {
       if (stopped) return CompletableFuture.completedFuture(NOT_APPLIED);
       if (entry.getIndex() > folder.mark().index()) folder.mark().advance(committedIndex());
       byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-      byte[] reply = machine.apply(entry.getIndex(), bytes);
+      byte[] reply = apply(entry.getIndex(), bytes);
       advance(history.with(entry), bytes.length);
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
@@ -200,6 +214,15 @@ final class Applier extends BaseStateMachine {
       return CompletableFuture.allOf();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private byte[] apply(long index, byte[] entry) {
+    try {
+      return machine.apply(index, entry);
+    } catch (RuntimeException | Error e) {
+      broken = true;
+      throw e;
     }
   }
 

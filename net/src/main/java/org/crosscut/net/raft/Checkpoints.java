@@ -2,7 +2,9 @@ package org.crosscut.net.raft;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,8 +32,11 @@ final class Checkpoints {
   private final Path draft;
   private volatile @Nullable Checkpoint latest;
 
-  Checkpoints(LogConfig config) throws IOException {
-    folder = Disk.createFolder(config.folder().resolve("checkpoints"));
+  /** A sync has failed, perhaps of a file that the machine still has. No later one writes it. */
+  private boolean syncFailed;
+
+  Checkpoints(Path voterFolder) throws IOException {
+    folder = Disk.createFolder(voterFolder.resolve("checkpoints"));
     draft = folder.resolve("draft");
     // A process that was killed may have left a name that is not yet durable.
     Disk.sync(folder);
@@ -58,17 +63,14 @@ final class Checkpoints {
     return folderOf(checkpoint).resolve("files").resolve(part.path());
   }
 
-  /** Checks every byte of the newest checkpoint, then gives it to the machine. */
-  void restore(Machine machine) throws IOException {
+  /** Finds the newest checkpoint, and checks its every byte. If this throws, there is no latest. */
+  void load() throws IOException {
     latest = null;
     List<Path> found =
         Disk.list(folder).stream()
             .filter(child -> String.valueOf(child.getFileName()).matches("\\d{19}"))
             .toList();
-    if (found.isEmpty()) {
-      machine.restore(null);
-      return;
-    }
+    if (found.isEmpty()) return;
     Checkpoint checkpoint =
         Checkpoint.decode(Files.readAllBytes(found.getLast().resolve("manifest")));
     Optional<Checkpoint.Part> damaged =
@@ -78,8 +80,23 @@ final class Checkpoints {
     if (damaged.isPresent()) {
       throw new IOException(fileOf(checkpoint, damaged.get()) + " is missing or damaged");
     }
-    machine.restore(Files.createDirectories(found.getLast().resolve("files")));
     latest = checkpoint;
+  }
+
+  /** Gives the latest checkpoint to the machine. If this throws, there is no latest. */
+  void restore(Machine machine) throws IOException {
+    Checkpoint checkpoint = latest;
+    latest = null;
+    machine.restore(
+        checkpoint == null ? null : Files.createDirectories(folderOf(checkpoint).resolve("files")));
+    syncFailed = false;
+    latest = checkpoint;
+  }
+
+  /** Takes a checkpoint of a machine that is applying nothing. */
+  void take(Machine machine, History applied) throws IOException {
+    machine.checkpoint(startDraft());
+    publishDraft(describeDraft(applied, machine));
   }
 
   /** Whether some file of the latest checkpoint is gone. */
@@ -139,12 +156,23 @@ final class Checkpoints {
   /** Makes the draft durable, and then the latest checkpoint. */
   void publishDraft(Checkpoint checkpoint) throws IOException {
     Files.write(draft.resolve("manifest"), checkpoint.encode());
-    for (Path path : tree(draft)) Disk.sync(path);
-    if (checkpoint.position().equals(position()) && isIncomplete()) {
-      Disk.deleteTree(folderOf(checkpoint));
-    }
+    for (Path path : tree(draft)) sync(path);
+    // Only a checkpoint that is lost or damaged is ever taken again.
+    Disk.deleteTree(folderOf(checkpoint));
     Disk.publish(draft, folderOf(checkpoint));
     latest = checkpoint;
+  }
+
+  private void sync(Path path) throws IOException {
+    if (syncFailed && Files.isRegularFile(path)) {
+      Files.move(Files.copy(path, Disk.draftOf(path)), path, StandardCopyOption.ATOMIC_MOVE);
+    }
+    try {
+      Disk.sync(path);
+    } catch (IOException e) {
+      syncFailed |= !(e instanceof NoSuchFileException);
+      throw e;
+    }
   }
 
   /** Deletes all but the latest checkpoint and those in use. */

@@ -187,7 +187,7 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** Says that the machine has found its own state damaged. It is restored, as after a throw. */
   public void reportDamage(Throwable cause) {
-    voter.fail(cause);
+    voter.reportDamage(cause);
   }
 
   /** Stops. The machine is not called after this returns. */

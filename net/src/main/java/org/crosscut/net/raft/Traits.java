@@ -32,9 +32,8 @@ record Traits(Map<String, String> values) {
     UNKNOWN
   }
 
-  /** The machine must be in the checkpoint's state. */
-  static Traits of(Path logFolder, Machine machine) throws IOException {
-    Map<String, String> values = new HashMap<>(machine.traits());
+  static Traits of(Path logFolder, Map<String, String> ofCheckpoint) throws IOException {
+    Map<String, String> values = new HashMap<>(ofCheckpoint);
     for (Segment segment : LogFiles.segments(logFolder)) {
       segment.forEachIntact(entry -> noteLeader(entry, values));
     }

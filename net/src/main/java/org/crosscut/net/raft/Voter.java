@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
@@ -35,11 +36,15 @@ final class Voter implements AutoCloseable {
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
 
   private record Found(
-      LogFiles files, @Nullable String damage, @Nullable Lineage lineage, long recheckNanos) {
+      LogFiles files, @Nullable String damage, boolean restored, @Nullable Lineage lineage, long recheckNanos) {
     /** What looked like damage may have been a passing error, so the disk is read again. */
     boolean isDoubtful() {
       return damage != null && System.nanoTime() - recheckNanos > 0;
     }
+  }
+
+  private interface DiskWork {
+    void run() throws IOException;
   }
 
   private final LogConfig config;
@@ -47,6 +52,7 @@ final class Voter implements AutoCloseable {
   private final Peers peers;
   private final VoterFolder folder;
   private final Checkpoints checkpoints;
+  private final Custody custody;
   private final CheckpointCopy copy;
   private final Compactor compactor;
   private final Surveyor surveyor;
@@ -77,7 +83,8 @@ final class Voter implements AutoCloseable {
     this.machine = machine;
     this.peers = peers;
     this.folder = folder;
-    checkpoints = new Checkpoints(config);
+    checkpoints = new Checkpoints(config.folder());
+    custody = new Custody(machine, checkpoints, folder);
     copy =
         new CheckpointCopy(
             config, peers, checkpoints, file -> fail(new IOException(file + " is damaged")));
@@ -176,6 +183,12 @@ final class Voter implements AutoCloseable {
     if (current != null) current.fail(cause);
   }
 
+  void reportDamage(Throwable cause) {
+    Replica current = replica;
+    if (current != null) current.applier().markBroken();
+    fail(cause);
+  }
+
   boolean isClosed() {
     return closed.getCount() == 0;
   }
@@ -235,6 +248,7 @@ final class Voter implements AutoCloseable {
       }
     }
     waitingFor = "the node is stopping";
+    if (checkpoints.isIncomplete() && folder.isInPlace()) custody.save();
   }
 
   private Found load() throws IOException {
@@ -242,43 +256,77 @@ final class Voter implements AutoCloseable {
     stoppedReport = Report.LOADING;
     if (folder.swapped()) {
       admission = null;
+      custody.folderWasSwapped();
       folder.retake();
       surveyor.begin();
     }
-    String damage = null;
-    try {
-      checkpoints.restore(machine);
-    } catch (IOException | RuntimeException e) {
-      // A machine that has no room to work in says nothing about its checkpoint.
-      if (!config.hasRoomForControl(0)) throw e;
-      damage =
-          "the checkpoint in %s cannot be restored: %s".formatted(config.folder(), e.getMessage());
-      machine.restore(null);
-    }
     folder.mark().mendLog();
-    LogFiles files = LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.history());
-    if (damage == null) damage = files.damage();
-    long lastIndex = files.last().getIndex();
-    long committedIndex = folder.mark().read();
-    if (damage == null && lastIndex < committedIndex) {
-      damage =
-          "the log in %s is damaged: it ends at entry %d, but had reached %d"
-              .formatted(config.folder(), lastIndex, committedIndex);
+    String damage = damageIn(checkpoints::load);
+    LogFiles files = inspectLog();
+    if (custody.holdsMoreThan(files.history()) && custody.save()) {
+      damage = null;
+      files = inspectLog();
+    }
+    if (damage == null) damage = damageOf(files);
+    boolean restores =
+        !custody.holdsMoreThan(files.history()) && (damage == null || checkpoints.latest() != null);
+    String unrestorable = restores ? damageIn(custody::restore) : null;
+    if (unrestorable != null) {
+      damage = unrestorable;
+      restores = false;
+      files = inspectLog();
     }
     Lineage held = folder.lineage();
     if (Lineage.NONE.equals(held)) {
-      held = Lineage.NONE.withPast(Traits.of(RatisSettings.logFolder(config), machine));
+      Map<String, String> ofCheckpoint = restores ? machine.traits() : Map.of();
+      held = Lineage.NONE.withPast(Traits.of(RatisSettings.logFolder(config), ofCheckpoint));
     }
-    if (damage != null || lastIndex < syncedIndex || !lineage.equals(held)) admission = null;
+    if (!restores || damage != null || files.last().getIndex() < syncedIndex || !lineage.equals(held)) {
+      admission = null;
+    }
     if (damage != null) LOG.warn("{}: {}", config.self(), damage);
     knownTerm = Math.max(knownTerm, files.term());
     Standing standing = damage == null ? Standing.UNPROVEN : Standing.DAMAGED;
     long nonce = admission == null ? RANDOM.nextLong() | 1 : 0;
-    History history = files.history().committedTo(committedIndex);
+    History history = files.history().committedTo(folder.mark().read());
     stoppedReport = new Report(knownTerm, history, folder.floor(), standing, held, nonce);
     long nowNanos = System.nanoTime();
     long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (nowNanos - beganNanos));
-    return new Found(files, damage, held, nowNanos + pauseNanos);
+    return new Found(files, damage, restores, held, nowNanos + pauseNanos);
+  }
+
+  private LogFiles inspectLog() throws IOException {
+    return LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.history());
+  }
+
+  private @Nullable String damageOf(LogFiles files) throws IOException {
+    long committedIndex = folder.mark().read();
+    if (files.damage() != null || files.last().getIndex() >= committedIndex) return files.damage();
+    return "the log in %s is damaged: it ends at entry %d, but had reached %d"
+        .formatted(config.folder(), files.last().getIndex(), committedIndex);
+  }
+
+  private @Nullable String damageIn(DiskWork checkpoint) throws IOException {
+    try {
+      checkpoint.run();
+      return null;
+    } catch (IOException | RuntimeException e) {
+      // A machine that has no room to work in says nothing about its checkpoint.
+      if (!config.hasRoomForControl(0)) throw e;
+      return "the checkpoint in %s cannot be restored: %s".formatted(config.folder(), e.getMessage());
+    }
+  }
+
+  /** An operator may now stop the process, or order it to go on without what the machine holds. */
+  private void setStateAside(Survey survey) {
+    if (survey.reports().values().stream().anyMatch(each -> !custody.holdsMoreThan(each.history()))) {
+      return;
+    }
+    try {
+      custody.setAside();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} cannot set its state aside", config.self(), e);
+    }
   }
 
   /** Returns null if the voter is closed first, or must load its disk again. */
@@ -289,7 +337,9 @@ final class Voter implements AutoCloseable {
         continue;
       }
       if (admission != null) return admission;
-      Survey.Verdict verdict = surveyor.survey(stoppedReport, folder.overruled()).verdict();
+      Survey survey = surveyor.survey(stoppedReport, folder.overruled());
+      Survey.Verdict verdict = survey.verdict();
+      if (verdict instanceof Survey.Admit || Survey.needsAnOperator(waitingFor)) setStateAside(survey);
       wrongDisk = verdict instanceof Survey.Stop(String reason) ? reason : null;
       switch (verdict) {
         case Survey.Wait(String reason) -> announce(reason);
@@ -316,6 +366,7 @@ final class Voter implements AutoCloseable {
     }
     if (folder.overruled()) {
       LOG.warn("{} was overruled, and goes on from {}", config.self(), admitted.floor());
+      if (found.damage != null) LOG.warn("the damaged files are kept in {}", folder.linkAside());
     }
     if (!admitted.floor().equals(folder.floor())) folder.noteFloor(admitted.floor());
     if (!admitted.lineage().equals(found.lineage)) folder.adopt(admitted.lineage());
@@ -329,6 +380,7 @@ final class Voter implements AutoCloseable {
       throws IOException, InterruptedException {
     waitingFor = "starting";
     stoppedReport = Report.LOADING;
+    if (!found.restored) custody.restore();
     checkpoints.sweep(List.of());
     found.files.repair(knownTerm, config.self());
     folder.mark().reset(found.files.last().getIndex());
@@ -351,6 +403,7 @@ final class Voter implements AutoCloseable {
     } finally {
       knownTerm = Math.max(knownTerm, current.term());
       syncedIndex = current.syncedIndex();
+      custody.takeBack(current.applier().applied(), lineage, current.applier().sound());
       if (current.outvoted()) admission = null;
       replica = null;
       surveyor.begin();

@@ -40,12 +40,14 @@ import org.slf4j.LoggerFactory;
  * ratis/         see {@link LogFiles}
  * checkpoints/   see {@link Checkpoints}
  * incoming/      see {@link CheckpointCopy}
- * set-aside-ID/  the log and checkpoints of an earlier release, which may be another site's
+ * set-aside-ID/  laid out like this folder, and left for an operator: what an overrule gave up, a
+ *                state that no disk had, or an earlier release's log that may be another site's
  * </pre>
  */
 final class VoterFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(VoterFolder.class);
   private static final String OVERRULE = "overrule";
+  private static final List<String> ENTRIES = List.of("ratis", "checkpoints");
 
   /** An order that a stopped voter never saw must not disarm one of its starts weeks later. */
   private static final Duration OVERRULE_LIFETIME = Duration.ofMinutes(10);
@@ -78,6 +80,14 @@ final class VoterFolder implements Closeable {
     }
   }
 
+  boolean isInPlace() {
+    try {
+      return !swapped();
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
   /** Takes the folder that has been put in this one's place. */
   void retake() throws IOException {
     Lock old = lock;
@@ -105,6 +115,10 @@ final class VoterFolder implements Closeable {
   }
 
   void adopt(Lineage lineage) throws IOException {
+    writeLineage(folder, lineage);
+  }
+
+  static void writeLineage(Path folder, Lineage lineage) throws IOException {
     byte[] bytes = lineage.write(new ByteWriter()).toArray();
     Disk.write(folder.resolve("lineage"), Envelope.seal("log-lineage", 1, bytes));
   }
@@ -126,13 +140,34 @@ final class VoterFolder implements Closeable {
 
   /** Leaves no entries, yet deletes none. Returns where they are. */
   Path setAside() throws IOException {
-    Path aside = Disk.createFolder(folder.resolve("set-aside-" + UUID.randomUUID()));
-    for (String part : List.of("ratis", "checkpoints")) {
+    Path aside = newAside(UUID.randomUUID().toString());
+    for (String part : ENTRIES) {
       if (Files.exists(folder.resolve(part))) Files.move(folder.resolve(part), aside.resolve(part));
     }
     Disk.sync(aside);
     Disk.createFolder(folder.resolve("checkpoints"));
     return aside;
+  }
+
+  /** Keeps the entries as they are, under other names too. Returns where. */
+  Path linkAside() throws IOException {
+    Path aside = newAside(UUID.randomUUID().toString());
+    for (String part : ENTRIES) link(folder.resolve(part), aside.resolve(part));
+    link(folder.resolve("lineage"), aside.resolve("lineage"));
+    Disk.sync(aside);
+    return aside;
+  }
+
+  Path newAside(String id) throws IOException {
+    return Disk.createFolder(folder.resolve("set-aside-" + id));
+  }
+
+  private static void link(Path from, Path to) throws IOException {
+    if (Files.isRegularFile(from)) Files.createLink(to, from);
+    if (!Files.isDirectory(from)) return;
+    Files.createDirectory(to);
+    for (Path child : Disk.list(from)) link(child, to.resolve(from.relativize(child)));
+    Disk.sync(to);
   }
 
   static void overrule(Path folder) throws IOException {

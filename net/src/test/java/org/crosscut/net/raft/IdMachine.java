@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
@@ -25,6 +26,8 @@ final class IdMachine implements Machine {
 
   /** Makes the next checkpoint's file go bad as soon as it is written. */
   final AtomicBoolean damageNextCheckpoint = new AtomicBoolean();
+
+  final AtomicReference<@Nullable Path> deleteDuringNextCheckpoint = new AtomicReference<>();
 
   /** Taken to hold up {@link #apply} and {@link #restore}. */
   final Semaphore gate = new Semaphore(1);
@@ -85,6 +88,8 @@ final class IdMachine implements Machine {
   public synchronized void checkpoint(Path folder) throws IOException {
     Files.write(folder.resolve("ids"), ids.stream().map(String::valueOf).toList());
     if (damageNextCheckpoint.getAndSet(false)) TestSite.flipByte(folder.resolve("ids"), 0);
+    Path doomed = deleteDuringNextCheckpoint.getAndSet(null);
+    if (doomed != null) Disk.deleteTree(doomed);
     if (!hasBallast()) return;
     if (!Files.exists(ballast)) {
       Files.write(ballast, TestNetwork.randomBytes(2 * FileCopy.PIECE_BYTES + 1, 1));
