@@ -66,9 +66,8 @@ public final class Background {
 
   /** Starts a daemon thread in the background. */
   public static Thread start(String name, Runnable task) {
-    Thread thread = unstarted(name, Halt.passOn(Room.passOn(task)));
-    thread.start();
-    return thread;
+    Runnable passed = Halt.passOn(Room.passOn(task));
+    return ThreadSupply.start(() -> unstarted(name, passed));
   }
 
   /** A daemon thread that will run in the background. */

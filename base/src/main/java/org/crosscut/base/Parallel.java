@@ -89,7 +89,7 @@ public final class Parallel {
     Loop loop = new Loop(tasks, task);
     int threads = ALONE.get() == null ? THREADS : 1;
     for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
-      POOL.execute(Halt.passOn(Room.passOn(loop)));
+      if (!ThreadSupply.attempt(() -> POOL.execute(Halt.passOn(Room.passOn(loop))))) break;
     }
     loop.run();
     loop.finish();

@@ -15,7 +15,12 @@ public final class Periodic implements AutoCloseable {
 
   /** Starts at once, with a pause before each run. */
   public Periodic(String name, Duration pause, Runnable task, Consumer<Throwable> onFailure) {
-    thread = Thread.ofPlatform().daemon().name(name).start(() -> repeat(pause, task, onFailure));
+    thread =
+        ThreadSupply.start(() ->
+            Thread.ofPlatform()
+                .daemon()
+                .name(name)
+                .unstarted(() -> repeat(pause, task, onFailure)));
   }
 
   private void repeat(Duration pause, Runnable task, Consumer<Throwable> onFailure) {
@@ -23,6 +28,7 @@ public final class Periodic implements AutoCloseable {
       try {
         if (!closed.await(pause.toNanos(), TimeUnit.NANOSECONDS)) task.run();
       } catch (InterruptedException | RuntimeException | Error e) {
+        Errors.outlive(e);
         if (closed.getCount() > 0) onFailure.accept(e);
       }
     }

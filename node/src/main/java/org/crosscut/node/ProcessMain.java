@@ -6,6 +6,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.crosscut.bank.node.BankNode;
+import org.crosscut.base.Errors;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.keys.BankSecret;
@@ -56,6 +57,14 @@ public final class ProcessMain {
     Outlet messages = new Outlet(System.err);
     System.setErr(new PrintStream(messages, true, System.err.charset()));
     Runtime.getRuntime().addShutdownHook(new Thread(messages::drain, "last-words"));
+    Errors.endProcessWith(cause -> {
+      System.err.println("The node exits, since it cannot go on after " + cause);
+      messages.drain();
+      Runtime.getRuntime().halt(1);
+    });
+    // The first virtual thread starts a helper of the JDK's, and none works ever after if that
+    // fails.
+    Thread.startVirtualThread(() -> {}).join();
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     BankSecret secret = hub || !config.self().voter() ? null : BankSecret.read(config);

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -41,7 +40,7 @@ public final class Gateway implements AutoCloseable {
   private final Meter meter;
   private final Capture capture;
   private final Connector connector;
-  private final ExecutorService dispatcher;
+  private final ThreadPoolExecutor dispatcher;
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
 
@@ -71,6 +70,7 @@ public final class Gateway implements AutoCloseable {
             new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS),
             threads,
             new ThreadPoolExecutor.DiscardOldestPolicy());
+    dispatcher.prestartCoreThread();
     meter = new Meter(credentials.site(), sites, () -> System.nanoTime() / 1_000_000);
     folder = config.spool();
     capture = new Capture(config.capture());

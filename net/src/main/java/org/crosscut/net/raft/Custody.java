@@ -64,7 +64,8 @@ final class Custody {
     Path aside = folder.newAside("entry-" + held.lastIndex());
     VoterFolder.writeLineage(aside, lineage);
     new Checkpoints(aside).take(machine, held);
-    LOG.warn("no disk has the entries up to {}, so set their state aside in {}", held.last(), aside);
+    LOG.warn(
+        "no disk has the entries up to {}, so set their state aside in {}", held.last(), aside);
     held = History.NONE;
   }
 

@@ -33,7 +33,8 @@ public interface Machine {
   /**
    * Replaces all state by a checkpoint's, or by the empty state for null. This comes first, and may
    * come again at any time. Until then the machine must leave its files from an earlier process
-   * alone, since the log may find them to be the last. The folder is deleted later, so hard-link the files that are kept.
+   * alone, since the log may find them to be the last. The folder is deleted later, so hard-link
+   * the files that are kept.
    */
   void restore(@Nullable Path folder) throws IOException;
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.crosscut.base.Errors;
 import org.crosscut.net.raft.Report.Standing;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +37,11 @@ final class Voter implements AutoCloseable {
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
 
   private record Found(
-      LogFiles files, @Nullable String damage, boolean restored, @Nullable Lineage lineage, long recheckNanos) {
+      LogFiles files,
+      @Nullable String damage,
+      boolean restored,
+      @Nullable Lineage lineage,
+      long recheckNanos) {
     /** What looked like damage may have been a passing error, so the disk is read again. */
     boolean isDoubtful() {
       return damage != null && System.nanoTime() - recheckNanos > 0;
@@ -214,6 +219,7 @@ final class Voter implements AutoCloseable {
       try {
         task.run();
       } catch (RuntimeException | Error e) {
+        Errors.outlive(e);
         LOG.error("a task of {} failed, and will be run again", config.self(), e);
       }
     }
@@ -239,6 +245,7 @@ final class Voter implements AutoCloseable {
         Survey.Admit admitted = awaitAdmission(current);
         if (admitted != null) serve(current, admitted, onTick);
       } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        Errors.outlive(e);
         waitingFor = "recovering from " + e;
         LOG.warn("{} failed, and will reload its disk", config.self(), e);
         boolean repeated = System.nanoTime() - beganNanos < LONGEST_BACKOFF.toNanos();
@@ -281,7 +288,10 @@ final class Voter implements AutoCloseable {
       Map<String, String> ofCheckpoint = restores ? machine.traits() : Map.of();
       held = Lineage.NONE.withPast(Traits.of(RatisSettings.logFolder(config), ofCheckpoint));
     }
-    if (!restores || damage != null || files.last().getIndex() < syncedIndex || !lineage.equals(held)) {
+    if (!restores
+        || damage != null
+        || files.last().getIndex() < syncedIndex
+        || !lineage.equals(held)) {
       admission = null;
     }
     if (damage != null) LOG.warn("{}: {}", config.self(), damage);
@@ -313,13 +323,15 @@ final class Voter implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       // A machine that has no room to work in says nothing about its checkpoint.
       if (!config.hasRoomForControl(0)) throw e;
-      return "the checkpoint in %s cannot be restored: %s".formatted(config.folder(), e.getMessage());
+      return "the checkpoint in %s cannot be restored: %s"
+          .formatted(config.folder(), e.getMessage());
     }
   }
 
   /** An operator may now stop the process, or order it to go on without what the machine holds. */
   private void setStateAside(Survey survey) {
-    if (survey.reports().values().stream().anyMatch(each -> !custody.holdsMoreThan(each.history()))) {
+    if (survey.reports().values().stream()
+        .anyMatch(each -> !custody.holdsMoreThan(each.history()))) {
       return;
     }
     try {
@@ -339,7 +351,8 @@ final class Voter implements AutoCloseable {
       if (admission != null) return admission;
       Survey survey = surveyor.survey(stoppedReport, folder.overruled());
       Survey.Verdict verdict = survey.verdict();
-      if (verdict instanceof Survey.Admit || Survey.needsAnOperator(waitingFor)) setStateAside(survey);
+      if (verdict instanceof Survey.Admit || Survey.needsAnOperator(waitingFor))
+        setStateAside(survey);
       wrongDisk = verdict instanceof Survey.Stop(String reason) ? reason : null;
       switch (verdict) {
         case Survey.Wait(String reason) -> announce(reason);
@@ -387,8 +400,7 @@ final class Voter implements AutoCloseable {
     if (spendsOrder) folder.clearOverrule();
     spendsOrder = false;
     checkpointSource.set(null);
-    Replica current =
-        new Replica(config, peers, machine, checkpoints.latest(), admitted, folder, disk);
+    Replica current = startReplica(admitted);
     try (current) {
       replica = current;
       for (; !isClosed(); pause(config.heartbeat())) {
@@ -407,6 +419,18 @@ final class Voter implements AutoCloseable {
       if (current.outvoted()) admission = null;
       replica = null;
       surveyor.begin();
+    }
+  }
+
+  /** Ratis cannot undo a start that an error has broken off, and keeps its lock. */
+  private Replica startReplica(Survey.Admit admitted) throws IOException {
+    try {
+      return new Replica(config, peers, machine, checkpoints.latest(), admitted, folder, disk);
+    } catch (IOException | RuntimeException | Error e) {
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof Error) Errors.giveUp(cause);
+      }
+      throw e;
     }
   }
 

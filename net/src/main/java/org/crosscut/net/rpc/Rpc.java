@@ -21,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import org.crosscut.base.Errors;
 import org.crosscut.base.NoRoom;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;
@@ -370,6 +371,7 @@ public final class Rpc implements AutoCloseable {
     try {
       return handler.call();
     } catch (Exception e) {
+      Errors.outlive(e);
       Throwable cause = unwrap(e);
       LOG.debug("{} from {} failed", head.method(), from, cause);
       String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());

@@ -8,8 +8,9 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import org.crosscut.base.Errors;
 import org.crosscut.base.Periodic;
+import org.crosscut.base.ThreadSupply;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,12 @@ import org.slf4j.LoggerFactory;
 public final class Threads {
   /** Grows on demand, and lets idle threads go. Its threads never keep the process alive. */
   public static final ExecutorService POOL =
-      new Pool(Thread.ofPlatform().daemon().name("net-", 0).factory());
+      new Pool(
+          Thread.ofPlatform()
+              .daemon()
+              .name("net-", 0)
+              .uncaughtExceptionHandler(Threads::loseTask)
+              .factory());
 
   private Threads() {}
 
@@ -31,13 +37,18 @@ public final class Threads {
         name, pause, task, e -> log.error("{} failed, and will run again", name, e));
   }
 
+  /** The pool replaces the thread. */
+  private static void loseTask(Thread thread, Throwable cause) {
+    LoggerFactory.getLogger(Threads.class).error("a task of {} failed", thread.getName(), cause);
+    Errors.outlive(cause);
+  }
+
   /**
    * A new thread inherits its starter's priority. A round's {@link org.crosscut.base.Background}
    * threads use this pool as the log does, so one thread of ordinary priority starts them all.
    */
   static final class Pool extends ThreadPoolExecutor {
     private static final long IDLE_SECONDS = 60;
-    private static final Duration RETRY = Duration.ofMillis(20);
 
     private final Executor starter = starter();
 
@@ -57,15 +68,7 @@ public final class Threads {
      * If the system has no thread to give, the task waits for one, since its caller has gone on.
      */
     private void hand(Runnable task) {
-      for (int tries = 0; ; tries++) {
-        try {
-          super.execute(task);
-          return;
-        } catch (OutOfMemoryError e) {
-          if (tries == 0) LoggerFactory.getLogger(Threads.class).warn("{}", e.getMessage());
-          LockSupport.parkNanos(RETRY.toNanos());
-        }
-      }
+      while (!ThreadSupply.attempt(() -> super.execute(task))) ThreadSupply.pause();
     }
 
     private static Executor starter() {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Background;
+import org.crosscut.base.Errors;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Room;
@@ -104,7 +105,8 @@ final class Job<R> {
       return new Work.Lost<>(String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
       LOG.error("attempt {} failed", attempt, e);
-      return new Work.Lost<>("the leader failed with " + e.getClass().getSimpleName());
+      Errors.outlive(e);
+      return new Work.Lost<>("the leader " + Errors.describe(e));
     }
   }
 

@@ -3,6 +3,7 @@ package org.crosscut.site.node;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.crosscut.base.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ final class Loop implements AutoCloseable {
         step.run();
         failure = null;
       } catch (RuntimeException | Error e) {
+        Errors.outlive(e);
         String kind = e.getClass().getSimpleName();
         if (!kind.equals(failure)) LOG.error("a step failed, and will be tried again", e);
         failure = kind;

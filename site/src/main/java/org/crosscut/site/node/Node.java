@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.ThreadSupply;
 import org.crosscut.base.Troubles;
 import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.mesh.Mesh;
@@ -78,6 +79,7 @@ public final class Node implements AutoCloseable {
             "data-folder", DataFolder.CLOSE_EVERY, () -> DataFolder.keepPrivate(config)));
     repeat("routes", Routes.STEP, routes::step);
     keys = KeyWatch.start(this);
+    troubles().watch("threads", ThreadSupply::trouble);
     if (lineup().indispensable()) {
       expectToCompute();
     }

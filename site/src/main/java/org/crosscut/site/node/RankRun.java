@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Background;
+import org.crosscut.base.Errors;
 import org.crosscut.base.Halt;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Periodic;
@@ -142,7 +143,8 @@ final class RankRun {
     } catch (RuntimeException | Error e) {
       // The message stays in this site's log: it might quote an account or an amount.
       LOG.error("{} failed", title, e);
-      giveUp(Kind.FAILED, node.config().name() + " failed with " + e.getClass().getSimpleName());
+      Errors.outlive(e);
+      giveUp(Kind.FAILED, node.config().name() + " " + Errors.describe(e));
     } finally {
       over.complete(null);
     }

@@ -30,9 +30,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Java agent that passes a node's syncs, socket writes, stages, free space and time of day
- * through {@link Hooks}, and likewise the link process's deliveries. The monotonic clock is left
- * alone, as it is when an operator or a time server sets the date.
+ * A Java agent that passes a node's syncs, socket writes, new threads, stages, free space and time
+ * of day through {@link Hooks}, and likewise the link process's deliveries. The monotonic clock is
+ * left alone, as it is when an operator or a time server sets the date.
  */
 public final class FaultAgent implements ClassFileTransformer {
   private static final String CHANNEL = "sun.nio.ch.FileChannelImpl";
@@ -64,6 +64,7 @@ public final class FaultAgent implements ClassFileTransformer {
     Hooks.obey(Path.of(folder).resolve(Path.of("").toAbsolutePath().getFileName()));
     jvm.addTransformer(new FaultAgent(), true);
     jvm.retransformClasses(Class.forName(CHANNEL), Class.forName(FILE), Class.forName(SOCKET));
+    jvm.retransformClasses(Thread.class);
     for (String name : CLOCK_READERS) {
       jvm.retransformClasses(Class.forName(name));
     }
@@ -81,6 +82,9 @@ public final class FaultAgent implements ClassFileTransformer {
     }
     if (name.equals(SOCKET)) {
       return rewrite(bytes, "implWrite", first(FaultAgent::hookWrite));
+    }
+    if (name.equals(Thread.class.getName())) {
+      return rewrite(bytes, "start", FaultAgent::hookThreadStart);
     }
     if (name.equals(STAGES)) {
       return rewrite(bytes, "stage", first(FaultAgent::hookStage));
@@ -119,6 +123,12 @@ public final class FaultAgent implements ClassFileTransformer {
     code.aload(0)
         .getfield(ClassDesc.of(SOCKET), "port", CD_int)
         .invokestatic(HOOKS, "beforeWrite", MethodTypeDesc.of(CD_void, CD_int));
+  }
+
+  private static void hookThreadStart(CodeBuilder code, CodeElement next) {
+    if (calls(next, "start0"))
+      code.invokestatic(HOOKS, "beforeThreadStart", MethodTypeDesc.of(CD_void));
+    code.with(next);
   }
 
   private static void hookStage(CodeBuilder code) {

@@ -13,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -21,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <pre>
  * switches       clockOffsetMillis:i64 disk:i64 cutPort:i64 stage:i64 held:i64 folder:i64
- *                stalls:u8{65 * 65},
+ *                deniedPercent:i64 stalls:u8{65 * 65},
  *                mapped by node and test. Only the link process has stalls: by sender, then receiver.
  * FROM-TO-ID     a hard link to a file whose bytes FROM to TO a failed sync has dropped
  * </pre>
@@ -34,13 +35,14 @@ public final class Hooks {
   static final int STAGE_AT = 3 * Long.BYTES;
   static final int HELD_AT = 4 * Long.BYTES;
   static final int FOLDER_AT = 5 * Long.BYTES;
+  static final int DENIED_AT = 6 * Long.BYTES;
   static final long SOUND = 0;
   static final long HUNG = 1;
   static final long FAILING = 2;
   static final long FULL = 3;
   static final long SLOW = 4;
 
-  private static final int STALLS_AT = 6 * Long.BYTES;
+  private static final int STALLS_AT = 7 * Long.BYTES;
   private static final int MOST_SITES = 65;
   private static final int SWITCHES_BYTES = STALLS_AT + MOST_SITES * MOST_SITES;
   private static final long POLL_NANOS = 10_000_000;
@@ -77,6 +79,13 @@ public final class Hooks {
 
   public static long usableSpace(long trueBytes) {
     return switches.getLong(DISK_AT) == FULL ? 0 : trueBytes;
+  }
+
+  /** Fails as the JVM does on a host that is at its limit of tasks. */
+  public static void beforeThreadStart() {
+    if (ThreadLocalRandom.current().nextInt(100) < switches.getLong(DENIED_AT)) {
+      throw new OutOfMemoryError("unable to create native thread");
+    }
   }
 
   /** Holds back, in silence, what this node writes to the port that it is cut from. */

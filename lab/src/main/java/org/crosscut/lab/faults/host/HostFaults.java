@@ -75,6 +75,11 @@ public final class HostFaults {
     set(node, Hooks.CLOCK_AT, ahead.toMillis());
   }
 
+  /** Denies the node this share of the threads that it starts. */
+  public void denyThreads(String node, int percent) {
+    set(node, Hooks.DENIED_AT, percent);
+  }
+
   /** Holds back all that the node writes to connections that it opens to a port; 0 for none. */
   public void cutFromPort(String node, int port) {
     set(node, Hooks.CUT_PORT_AT, port);

@@ -1,0 +1,48 @@
+package org.crosscut.base;
+
+import java.util.function.Consumer;
+
+/**
+ * Tells the errors that cost one piece of work from those that no process outlives. A class whose
+ * initializer has failed, if only for want of a thread, stays unusable for good. Whoever catches an
+ * {@link Error} passes it through here.
+ */
+public final class Errors {
+  private static volatile Consumer<Throwable> onFatal = _ -> {};
+
+  private Errors() {}
+
+  /**
+   * Has the process end after such an error, and after one that ends a thread of its own: whatever
+   * that thread did would never be done again.
+   */
+  public static void endProcessWith(Consumer<Throwable> ending) {
+    onFatal = ending;
+    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> {
+      System.err.println("The thread " + thread.getName() + " has failed");
+      cause.printStackTrace(System.err);
+      if (cause instanceof Error && !(cause instanceof NoRoom)) ending.accept(cause);
+    });
+  }
+
+  /** Returns only if the process can go on after this. */
+  public static void outlive(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof NoClassDefFoundError || cause instanceof ExceptionInInitializerError) {
+        onFatal.accept(cause);
+      }
+    }
+  }
+
+  /** Ends the process, if it has been told how. */
+  public static void giveUp(Throwable cause) {
+    onFatal.accept(cause);
+  }
+
+  /** The end of a sentence about a node. It may leave the site, so it quotes no message. */
+  public static String describe(Throwable failure) {
+    return ThreadSupply.isDenial(failure)
+        ? "could not start a thread"
+        : "failed with " + failure.getClass().getSimpleName();
+  }
+}
