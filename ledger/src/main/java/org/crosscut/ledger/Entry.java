@@ -5,6 +5,7 @@ import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
  * One entry of a bank's log, version 3. Its first byte is the length of the format's name, which is
@@ -29,6 +30,14 @@ record Entry(Stamp stamp, List<Batch> batches) {
 
   static boolean begins(byte[] entry) {
     return entry[0] == FORMAT.length();
+  }
+
+  /** The log has checked the bytes, so an entry of another kind is from a later release. */
+  static void checkFormat(byte[] bytes) {
+    if (!begins(bytes) || !new ByteReader(bytes).readString().equals(FORMAT)) {
+      throw UnsupportedFormat.newer("it is of a kind that this release does not know");
+    }
+    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), 1, VERSION);
   }
 
   static Entry decode(byte[] bytes) {

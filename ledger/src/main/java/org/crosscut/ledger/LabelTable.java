@@ -23,6 +23,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.rows.Cells;
 import org.crosscut.ledger.rows.Ids;
@@ -99,7 +100,8 @@ public final class LabelTable {
    */
   public static LabelTable open(String name, Function<String, Path> files, Arena arena) {
     Function<String, MemorySegment> mapped = files.andThen(file -> map(file, arena));
-    return new LabelTable(mapped.apply(name), mapped);
+    Path index = files.apply(name);
+    return UnsupportedFormat.at(index, () -> new LabelTable(map(index, arena), mapped));
   }
 
   private static MemorySegment map(Path file, Arena arena) {

@@ -64,6 +64,11 @@ public final class Ledger implements AutoCloseable {
     return new Clocks(hubDateMillis, stamper.jumpMillis());
   }
 
+  /** Throws unless this release can read an entry like this one. */
+  public static void checkFormat(byte[] entry) {
+    Entry.checkFormat(entry);
+  }
+
   /** Applies an entry that an {@link Intake} appended, and returns the reply that it awaits. */
   public synchronized byte[] apply(long position, byte[] entry) {
     Entry decoded = Entry.decode(entry);

@@ -361,7 +361,7 @@ final class LedgerState implements AutoCloseable {
   void restore(Path folder, HeapWatch watch) throws IOException {
     byte[] sealed = Files.readAllBytes(folder.resolve(MANIFEST_FILE));
     int version = Math.clamp(Envelope.version(sealed), 1, VERSION);
-    ByteReader manifest = Envelope.read(FORMAT, version, sealed);
+    ByteReader manifest = Envelope.read(folder.resolve(MANIFEST_FILE), FORMAT, version, sealed);
     String saved = manifest.readString();
     if (!saved.equals(members.toString())) {
       throw new IllegalArgumentException(

@@ -208,7 +208,7 @@ public final class Provenance {
   synchronized void restore(Path folder) throws IOException {
     byte[] sealed = Files.readAllBytes(folder.resolve(FILE));
     int version = Math.clamp(Envelope.version(sealed), 1, VERSION);
-    ByteReader in = Envelope.read(FORMAT, version, sealed);
+    ByteReader in = Envelope.read(folder.resolve(FILE), FORMAT, version, sealed);
     currency = in.readString();
     for (int left = in.readVarInt(); left > 0; left--) {
       payees.put(in.readVarInt(), Payees.read(in));

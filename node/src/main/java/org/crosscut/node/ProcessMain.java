@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.crosscut.bank.node.BankNode;
 import org.crosscut.base.Errors;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.keys.BankSecret;
 import org.crosscut.site.node.Node;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Where a node's process begins: {@code ProcessMain CONFIG}. */
@@ -57,11 +59,9 @@ public final class ProcessMain {
     Outlet messages = new Outlet(System.err);
     System.setErr(new PrintStream(messages, true, System.err.charset()));
     Runtime.getRuntime().addShutdownHook(new Thread(messages::drain, "last-words"));
-    Errors.endProcessWith(cause -> {
-      System.err.println("The node exits, since it cannot go on after " + cause);
-      messages.drain();
-      Runtime.getRuntime().halt(1);
-    });
+    Errors.endProcessWith(
+        cause -> halt(messages, "The node exits, since it cannot go on after " + cause));
+    UnsupportedFormat.onStored(refusal -> halt(messages, refusal.getMessage()));
     // The first virtual thread starts a helper of the JDK's, and none works ever after if that
     // fails.
     Thread.startVirtualThread(() -> {}).join();
@@ -74,6 +74,13 @@ public final class ProcessMain {
       secret.guard(node);
     }
     return node;
+  }
+
+  /** Neither closes nor unwinds, since either could write to the disk. */
+  private static void halt(Outlet messages, @Nullable String why) {
+    System.err.println(why);
+    messages.drain();
+    Runtime.getRuntime().halt(1);
   }
 
   private static void close(AutoCloseable service) {

@@ -1,6 +1,10 @@
 package org.crosscut.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.UnsupportedFormat;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -58,6 +62,13 @@ public final class Json {
     } catch (InvalidFormatException e) {
       throw e.getTargetType().isEnum() ? unknown(type, "constant", e.getValue()) : e;
     }
+  }
+
+  /** The same for a file that is one {@link Envelope} of JSON. */
+  public static <T> T readStored(Path file, String format, int version, Class<T> type)
+      throws IOException {
+    return UnsupportedFormat.at(
+        file, () -> readStored(Envelope.open(format, version, Files.readAllBytes(file)), type));
   }
 
   private static UnsupportedFormat unknown(Class<?> type, String kind, Object name) {

@@ -112,9 +112,13 @@ final class AccountRoutes {
   }
 
   private void pseudonyms(Context request) {
+    servedClusterings.audit(request, kept -> pseudonyms(request, kept));
+  }
+
+  private void pseudonyms(Context request, byte[] kept) {
     List<Supplier<byte[]>> parts =
         AuditPseudonyms.parts(
-            servedClusterings.audit(request),
+            kept,
             name -> {
               // A part that is lost must show before the reply begins.
               files.get(name);

@@ -102,6 +102,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       return new byte[0];
     }
     if (!RoundEntry.begins(entry)) {
+      Ledger.checkFormat(entry);
       return ledger.apply(index, entry);
     }
     RoundEntry logged = RoundEntry.decode(entry);
@@ -119,6 +120,15 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       ledger.release(round);
     }
     return new byte[0];
+  }
+
+  @Override
+  public void checkFormat(byte[] entry) {
+    if (RoundEntry.begins(entry)) {
+      var _ = RoundEntry.decode(entry);
+    } else if (!SharedCurrency.isWish(entry)) {
+      Ledger.checkFormat(entry);
+    }
   }
 
   @Override

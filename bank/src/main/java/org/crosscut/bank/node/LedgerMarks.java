@@ -41,6 +41,7 @@ final class LedgerMarks {
 
   void start(Voter<BankState, ?, ?> voter) {
     Node node = voter.node();
+    origin.open();
     Origins origins = new Origins(node, origin, voter.log(), () -> settled(voter).isPresent());
     origins.start();
     site.complete(new Site(voter, origins));

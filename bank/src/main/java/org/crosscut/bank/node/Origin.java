@@ -1,7 +1,6 @@
 package org.crosscut.bank.node;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +59,10 @@ final class Origin implements AutoCloseable {
         Stream.concat(before.keys.stream().filter(old -> !old.equals(key)), Stream.of(key))
             .toList();
     standing = before.standing;
+  }
+
+  /** Notes that the voter runs. A start that is refused before this leaves the file as it was. */
+  synchronized void open() {
     save(age);
   }
 
@@ -98,7 +101,7 @@ final class Origin implements AutoCloseable {
 
   private static Saved read(Path file) {
     try {
-      Saved saved = Json.read(Envelope.open(FORMAT, 1, Files.readAllBytes(file)), Saved.class);
+      Saved saved = Json.readStored(file, FORMAT, 1, Saved.class);
       if (saved.place.equals(Original.placeOf(file))) return saved;
       LOG.info("this data folder is a copy");
       boolean isWreck = saved.running && (saved.standing.copy == null || saved.standing.isWreck);

@@ -2,6 +2,7 @@ package org.crosscut.bank.node;
 
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.Stamp;
 import org.crosscut.protocol.control.BankEvent;
@@ -23,9 +24,10 @@ record RoundEntry(Stamp stamp, @Nullable Clocks clocks, int windowDays, BankEven
   private static final int VERSION_1 = 64;
   private static final int VERSION_2 = 65;
   private static final int VERSION_3 = 66;
+  private static final int LAST_RESERVED = 79;
 
   static boolean begins(byte[] entry) {
-    return entry[0] >= VERSION_1 && entry[0] <= VERSION_3;
+    return entry[0] >= VERSION_1 && entry[0] <= LAST_RESERVED;
   }
 
   byte[] encode() {
@@ -38,6 +40,7 @@ record RoundEntry(Stamp stamp, @Nullable Clocks clocks, int windowDays, BankEven
   }
 
   static RoundEntry decode(byte[] entry) {
+    UnsupportedFormat.checkVersion("round entry", entry[0] - VERSION_1 + 1, 1, 3);
     ByteReader in = new ByteReader(entry, 1, entry.length);
     Stamp stamp = entry[0] == VERSION_1 ? Stamp.dateOnly(in.readVarLong()) : Stamp.read(in);
     return new RoundEntry(

@@ -60,6 +60,10 @@ final class SharedCurrency implements Participant.Currency {
     }
   }
 
+  static boolean isWish(byte[] entry) {
+    return entry[0] == WISH;
+  }
+
   /** Says whether the entry was a wish. */
   boolean apply(byte[] entry) {
     if (entry[0] == WISH) {

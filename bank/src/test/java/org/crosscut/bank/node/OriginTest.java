@@ -31,6 +31,7 @@ class OriginTest {
     assertEquals(VOUCHED, start("data").standing());
     Files.move(folder.resolve("data"), folder.resolve("moved"));
     Origin moved = new Origin(file("moved"), "new key");
+    moved.open();
     assertEquals(VOUCHED, moved.standing());
     assertEquals(List.of("key", "new key"), moved.keys());
   }
@@ -85,7 +86,9 @@ class OriginTest {
   }
 
   private Origin start(String data) {
-    return new Origin(file(data), "key");
+    Origin origin = new Origin(file(data), "key");
+    origin.open();
+    return origin;
   }
 
   private Path file(String data) {

@@ -1,5 +1,6 @@
 package org.crosscut.base.codec;
 
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -25,18 +26,38 @@ public final class Envelope {
     return sealed;
   }
 
-  /** A reader of the payload, once the checksum, name and version have been checked. */
+  /**
+   * A reader of the payload. The checksum comes first, so damage never passes for another version.
+   *
+   * @throws FormatException if it is damaged, or has another name
+   * @throws UnsupportedFormat if it is sound, and older or newer
+   */
   public static ByteReader read(String name, int version, byte[] sealed) {
     check(name, sealed);
     ByteReader reader = new ByteReader(sealed, 0, sealed.length - Integer.BYTES);
     String foundName = reader.readString();
     int foundVersion = reader.readVarInt();
-    if (!foundName.equals(name) || foundVersion != version) {
+    if (!foundName.equals(name)) {
       throw new FormatException(
           "expected %s version %d, found %s version %d"
               .formatted(name, version, foundName, foundVersion));
     }
+    UnsupportedFormat.checkVersion(name, foundVersion, version, version);
     return reader;
+  }
+
+  /** The same for the bytes of a stored file, which a refusal then names. */
+  public static ByteReader read(Path file, String name, int version, byte[] sealed) {
+    return UnsupportedFormat.at(file, () -> read(name, version, sealed));
+  }
+
+  /** The version of a sound envelope of that name, for a reader of several. */
+  public static int version(String name, int oldest, int newest, byte[] sealed) {
+    check(name, sealed);
+    int version = version(sealed);
+    var _ = read(name, version, sealed);
+    UnsupportedFormat.checkVersion(name, version, oldest, newest);
+    return version;
   }
 
   /** Checks the checksum alone, of an envelope of any format. {@code what} is for the message. */

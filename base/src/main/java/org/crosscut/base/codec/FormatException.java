@@ -1,6 +1,6 @@
 package org.crosscut.base.codec;
 
-/** Bytes are damaged, cut short, or of another format or version than expected. */
+/** Bytes are damaged, cut short, or not what belongs here. See also {@link UnsupportedFormat}. */
 public final class FormatException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -2,7 +2,9 @@ package org.crosscut.base.codec;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import net.jqwik.api.ForAll;
@@ -25,7 +27,11 @@ class EnvelopeTest {
   void damageAndOtherVersionsAreRefused(@ForAll byte[] payload) {
     byte[] sealed = Envelope.seal("test", 1, payload);
     assertArrayEquals(payload, Envelope.open("test", 1, sealed));
-    assertThrows(FormatException.class, () -> Envelope.open("test", 2, sealed));
+    assertFalse(
+        assertThrows(UnsupportedFormat.class, () -> Envelope.open("test", 2, sealed)).isNewer());
+    assertTrue(
+        assertThrows(UnsupportedFormat.class, () -> Envelope.open("test", 0, sealed)).isNewer());
+    assertThrows(FormatException.class, () -> Envelope.open("other", 1, sealed));
     for (int i = 0; i < sealed.length; i++) {
       byte[] shortened = Arrays.copyOf(sealed, i);
       byte[] flipped = sealed.clone();

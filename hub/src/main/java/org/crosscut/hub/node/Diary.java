@@ -1,7 +1,6 @@
 package org.crosscut.hub.node;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -145,7 +144,7 @@ final class Diary {
 
   private static Page read(Path file) {
     try {
-      return Json.read(Envelope.open(FORMAT, 1, Files.readAllBytes(file)), Page.class);
+      return Json.readStored(file, FORMAT, 1, Page.class);
     } catch (NoSuchFileException _) {
       // A new disk.
     } catch (IOException | FormatException e) {

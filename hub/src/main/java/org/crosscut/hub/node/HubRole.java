@@ -76,6 +76,11 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   }
 
   @Override
+  public void checkFormat(byte[] entry) {
+    var _ = RoundState.decode(entry, HubEvent.class);
+  }
+
+  @Override
   public void checkpoint(Path emptyFolder) throws IOException {
     rounds.checkpoint(emptyFolder);
   }
@@ -133,7 +138,8 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         state
             .latest()
             .filter(_ -> rank == 0)
-            .flatMap(c -> voter.recall(c.outcome(), name -> soundOutcome(voter.files().read(name))))
+            .flatMap(c ->
+                voter.recall(c.outcome(), name -> voter.files().read(name, HubRole::soundOutcome)))
             .orElse(new byte[0]);
     return new ByteWriter()
         .writeLong(round.requestedAt().getEpochSecond())

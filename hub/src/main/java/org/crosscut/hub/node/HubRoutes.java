@@ -83,7 +83,7 @@ final class HubRoutes {
   }
 
   private static void sparsifier(ServedClusterings servedClusterings, Context request) {
-    byte[] kept = servedClusterings.audit(request);
-    Api.csv(request, out -> AuditGraph.writeCsv(kept, out));
+    servedClusterings.audit(
+        request, kept -> Api.csv(request, out -> AuditGraph.writeCsv(kept, out)));
   }
 }

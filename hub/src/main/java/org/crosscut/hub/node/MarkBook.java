@@ -49,7 +49,7 @@ final class MarkBook implements Witness.Book {
   MarkBook(Path file) {
     this.file = file;
     try {
-      merge(Files.readAllBytes(file));
+      merge(Envelope.read(file, FORMAT, 1, Files.readAllBytes(file)));
     } catch (NoSuchFileException _) {
       // A new disk.
     } catch (IOException | FormatException e) {
@@ -96,8 +96,12 @@ final class MarkBook implements Witness.Book {
     return Envelope.seal(FORMAT, 1, out.toArray());
   }
 
-  synchronized void merge(byte[] book) {
-    for (ByteReader in = Envelope.read(FORMAT, 1, book); in.remaining() > 0; ) {
+  void merge(byte[] book) {
+    merge(Envelope.read(FORMAT, 1, book));
+  }
+
+  private synchronized void merge(ByteReader in) {
+    while (in.remaining() > 0) {
       marks.merge(
           in.readVarInt(),
           new Kept(in.readVarLong(), in.readString()),

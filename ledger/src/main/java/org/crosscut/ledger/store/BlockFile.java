@@ -16,6 +16,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
  * Numbered blocks that can be read, and checked, one at a time.
@@ -49,6 +50,12 @@ public final class BlockFile {
           "%s should hold %d bytes of blocks, found %d"
               .formatted(name, starts[checksums.length], indexStart));
     }
+  }
+
+  /** Maps a stored file, for as long as the arena lives. */
+  public static BlockFile open(String name, int version, Path file, Arena arena)
+      throws IOException {
+    return UnsupportedFormat.at(file, () -> new BlockFile(name, version, map(file, arena)));
   }
 
   /** The version that a file claims, for a reader of several. */
@@ -107,7 +114,7 @@ public final class BlockFile {
   /** Checks every block of a file. */
   static void verify(String name, int version, Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      BlockFile blocks = new BlockFile(name, version, map(file, arena));
+      BlockFile blocks = open(name, version, file, arena);
       for (int number = 0; number < blocks.count(); number++) {
         blocks.block(number);
       }

@@ -68,7 +68,7 @@ final class DigestFile {
       mapped = BlockFile.map(file, arena);
       long endingStart = Math.max(0, mapped.byteSize() - ENDING_BYTES);
       ByteReader ending =
-          Envelope.read(FORMAT, VERSION, mapped.asSlice(endingStart).toArray(JAVA_BYTE));
+          Envelope.read(file, FORMAT, VERSION, mapped.asSlice(endingStart).toArray(JAVA_BYTE));
       buckets = ending.readInt();
       records = ending.readLong();
       lastPosition = ending.readLong();

@@ -112,7 +112,7 @@ public final class LongLog {
   }
 
   private static ByteReader read(Path file) throws IOException {
-    return Envelope.read(FORMAT, 1, Files.readAllBytes(file));
+    return Envelope.read(file, FORMAT, 1, Files.readAllBytes(file));
   }
 
   private static void visit(ByteReader in, LongConsumer visitor) {

@@ -63,7 +63,7 @@ final class Page {
 
   static Page read(Path file) throws IOException {
     byte[] sealed = Files.readAllBytes(file);
-    ByteReader in = Envelope.read(FORMAT, VERSION, sealed);
+    ByteReader in = Envelope.read(file, FORMAT, VERSION, sealed);
     Page page = new Page();
     while (in.remaining() > 0) {
       int length = in.readVarInt();

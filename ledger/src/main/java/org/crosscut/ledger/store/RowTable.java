@@ -187,7 +187,7 @@ public final class RowTable {
   }
 
   private static BlockFile open(Path file, Arena arena) throws IOException {
-    return new BlockFile(FORMAT, 1, BlockFile.map(file, arena));
+    return BlockFile.open(FORMAT, 1, file, arena);
   }
 
   private static final class Scan {

@@ -141,7 +141,7 @@ final class Segment {
   private void map() throws IOException {
     Arena arena = Arena.ofShared();
     try {
-      BlockFile blocks = new BlockFile(FORMAT, VERSION, BlockFile.map(file, arena));
+      BlockFile blocks = BlockFile.open(FORMAT, VERSION, file, arena);
       long sums = 0;
       for (int partition = 0; partition < PairStore.PARTITIONS; partition++) {
         sums += Run.size(blocks.block(partition));

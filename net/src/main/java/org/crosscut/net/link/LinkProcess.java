@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.socket.Listener;
 import org.crosscut.net.socket.RawSocket;
@@ -148,7 +149,8 @@ public final class LinkProcess implements AutoCloseable {
   /** The timeline is only a measurement, so losing it must not keep a cluster from starting. */
   private static Timeline load(Path file) throws IOException {
     try {
-      return Files.exists(file) ? Timeline.decode(Files.readAllBytes(file)) : new Timeline();
+      if (!Files.exists(file)) return new Timeline();
+      return UnsupportedFormat.at(file, () -> Timeline.decode(Files.readAllBytes(file)));
     } catch (FormatException e) {
       LOG.warn("counting from zero, because {} is unusable: {}", file, e.getMessage());
       return new Timeline();

@@ -17,6 +17,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -160,7 +161,10 @@ final class Applier extends BaseStateMachine {
       if (stopped) return CompletableFuture.completedFuture(NOT_APPLIED);
       if (entry.getIndex() > folder.mark().index()) folder.mark().advance(committedIndex());
       byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-      byte[] reply = apply(entry.getIndex(), bytes);
+      byte[] reply =
+          UnsupportedFormat.at(
+              "entry " + entry.getIndex() + " of the log in " + logFolder,
+              () -> apply(entry.getIndex(), bytes));
       advance(history.with(entry), bytes.length);
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));

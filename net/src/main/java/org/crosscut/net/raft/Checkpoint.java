@@ -53,8 +53,7 @@ record Checkpoint(History history, List<Part> parts) implements SnapshotInfo {
   }
 
   static Checkpoint decode(byte[] bytes) {
-    Envelope.check("checkpoint", bytes);
-    boolean first = Envelope.version(bytes) == 1;
+    boolean first = Envelope.version("checkpoint", 1, 2, bytes) == 1;
     ByteReader in = Envelope.read("checkpoint", first ? 1 : 2, bytes);
     History history = first ? History.NONE.with(Positions.read(in)).committed() : History.read(in);
     List<Part> parts = new ArrayList<>();

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,9 @@ final class Checkpoints {
             .filter(child -> String.valueOf(child.getFileName()).matches("\\d{19}"))
             .toList();
     if (found.isEmpty()) return;
+    Path manifest = found.getLast().resolve("manifest");
     Checkpoint checkpoint =
-        Checkpoint.decode(Files.readAllBytes(found.getLast().resolve("manifest")));
+        UnsupportedFormat.at(manifest, () -> Checkpoint.decode(Files.readAllBytes(manifest)));
     Optional<Checkpoint.Part> damaged =
         checkpoint.parts().parallelStream()
             .filter(part -> !ContentName.matches(fileOf(checkpoint, part), part.contentName()))

@@ -116,12 +116,12 @@ final class CommitMark {
     ByteBuffer.wrap(written, at, SLOT_BYTES).putInt(sealed.length).put(sealed);
   }
 
-  private static Slot decode(byte[] bytes, int at) {
+  private Slot decode(byte[] bytes, int at) {
     int length = Math.clamp(ByteBuffer.wrap(bytes).getInt(at), 0, SLOT_BYTES - Integer.BYTES);
     int from = at + Integer.BYTES;
     try {
       ByteReader in =
-          Envelope.read("commit-mark", 1, Arrays.copyOfRange(bytes, from, from + length));
+          Envelope.read(file, "commit-mark", 1, Arrays.copyOfRange(bytes, from, from + length));
       return new Slot(in.readSignedVarLong(), in.remaining() == 0 ? null : LogTail.read(in));
     } catch (FormatException torn) {
       return new Slot(NOTHING, null);

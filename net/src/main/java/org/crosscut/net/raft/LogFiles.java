@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,22 @@ record LogFiles(
     }
     long term = Math.max(readTerm(folder), history.last().getTerm());
     return new LogFiles(folder, term, kept, history, damage);
+  }
+
+  /** Has the machine look at the format of each kept entry after that index. */
+  void checkFormats(Machine machine, long covered) throws IOException {
+    for (Segment.Prefix prefix : kept) {
+      Segment segment = prefix.segment();
+      segment.forEachIntact(entry -> {
+        if (!entry.hasStateMachineLogEntry() || entry.getIndex() <= covered) return;
+        UnsupportedFormat.at(
+            "entry " + entry.getIndex() + " of " + segment.file(),
+            () -> {
+              machine.checkFormat(entry.getStateMachineLogEntry().getLogData().toByteArray());
+              return entry;
+            });
+      });
+    }
   }
 
   TermIndex last() {

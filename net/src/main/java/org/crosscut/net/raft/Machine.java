@@ -3,6 +3,8 @@ package org.crosscut.net.raft;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 public interface Machine {
   /** Applies a committed entry, deterministically. Indexes rise, with gaps. Returns the reply. */
   byte[] apply(long index, byte[] entry);
+
+  /**
+   * Throws {@link UnsupportedFormat} if another release logged the entry. It is asked of each entry
+   * on the disk before a start changes anything there, and must be quick.
+   */
+  default void checkFormat(byte[] entry) {}
 
   /**
    * Writes or hard-links files that hold the state so far. They must never change afterwards. The
@@ -53,6 +61,14 @@ public interface Machine {
    */
   default Map<String, String> traits() {
     return Map.of();
+  }
+
+  /**
+   * Why the state must not be read, whatever has been applied. Meanwhile this voter takes part in
+   * the log, but is not said to be current or to lead. Called from any thread, and must not block.
+   */
+  default Optional<String> unreadable() {
+    return Optional.empty();
   }
 
   /** Whether a checkpoint that is only due to idleness should wait. Called from any thread. */

@@ -24,10 +24,12 @@ public final class ReplicatedLog implements AutoCloseable {
   private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(10);
 
   private final Voter voter;
+  private final Machine machine;
   private final Requests requests;
   private CompletableFuture<?> catchingUp = CompletableFuture.allOf();
 
-  private ReplicatedLog(LogConfig config, Peers peers, Voter voter) {
+  private ReplicatedLog(LogConfig config, Peers peers, Machine machine, Voter voter) {
+    this.machine = machine;
     this.voter = voter;
     requests = new Requests(config, peers, voter);
   }
@@ -42,7 +44,7 @@ public final class ReplicatedLog implements AutoCloseable {
     VoterFolder folder = new VoterFolder(config);
     try {
       ReplicatedLog log =
-          new ReplicatedLog(config, peers, new Voter(config, machine, peers, folder));
+          new ReplicatedLog(config, peers, machine, new Voter(config, machine, peers, folder));
       log.voter.start(log::catchUp);
       return log;
     } catch (IOException | RuntimeException e) {
@@ -83,12 +85,14 @@ public final class ReplicatedLog implements AutoCloseable {
    */
   public void awaitCurrent() {
     requests.awaitCurrent();
+    Optional<String> unreadable = machine.unreadable();
+    if (unreadable.isPresent()) throw new Unavailable(unreadable.get());
   }
 
   /** Whether this voter leads, has applied all earlier terms, and lately heard from a majority. */
   public boolean isLeader() {
     Replica replica = voter.replica();
-    return replica != null && replica.isLeader();
+    return replica != null && replica.isLeader() && machine.unreadable().isEmpty();
   }
 
   /** Whether this voter leads and no later leader exists yet, provided that clocks keep pace. */
@@ -123,7 +127,9 @@ public final class ReplicatedLog implements AutoCloseable {
   /** Whether the machine has caught up with a leader, and been in contact with one ever since. */
   public boolean caughtUp() {
     Replica replica = voter.replica();
-    return replica != null && (replica.isLeader() || replica.contact().caughtUp());
+    return replica != null
+        && (replica.isLeader() || replica.contact().caughtUp())
+        && machine.unreadable().isEmpty();
   }
 
   /** For operators: what this voter is doing, or waiting for. */
@@ -131,6 +137,8 @@ public final class ReplicatedLog implements AutoCloseable {
     if (voter.replica() == null) return voter.waitingFor();
     Optional<String> leader = leader();
     if (leader.isEmpty()) return voter.vacancy().explain("waiting for a leader");
+    Optional<String> unreadable = machine.unreadable();
+    if (unreadable.isPresent()) return unreadable.get();
     String role =
         isLeader() ? "leading" : (caughtUp() ? "following " : "catching up with ") + leader.get();
     return voter.disk().nearlyFull() ? role + "; the disk is nearly full" : role;

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.crosscut.base.Errors;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.net.raft.Report.Standing;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -270,6 +271,7 @@ final class Voter implements AutoCloseable {
     folder.mark().mendLog();
     String damage = damageIn(checkpoints::load);
     LogFiles files = inspectLog();
+    files.checkFormats(machine, checkpoints.position().getIndex());
     if (custody.holdsMoreThan(files.history()) && custody.save()) {
       damage = null;
       files = inspectLog();
@@ -320,6 +322,8 @@ final class Voter implements AutoCloseable {
     try {
       checkpoint.run();
       return null;
+    } catch (UnsupportedFormat sound) {
+      throw sound;
     } catch (IOException | RuntimeException e) {
       // A machine that has no room to work in says nothing about its checkpoint.
       if (!config.hasRoomForControl(0)) throw e;

@@ -104,8 +104,8 @@ final class VoterFolder implements Closeable {
   /** Null if the record is damaged, or is gone although the mark that came after it is not. */
   @Nullable Lineage lineage() throws IOException {
     try {
-      byte[] bytes = Disk.salvage(folder.resolve("lineage"));
-      return Lineage.read(Envelope.read("log-lineage", 1, bytes));
+      Path file = folder.resolve("lineage");
+      return Lineage.read(Envelope.read(file, "log-lineage", 1, Disk.salvage(file)));
     } catch (NoSuchFileException none) {
       return mark.exists() ? null : Lineage.NONE;
     } catch (FormatException e) {
@@ -126,8 +126,8 @@ final class VoterFolder implements Closeable {
   /** NONE if there is no record of it. */
   TermIndex floor() throws IOException {
     try {
-      byte[] bytes = Disk.salvage(folder.resolve("floor"));
-      return Positions.read(Envelope.read("log-floor", 1, bytes));
+      Path file = folder.resolve("floor");
+      return Positions.read(Envelope.read(file, "log-floor", 1, Disk.salvage(file)));
     } catch (NoSuchFileException | FormatException none) {
       return Positions.NONE;
     }
@@ -237,7 +237,7 @@ final class VoterFolder implements Closeable {
     Path file = folder.resolve("owner");
     if (Files.exists(file)) {
       try {
-        String found = Envelope.read("log-owner", 1, Disk.salvage(file)).readString();
+        String found = Envelope.read(file, "log-owner", 1, Disk.salvage(file)).readString();
         if (found.equals(owner)) return;
         throw new IOException(
             "%s holds the log of %s, but this is %s".formatted(folder, found, owner));

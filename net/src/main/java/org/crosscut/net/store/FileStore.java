@@ -21,9 +21,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.rpc.Rpc;
@@ -185,6 +187,11 @@ public final class FileStore implements AutoCloseable {
     return readIntact(name)
         .or(() -> readIntact(name))
         .orElseThrow(() -> new Unavailable("the disk does not give back the file " + name));
+  }
+
+  /** What a decoder makes of those bytes. */
+  public <T> T read(String name, Function<byte[], T> decoder) {
+    return UnsupportedFormat.at(shelf.fileOf(name), () -> decoder.apply(read(name)));
   }
 
   private Optional<byte[]> readIntact(String name) {

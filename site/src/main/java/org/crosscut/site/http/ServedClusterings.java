@@ -3,6 +3,7 @@ package org.crosscut.site.http;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.SiteState;
@@ -33,7 +34,7 @@ public final class ServedClusterings {
 
   public ServedClusterings(Voter<?, ?, ?> voter) {
     this.voter = voter;
-    this.outcomes = new Opened<>(name -> Outcome.decode(voter.files().read(name)));
+    this.outcomes = new Opened<>(name -> voter.files().read(name, Outcome::decode));
   }
 
   /** The clustering that the path names. It is stale if it is not the newest, too. */
@@ -119,12 +120,19 @@ public final class ServedClusterings {
     return outcomes.get(clustering.outcome());
   }
 
-  /** What the site kept for an audit of the clustering that the path names. */
-  public byte[] audit(Context request) {
+  /** Gives the reader what the site kept for an audit of the clustering that the path names. */
+  public void audit(Context request, Consumer<byte[]> reader) {
     String name = pick(request).clustering.files().audit();
     if (name == null) {
       throw new ApiError(404, "only a cluster started with --audit keeps this");
     }
-    return voter.files().read(name);
+    voter
+        .files()
+        .read(
+            name,
+            kept -> {
+              reader.accept(kept);
+              return kept;
+            });
   }
 }

@@ -48,7 +48,7 @@ final class DataFolder {
   private static void tie(Path file, String banks) throws IOException {
     if (Files.exists(file)) {
       try {
-        String found = Envelope.read(BANKS, 1, Disk.salvage(file)).readString();
+        String found = Envelope.read(file, BANKS, 1, Disk.salvage(file)).readString();
         if (found.equals(banks)) return;
         throw new IOException(
             ("the data in %s numbers the banks as %s, but the configuration has %s. Put the list"

@@ -30,7 +30,7 @@ public final class NewestServed {
   NewestServed(Path file) {
     this.file = file;
     try {
-      saved = Envelope.read(FORMAT, 1, Files.readAllBytes(file)).readVarLong();
+      saved = Envelope.read(file, FORMAT, 1, Files.readAllBytes(file)).readVarLong();
       id.set(saved);
     } catch (IOException | FormatException e) {
       LOG.debug("going on without {}: {}", file, e.toString());

@@ -56,11 +56,6 @@ public final class RoundState<S extends SiteState> {
   }
 
   public void restore(@Nullable Path folder) throws IOException {
-
-    set(
-        folder == null
-            ? empty
-            : Json.readStored(
-                Envelope.open(FILE, VERSION, Files.readAllBytes(folder.resolve(FILE))), type));
+    set(folder == null ? empty : Json.readStored(folder.resolve(FILE), FILE, VERSION, type));
   }
 }

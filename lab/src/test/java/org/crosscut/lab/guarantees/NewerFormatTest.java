@@ -1,0 +1,118 @@
+package org.crosscut.lab.guarantees;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.crosscut.base.files.ContentName;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.lab.guarantees.NewerFormats.Found;
+import org.junit.jupiter.api.Test;
+
+/** A voter that meets a later release's data exits, says why, and leaves its disk as it was. */
+class NewerFormatTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final List<String> NODES = List.of("bank0-1", "hub-1");
+
+  @Test
+  void eachStoredFormatIsRefusedByName() {
+    ClusterSpec spec = ClusterSpec.of(Scene.BANKS.subList(0, 2), 1);
+    try (Scene scene = new Scene(spec)) {
+      scene.ingest(Scene.payments(2000, 2), 1);
+      scene.round();
+      Path checkpoints = scene.cluster().data("bank0-1").resolve("log/checkpoints");
+      assertTrue(Tasks.await(PATIENCE, () -> hasCheckpoint(checkpoints)));
+      scene.ingest(Scene.payments(100, 2), 2);
+      long last = scene.round().id();
+      scene.cluster().kill(NODES.toArray(String[]::new));
+      Set<String> formats = new HashSet<>();
+      Tasks.map(NODES, node -> raiseEach(scene, node)).forEach(formats::addAll);
+      Set<String> expected =
+          Set.of("banks", "log-owner", "commit-mark", "checkpoint", "rounds", "round event");
+      assertTrue(formats.containsAll(expected) && formats.size() > 12, formats.toString());
+
+      scene.cluster().up(spec.forSmallGraphs(), Reporter.SILENT);
+      assertEquals(last + 1, scene.round().id());
+    }
+  }
+
+  private static boolean hasCheckpoint(Path checkpoints) {
+    String[] names = checkpoints.toFile().list((_, name) -> name.matches("\\d+"));
+    return names != null && names.length > 0;
+  }
+
+  private static Set<String> raiseEach(Scene scene, String node) {
+    Set<String> formats = new HashSet<>();
+    try {
+      for (Path file : stored(scene.cluster().data(node)).keySet()) {
+        // Clusterings' files are named by their content, and read only when they are asked for.
+        if (file.startsWith(scene.cluster().data(node).resolve("files"))) continue;
+        for (Found envelope : NewerFormats.envelopesIn(Files.readAllBytes(file)).reversed()) {
+          if (formats.add(envelope.format())) assertRefused(scene, node, file, envelope);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return formats;
+  }
+
+  private static void assertRefused(Scene scene, String node, Path file, Found envelope)
+      throws IOException {
+    Map<Path, byte[]> originals = raise(file, envelope);
+    Map<Path, String> before = stored(scene.cluster().data(node));
+    int logged = scene.log(node).length();
+    scene.cluster().launch(node);
+    assertTrue(Tasks.await(PATIENCE, () -> !scene.cluster().isRunning(node)), file + " was taken");
+    String said = scene.log(node).substring(logged).lines().toList().getLast();
+    String versions =
+        "%s is in a newer format: \"%s\" has version %d, and this release reads up to version %d"
+            .formatted(
+                file.getFileName(), envelope.format(), NewerFormats.VERSION, envelope.version());
+    assertTrue(said.contains(versions), said);
+    assertEquals(before, stored(scene.cluster().data(node)), file.toString());
+    for (var original : originals.entrySet()) Files.write(original.getKey(), original.getValue());
+  }
+
+  /** Returns what the changed files held. */
+  private static Map<Path, byte[]> raise(Path file, Found envelope) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    byte[] raised = NewerFormats.raised(bytes, envelope);
+    if (String.valueOf(file.getFileName()).startsWith("log_")) NewerFormats.sealEntries(raised);
+    Files.write(file, raised);
+    Map<Path, byte[]> originals = new HashMap<>(Map.of(file, bytes));
+    Path manifest = file.resolveSibling("../manifest");
+    if (Files.exists(manifest)) {
+      byte[] parts = Files.readAllBytes(manifest);
+      originals.put(manifest, parts);
+      Files.write(
+          manifest, NewerFormats.replacing(parts, ContentName.of(bytes), ContentName.of(raised)));
+    }
+    return originals;
+  }
+
+  /** Each file's hash, but for those that no start reads. */
+  private static Map<Path, String> stored(Path data) throws IOException {
+    Map<Path, String> hashes = new TreeMap<>();
+    for (Path file : Scene.files(data)) {
+      if (!data.relativize(file)
+          .toString()
+          .matches("(ledger|messages|sent)/.*|.*(probe|draft).*")) {
+        hashes.put(file, ContentName.of(file));
+      }
+    }
+    return hashes;
+  }
+}
