@@ -17,6 +17,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class Applier extends BaseStateMachine {
   private volatile @Nullable Checkpoint checkpoint;
   private volatile History history;
   private volatile boolean stopped;
+  private volatile boolean broken;
   private volatile long offeredIndex;
   private volatile long backlogBytes;
   private volatile long appliedNanos = System.nanoTime();
@@ -89,6 +91,19 @@ final class Applier extends BaseStateMachine {
       }
     }
     return known.committedTo(committedIndex);
+  }
+
+  History applied() {
+    return history;
+  }
+
+  /** Whether the machine is known to hold exactly the applied entries. */
+  boolean sound() {
+    return !broken;
+  }
+
+  void markBroken() {
+    broken = true;
   }
 
   long idleNanos() {
@@ -146,7 +161,10 @@ final class Applier extends BaseStateMachine {
       if (stopped) return CompletableFuture.completedFuture(NOT_APPLIED);
       if (entry.getIndex() > folder.mark().index()) folder.mark().advance(committedIndex());
       byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-      byte[] reply = machine.apply(entry.getIndex(), bytes);
+      byte[] reply =
+          UnsupportedFormat.at(
+              "entry " + entry.getIndex() + " of the log in " + logFolder,
+              () -> apply(entry.getIndex(), bytes));
       advance(history.with(entry), bytes.length);
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
@@ -200,6 +218,15 @@ final class Applier extends BaseStateMachine {
       return CompletableFuture.allOf();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private byte[] apply(long index, byte[] entry) {
+    try {
+      return machine.apply(index, entry);
+    } catch (RuntimeException | Error e) {
+      broken = true;
+      throw e;
     }
   }
 

@@ -36,8 +36,7 @@ public final class DryRun {
   /** Returns the clustering as the bank serves it in the end. */
   public static Clustering run() {
     DryRun world = new DryRun();
-    RoundSpec spec =
-        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
+    RoundSpec spec = new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
     world.hub.propose(new HubEvent.Requested(spec, Instant.now(), "nobody", TENURE));
     while (!world.pending.isEmpty()) {
       world.pending.remove().run();
@@ -48,7 +47,7 @@ public final class DryRun {
   }
 
   private static <T> T throughJson(T value, Class<T> type) {
-    return Json.read(Json.write(value), type);
+    return Json.readStored(Json.write(value), type);
   }
 
   /** Time stands still, so nothing is said twice and the run ends with the round. */

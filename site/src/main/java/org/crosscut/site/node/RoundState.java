@@ -34,7 +34,7 @@ public final class RoundState<S extends SiteState> {
   }
 
   public static <E> E decode(byte[] bytes, Class<E> type) {
-    return Json.read(Envelope.open(EVENT, VERSION, bytes), type);
+    return Json.readStored(Envelope.open(EVENT, VERSION, bytes), type);
   }
 
   public S get() {
@@ -56,11 +56,6 @@ public final class RoundState<S extends SiteState> {
   }
 
   public void restore(@Nullable Path folder) throws IOException {
-
-    set(
-        folder == null
-            ? empty
-            : Json.read(
-                Envelope.open(FILE, VERSION, Files.readAllBytes(folder.resolve(FILE))), type));
+    set(folder == null ? empty : Json.readStored(folder.resolve(FILE), FILE, VERSION, type));
   }
 }
