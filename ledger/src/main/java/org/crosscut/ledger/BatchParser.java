@@ -2,156 +2,116 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
-import java.util.HexFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Packed;
-import org.crosscut.base.files.ContentName;
-import org.crosscut.ledger.marks.Ends;
+import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
-import org.crosscut.ledger.rows.CurrencyColumns;
-import org.crosscut.ledger.rows.Digests;
-import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Meaning;
+import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
-import org.crosscut.ledger.rows.OtherColumns;
+import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.RowShape;
 import org.crosscut.ledger.rows.WrittenAmount;
-import org.crosscut.ledger.store.Decimal;
-import org.jspecify.annotations.Nullable;
 
 /** Checks one batch of CSV and encodes it, or names the first line that is wrong. */
 final class BatchParser {
-  private static final List<String> COLUMNS =
-      List.of("from_bank", "from_account", "to_bank", "to_account", "amount");
-  private static final int FROM_BANK = 0;
-  private static final int FROM_ACCOUNT = 1;
-  private static final int TO_BANK = 2;
-  private static final int TO_ACCOUNT = 3;
-  private static final int AMOUNT = 4;
+  private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount";
+  private static final int OUTSIDER = -1;
 
-  /**
-   * Under the log's limit for an entry. Only a full batch of the tiniest rows goes without marks.
-   */
-  private static final int MAX_ENCODED_BYTES = 8_000_000;
+  /** A file's batches name their currency in a header, and their rows say who paid. */
+  private static final Profile OF_FILES =
+      Profile.parse("{\"columns\": {\"currency\": \"\", \"direction\": \"\"}}");
 
-  private static final class Tally {
-    final Decimal sum = new Decimal();
-    long rows;
-    long payees;
+  /** A batch, the line of each of its rows, and the first line that names its currency. */
+  record Parsed(Batch batch, IntList lines, long currencyLine) {
+    /** Says which line the ledger has refused. */
+    Refused locate(Refusal refusal) {
+      if (refusal.cause().equals(Refusal.CURRENCY)) {
+        return new Refused(refusal.atLine(currencyLine));
+      }
+      int row = (int) refusal.line() - 1;
+      return new Refused(row < 0 ? refusal : refusal.atLine(lines.getInt(row)));
+    }
   }
 
   private final Members members;
   private final byte[][] bankNames;
-  private final Tally[] ownedToward;
-  private final Tally[] mirroredFrom;
-  private final ByteWriter rows;
+  private final Profile profile;
   private final CsvScanner row;
-  private final Decimal amount = new Decimal();
-  private final int[] fieldOf = new int[COLUMNS.size()];
-  private final Terms terms;
-  private final Ids.Spelling spelling;
-  private final Predicate<byte[]> storedBefore;
+  private final Layout layout;
+  private final Meaning meaning;
+  private final Way way;
+  private final RowNames names;
+  private final FileColumns fileColumns;
+  private final int neededFields;
+  private final boolean isPlain;
+  private final boolean named;
+  private final boolean skips;
+  private final ByteWriter rows;
+  private final IntList lines = new IntArrayList();
   private final Currencies currencies = new Currencies();
-  private final Digests digests = new Digests();
-  private final Name payer = new Name();
-  private final Name payee = new Name();
-  private int headerFields;
-  private int neededFields;
-  private int currencyField;
-  private int[] markedFields = new int[0];
-  private FeedMarker marker = new FeedMarker(List.of());
+  private final Transfer transfer = new Transfer();
+  private final AccountId from = new AccountId();
+  private final AccountId to = new AccountId();
+  private boolean hasRow;
 
-  /** An account's id, as a range of an array. */
-  private static final class Name {
-    byte[] bytes = new byte[0];
-    int from;
-    int to;
-
-    void set(byte[] text, int start, int end) {
-      bytes = text;
-      from = start;
-      to = end;
-    }
-
-    /** False if either end is anything that may be padding, or begins a guard. */
-    boolean isBare() {
-      return from < to && bytes[from] > ' ' && bytes[from] != '=' && bytes[to - 1] > ' ';
-    }
-
-    String text() {
-      return new String(bytes, from, to - from, UTF_8);
-    }
-
-    boolean is(Name other) {
-      return Arrays.equals(bytes, from, to, other.bytes, other.from, other.to);
-    }
-  }
-
-  private BatchParser(
-      Members members,
-      byte[] csv,
-      Terms terms,
-      Ids.Spelling spelling,
-      Predicate<byte[]> storedBefore) {
-    this.spelling = spelling;
-    this.storedBefore = storedBefore;
-    this.terms = terms;
-    row = new CsvScanner(csv);
+  /** Reads the header, and stops at the first row. */
+  private BatchParser(Members members, byte[] csv, Terms terms, Profile stored) {
     this.members = members;
     bankNames = members.names().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
-    ownedToward = Stream.generate(Tally::new).limit(bankNames.length).toArray(Tally[]::new);
-    mirroredFrom = Stream.generate(Tally::new).limit(bankNames.length).toArray(Tally[]::new);
+    profile = (terms.file() == null ? stored : OF_FILES).with(terms.declared());
+    row = new CsvScanner(csv);
     rows = new ByteWriter(csv.length);
-  }
-
-  static Batch parse(Members members, String key, byte[] csv, Terms terms) {
-    return parse(members, key, csv, terms, _ -> false);
+    if (!nextRow()) {
+      throw new BadBatch(1, "the batch is empty; it needs the header " + HEADER);
+    }
+    List<String> header = IntStream.range(0, row.fields()).mapToObj(row::text).toList();
+    long headerLine = row.line();
+    currencies.see(terms.currency(), headerLine);
+    if (!nextRow()) {
+      refuseIfOneLine(header, headerLine);
+    }
+    layout = new Layout(header, headerLine, profile, Medium.BATCH, true);
+    meaning = new Meaning(layout, members.names().get(members.self()));
+    currencies.see(layout.currencyOfHeading(), headerLine);
+    way = wayOf(terms);
+    named = !way.equals(Way.KEYS);
+    names = new RowNames(way, terms.source(), profile.idScope());
+    fileColumns = new FileColumns(terms.file() == null ? List.of() : header);
+    neededFields =
+        1
+            + List.of(
+                    Column.FROM_BANK,
+                    Column.FROM_ACCOUNT,
+                    Column.TO_BANK,
+                    Column.TO_ACCOUNT,
+                    Column.AMOUNT)
+                .stream()
+                .mapToInt(layout::field)
+                .reduce(0, Math::max);
+    isPlain = header.size() == 5 && profile.equals(Profile.NONE);
+    skips = !profile.skip().isEmpty();
   }
 
   /**
-   * @param storedBefore whether an earlier release stored an account, given as its bank and name
+   * @param stored the profile that the bank keeps for the batch's source
+   * @throws BadBatch if it is wrong
    */
-  static Batch parse(
-      Members members, String key, byte[] csv, Terms terms, Predicate<byte[]> storedBefore) {
-    return parse(new BatchParser(members, csv, terms, Ids.CANONICAL, storedBefore), key, csv);
-  }
-
-  /** With the ids that release 0.3 would have digested. */
-  static Batch parseAsRelease03(Members members, byte[] csv) {
-    Terms literal = new Terms("", true, null);
-    return parse(new BatchParser(members, csv, literal, Ids.AS_RELEASE_03, _ -> false), "", csv);
-  }
-
-  /** Only a batch's digests, by which it is known again whatever its text is. */
-  static Batch unread(String key, byte[] csv, Terms terms) {
-    byte[] origin = new Origin("", 0, terms.part(), Map.of()).encode();
-    return new Batch(keyDigest(key), bodyDigest(csv), List.of(), new byte[0], origin);
-  }
-
-  private static Batch parse(BatchParser parser, String key, byte[] csv) {
+  static Parsed parse(Members members, String key, byte[] csv, Terms terms, Sources.Stored stored) {
     try {
-      parser.readAll();
+      BatchParser parser = new BatchParser(members, csv, terms, stored.profile());
+      parser.readRows();
+      return parser.finish(key, csv, terms, stored.position());
     } catch (Misread misread) {
       throw new BadBatch(misread.line(), misread.getMessage() + remedy(misread.doubt()));
     }
-    Batch batch =
-        new Batch(
-            keyDigest(key),
-            bodyDigest(csv),
-            parser.totals(),
-            parser.rows.toArray(),
-            parser.origin().encode());
-    byte[] marks = parser.marker.finish();
-    return marks.length + batch.rows().length > MAX_ENCODED_BYTES ? batch : batch.withMarks(marks);
   }
 
   private static String remedy(Doubt doubt) {
@@ -166,53 +126,68 @@ final class BatchParser {
     };
   }
 
-  private void readAll() {
-    if (!nextRow()) {
-      throw new BadBatch(1, "the batch is empty; it needs the header " + String.join(",", COLUMNS));
-    }
-    currencies.see(terms.currency(), row.line());
-    List<String> header = IntStream.range(0, row.fields()).mapToObj(row::text).toList();
-    long headerLine = row.line();
-    boolean hasRows = nextRow();
-    if (!hasRows) {
-      refuseIfOneLine(header, headerLine);
-    }
-    int[] unused = readHeader(header, headerLine);
-    CurrencyColumns currencyColumns = new CurrencyColumns(header, unused, fieldOf[AMOUNT]);
-    currencyField = currencyColumns.taken();
-    markedFields = IntStream.of(unused).filter(at -> at != currencyColumns.named()).toArray();
-    marker = new FeedMarker(IntStream.of(markedFields).mapToObj(header::get).toList());
-    RowShape shape =
-        new RowShape(
-            ',',
-            header.size(),
-            fieldOf[AMOUNT],
-            new int[] {fieldOf[FROM_ACCOUNT], fieldOf[TO_ACCOUNT]},
-            new int[] {fieldOf[FROM_BANK], fieldOf[TO_BANK]});
-    OtherColumns others =
-        new OtherColumns(header, currencyColumns, unused, OtherColumns.Told.NOTHING);
+  private Way wayOf(Terms terms) {
+    if (layout.has(Column.TRANSACTION_ID)) return Way.ids(profile.idScope());
+    if (terms.file() == null) return Way.KEYS;
+    return layout.has(Column.BOOKING_DATE) ? Way.DATED_ROWS : Way.UNDATED_ROWS;
+  }
+
+  private void readRows() {
+    RowShape shape = layout.shape(',');
     boolean lineEnds = true;
-    for (; hasRows; hasRows = nextRow()) {
+    for (; hasRow; nextRow()) {
       shape.check(row);
-      readTransfer();
-      others.see(row, amount.signum());
+      if (row.fields() < neededFields) {
+        throw row.bad(
+            "the row has " + row.fields() + " fields, and the header " + layout.header().size());
+      }
+      lines.add((int) row.line());
+      if (!readTransfer()) {
+        Transfer.writeVoid(rows);
+      }
       lineEnds = row.hasLineEnd();
     }
     shape.finish(lineEnds);
-    others.finish(currencies);
+    meaning.finish(currencies);
+  }
+
+  private Parsed finish(String key, byte[] csv, Terms terms, long profileAt) {
+    Load.Part part = terms.part();
+    if (part != null && part.rows().count() != lines.size()) {
+      throw new BadBatch(
+          "the batch has " + lines.size() + " rows, which do not fill its place in the stream");
+    }
+    Batch.Sender sender =
+        new Batch.Sender(
+            terms.source(),
+            profileAt,
+            profile.disjointFrom(),
+            profile.changeover() != null,
+            terms.correct(),
+            terms.unchecked());
+    Batch batch =
+        new Batch(
+            RowNames.ofKey(key),
+            RowNames.ofBody(csv),
+            currencies.one(),
+            sender,
+            way,
+            part,
+            terms.file(),
+            lines.size(),
+            rows.toArray());
+    return new Parsed(batch, lines, currencies.firstLine());
   }
 
   /** Moves to the next row that is not blank, if there is one. */
   private boolean nextRow() {
-    while (row.next()) {
-      if (row.longerThan(Intake.MAX_LINE_CHARS)) {
+    do {
+      hasRow = row.next();
+      if (hasRow && row.longerThan(Intake.MAX_LINE_CHARS)) {
         throw row.bad("the row is longer than " + Intake.MAX_LINE_CHARS + " characters");
       }
-      if (!row.blankFrom(0)) {
-        return true;
-      }
-    }
-    return false;
+    } while (hasRow && row.blankFrom(0));
+    return hasRow;
   }
 
   /** Without their line ends, rows would pass for further columns of an empty batch. */
@@ -226,189 +201,109 @@ final class BatchParser {
     }
   }
 
-  /** Finds the five columns, and returns the other fields. */
-  private int[] readHeader(List<String> header, long line) {
-    headerFields = header.size();
-    List<String> names =
-        header.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
-    for (int column = 0; column < fieldOf.length; column++) {
-      String name = COLUMNS.get(column);
-      fieldOf[column] = names.indexOf(name);
-      if (fieldOf[column] < 0) {
-        throw new BadBatch(
-            line, "the header lacks " + name + "; it needs " + String.join(",", COLUMNS));
-      }
-      if (names.lastIndexOf(name) != fieldOf[column]) {
-        throw new BadBatch(line, "the header has " + name + " twice");
-      }
-      neededFields = Math.max(neededFields, fieldOf[column] + 1);
-    }
-    return IntStream.range(0, headerFields)
-        .filter(at -> !COLUMNS.contains(names.get(at)))
-        .toArray();
-  }
-
-  private void readTransfer() {
-    if (row.fields() < neededFields) {
-      throw row.bad("the row has " + row.fields() + " fields, and the header " + headerFields);
-    }
-    int payerBank = readBank(FROM_BANK);
-    int payeeBank = readBank(TO_BANK);
-    boolean owned = payerBank == members.self();
-    if (!owned && payeeBank != members.self()) {
+  /** Encodes the row, unless it is one to leave out. */
+  private boolean readTransfer() {
+    from.read(row, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
+    to.read(row, layout.field(Column.TO_ACCOUNT), profile.literalIds());
+    if (skips && isDeclaredSkipped()) return false;
+    int fromBank = readBank(Column.FROM_BANK);
+    int toBank = readBank(Column.TO_BANK);
+    if (fromBank != members.self() && toBank != members.self()) {
       throw row.bad("neither end of the transfer is at " + members.names().get(members.self()));
     }
-    readAccount(FROM_ACCOUNT, payerBank, payer);
-    readAccount(TO_ACCOUNT, payeeBank, payee);
     readAmount();
-    if (currencyField != Currencies.NO_COLUMN && currencyField < row.fields()) {
-      currencies.see(row.text(currencyField), row.line());
+    Facts facts = isPlain ? Facts.PLAIN : meaning.read(row, transfer.amount.signum());
+    if (facts == null) return false;
+    from.check(row, Column.FROM_ACCOUNT, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
+    to.check(row, Column.TO_ACCOUNT, layout.field(Column.TO_ACCOUNT), profile.literalIds());
+    if (layout.currencyField() != Layout.ABSENT && layout.currencyField() < row.fields()) {
+      currencies.see(row.text(layout.currencyField()), row.line());
     }
-
-    if (marker.wantsRows()) {
-      mark(payerBank, payeeBank);
+    if (facts.negated()) {
+      transfer.amount.set(transfer.amount.toBigDecimal().negate());
     }
-    Tally tally = owned ? ownedToward[payeeBank] : mirroredFrom[payerBank];
-    tally.rows++;
-    tally.sum.add(amount);
-    if (payerBank != payeeBank) {
-      tally.payees += digests.of(payee.bytes, payee.from, payee.to);
+    if (facts.swapped()) {
+      write(facts, toBank, to, fromBank, from);
+    } else {
+      write(facts, fromBank, from, toBank, to);
     }
-    boolean toSelf = payerBank == payeeBank && payer.is(payee);
-    if (!toSelf && amount.signum() != 0) {
-      if (owned) {
-        Batch.writeAccount(rows, payerBank, payer.bytes, payer.from, payer.to - payer.from);
-      } else {
-        byte[] tag = Mirrors.tag(payer.bytes, payer.from, payer.to);
-        Batch.writeAccount(rows, payerBank, tag, 0, tag.length);
-      }
-      Batch.writeAccount(rows, payeeBank, payee.bytes, payee.from, payee.to - payee.from);
-      amount.write(rows, false);
-    }
+    return true;
   }
 
-  private void mark(int payerBank, int payeeBank) {
-    String[] values = new String[markedFields.length];
-    Arrays.setAll(values, at -> markedFields[at] < row.fields() ? row.text(markedFields[at]) : "");
-    List<String> banks = members.names();
-    marker.add(
-        new Ends(banks.get(payerBank), payer.text(), banks.get(payeeBank), payee.text()),
-        amount.toBigDecimal().toPlainString(),
-        values);
+  private boolean isDeclaredSkipped() {
+    return (profile.skip().contains(Skip.INCOMPLETE)
+            && (from.isEmpty()
+                || to.isEmpty()
+                || row.text(layout.field(Column.AMOUNT)).isBlank()
+                || meaning.bank(row, Column.FROM_BANK).isBlank()
+                || meaning.bank(row, Column.TO_BANK).isBlank()))
+        || (profile.skip().contains(Skip.PLACEHOLDERS)
+            && (from.isPlaceholder() || to.isPlaceholder()));
   }
 
-  private int readBank(int column) {
-    int field = fieldOf[column];
-    if (row.is(field, bankNames[members.self()])) {
-      return members.self();
+  private void write(Facts facts, int payerBank, AccountId payer, int payeeBank, AccountId payee) {
+    Role role = payerBank == members.self() ? Role.OWNED : Role.MIRROR;
+    role = payerBank == OUTSIDER || payeeBank == OUTSIDER ? role.outside() : role;
+    transfer.role = role;
+    transfer.day = facts.day();
+    if (named) {
+      name(facts, payer, payee);
     }
-    for (int bank = 0; bank < bankNames.length; bank++) {
-      if (row.is(field, bankNames[bank])) {
-        return bank;
+    transfer.writeHead(rows, named);
+    Transfer.writeAccount(
+        rows, Math.max(0, payerBank), payer.bytes, payer.from, payer.to, role.knowsPayer());
+    Transfer.writeAccount(
+        rows, Math.max(0, payeeBank), payee.bytes, payee.from, payee.to, role.knowsPayee());
+    transfer.amount.write(rows, false);
+  }
+
+  private void name(Facts facts, AccountId payer, AccountId payee) {
+    String written = fileColumns.writtenAmount(row);
+    if (layout.has(Column.TRANSACTION_ID)) {
+      transfer.version = facts.version();
+      transfer.payment = facts.payment();
+      transfer.corrects = facts.corrects();
+      transfer.written = written.isEmpty() ? 0 : names.ofWritten(written);
+      names.nameById(transfer, facts.id(), payer, payee);
+      return;
+    }
+    if (facts.day() == Facts.UNDATED && layout.has(Column.BOOKING_DATE)) {
+      throw row.bad("the row has no booking date, by which a file with no ids is compared");
+    }
+    transfer.copy = fileColumns.copy(row);
+    transfer.again = fileColumns.again(row);
+    names.nameByContent(transfer, written, payer, payee);
+  }
+
+  private int readBank(Column end) {
+    int field = layout.field(end);
+    if (!meaning.mapsBanks()) {
+      if (row.is(field, bankNames[members.self()])) return members.self();
+      for (int bank = 0; bank < bankNames.length; bank++) {
+        if (row.is(field, bankNames[bank])) return bank;
       }
+    }
+    String name = meaning.bank(row, end);
+    int bank = members.names().indexOf(name);
+    if (bank >= 0 || (profile.outsiders() && !name.isBlank())) {
+      return bank >= 0 ? bank : OUTSIDER;
     }
     throw row.bad(
-        "%s %s is not one of the member banks %s"
-            .formatted(COLUMNS.get(column), row.quote(field), members.names()));
-  }
-
-  private void readAccount(int column, int bank, Name into) {
-    int field = fieldOf[column];
-    into.set(row.bytes(), row.start(field), row.end(field));
-    if (!into.isBare()) {
-      undress(column, bank, into);
-    }
-    String problem = accountProblem(into.to - into.from);
-    if (problem != null) {
-      throw row.bad(COLUMNS.get(column) + " " + problem);
-    }
-    Doubt doubt = terms.literalIds() ? null : Ids.doubt(into.bytes, into.from, into.to);
-    if (doubt != null) {
-      throw Ids.misread(doubt, row.text(field), row.line());
-    }
-    byte[] respelled = spelling.respelled(into.bytes, into.from, into.to);
-    if (respelled != null) {
-      into.set(respelled, 0, respelled.length);
-    }
-  }
-
-  /** Takes off what the reader of files takes off. Earlier releases left it on in a batch. */
-  private void undress(int column, int bank, Name name) {
-    int field = fieldOf[column];
-    String written = row.text(field);
-    String id =
-        terms.literalIds()
-            ? written
-            : Ids.unguarded(row.isQuoted(field) ? written : Ids.unpadded(written));
-    if (!Ids.canonical(id).equals(Ids.canonical(written))
-        && storedBefore.test(Packed.join(new byte[] {(byte) bank}, written.getBytes(UTF_8)))) {
-      throw row.bad(
-          ("%s %s would be read as %s, but an earlier release saved it as it is written. To go on"
-                  + " with that account, send the header Literal-Ids: true")
-              .formatted(COLUMNS.get(column), Misread.show(written), Misread.show(id)));
-    }
-    byte[] bytes = id.getBytes(UTF_8);
-    name.set(bytes, 0, id.isBlank() ? 0 : bytes.length);
-  }
-
-  static @Nullable String accountProblem(int lengthBytes) {
-    if (lengthBytes > Intake.MAX_ACCOUNT_BYTES) {
-      return "is longer than " + Intake.MAX_ACCOUNT_BYTES + " bytes";
-    }
-    return lengthBytes == 0 ? "is empty" : null;
+        "%s %s is not one of the member banks %s%s"
+            .formatted(
+                end,
+                Misread.show(name),
+                members.names(),
+                name.isBlank() ? "" : ". If it is no member, send the header Outsiders: true"));
   }
 
   private void readAmount() {
-    int field = fieldOf[AMOUNT];
-    if (!Amounts.readPlain(row.bytes(), row.start(field), row.end(field), amount)) {
-      String problem = Amounts.read(row.text(field), amount);
+    int field = layout.field(Column.AMOUNT);
+    if (!Amounts.readPlain(row.bytes(), row.start(field), row.end(field), transfer.amount)) {
+      String problem = Amounts.read(row.text(field), transfer.amount);
       if (problem != null) {
         throw row.bad("amount " + row.quote(field) + " " + problem);
       }
     }
-  }
-
-  private List<PeerTotals> totals() {
-    return IntStream.range(0, bankNames.length)
-        .filter(bank -> ownedToward[bank].rows + mirroredFrom[bank].rows > 0)
-        .mapToObj(bank ->
-            new PeerTotals(
-                bank,
-                ownedToward[bank].rows,
-                ownedToward[bank].sum.toBigDecimal(),
-                mirroredFrom[bank].rows,
-                mirroredFrom[bank].sum.toBigDecimal()))
-        .toList();
-  }
-
-  private Origin origin() {
-    Map<Integer, Payees> payees = new TreeMap<>();
-    long count = 0;
-    for (int bank = 0; bank < bankNames.length; bank++) {
-      Tally owned = ownedToward[bank];
-      Tally mirrored = mirroredFrom[bank];
-      count += owned.rows + mirrored.rows;
-      if (bank != members.self() && owned.rows + mirrored.rows > 0) {
-        payees.put(bank, new Payees(owned.rows, owned.payees, mirrored.rows, mirrored.payees));
-      }
-    }
-    Load.Part part = terms.part();
-    if (part != null && part.rows().count() != count) {
-      throw new BadBatch(
-          "the batch has " + count + " rows, which do not fill its place in the load");
-    }
-    return new Origin(currencies.one(), currencies.firstLine(), part, payees);
-  }
-
-  static byte[] keyDigest(String key) {
-    return Arrays.copyOf(sha256(key.getBytes(UTF_8)), Batch.KEY_DIGEST_BYTES);
-  }
-
-  private static long bodyDigest(byte[] csv) {
-    return new ByteReader(sha256(csv)).readLong();
-  }
-
-  private static byte[] sha256(byte[] bytes) {
-    return HexFormat.of().parseHex(ContentName.of(bytes));
   }
 }

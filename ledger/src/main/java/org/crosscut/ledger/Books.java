@@ -76,6 +76,14 @@ public final class Books implements AutoCloseable {
     return lastPosition(bin) < window.erasedBefore();
   }
 
+  public long erasedBefore() {
+    return window.erasedBefore();
+  }
+
+  public java.util.function.Supplier<boolean[]> paid(int[] payers, int[] payees) {
+    return () -> new boolean[Math.min(payers.length, payees.length)];
+  }
+
   public long lastPosition(int bin) {
     return logged.getLong(bin);
   }

@@ -7,6 +7,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.rows.RowShape;
@@ -220,6 +221,14 @@ final class CsvScanner implements Row {
   @Override
   public String text(int field) {
     return new String(bytes, start(field), length(field), UTF_8);
+  }
+
+  @Override
+  public String bare(int field) {
+    if (field < 0 || field >= fields) {
+      return "";
+    }
+    return isQuoted(field) ? text(field) : Ids.unpadded(text(field));
   }
 
   boolean is(int field, byte[] expected) {

@@ -2,52 +2,112 @@ package org.crosscut.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
- * One entry of a bank's log, version 3. Its first byte is the length of the format's name, which is
+ * One entry of a bank's log, version 4. Its first byte is the length of the format's name, which is
  * below 64 as the ledger's entries must be.
  *
  * <pre>
- * Entry = Envelope(Stamp Batch*)    version 1 has only dateMillis:zigzag for a stamp
+ * Entry  = Envelope(Stamp Record*)
+ * Record = 1:u8 Batch
+ *        | 2:u8 name:string profile:string disjointFrom:Sources    a source's profile
+ *        | 3:u8 code:string                                        the cluster's currency
+ *        | 4:u8 names:varint                                       the horizon's limit
+ * Sources = count:varint name:string{count}
  * </pre>
  *
- * <p>Its reply is one {@link Verdict} for each batch. An entry is always applied by the rules of
- * the release that logged it: version 2 is from 0.3.
+ * <p>Its reply is one {@link Verdict} for each record. A later release adds tags, and an entry that
+ * has one of those is of a later version.
  */
-record Entry(Stamp stamp, List<Batch> batches) {
+record Entry(Stamp stamp, List<Entry.Change> changes) {
   private static final String FORMAT = "crosscut.transfers";
-  static final int VERSION = 3;
+  private static final int VERSION = 4;
 
-  static byte[] encode(Stamp stamp, List<byte[]> encodedBatches) {
-    List<byte[]> parts = new ArrayList<>(encodedBatches);
+  static final int BATCH = 1;
+  private static final int SOURCE = 2;
+  private static final int CURRENCY = 3;
+  private static final int LIMIT = 4;
+
+  /** One record. */
+  sealed interface Change permits Batch, Source, Currency, Limit {
+    /** With its tag. */
+    byte[] encode();
+  }
+
+  /** The state machine never reads the profile's JSON, so what it needs of that stands apart. */
+  record Source(String name, String profile, Set<String> disjointFrom) implements Change {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().writeByte(SOURCE).writeString(name).writeString(profile);
+      return writeSources(out, disjointFrom).toArray();
+    }
+  }
+
+  /** It has no effect on a ledger that has one. */
+  record Currency(String code) implements Change {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().writeByte(CURRENCY).writeString(code).toArray();
+    }
+  }
+
+  record Limit(long names) implements Change {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().writeByte(LIMIT).writeVarLong(names).toArray();
+    }
+  }
+
+  static byte[] encode(Stamp stamp, List<byte[]> encodedChanges) {
+    List<byte[]> parts = new ArrayList<>(encodedChanges);
     parts.addFirst(stamp.write(new ByteWriter()).toArray());
     return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
   }
 
-  static boolean begins(byte[] entry) {
-    return entry[0] == FORMAT.length();
-  }
-
   /** The log has checked the bytes, so an entry of another kind is from a later release. */
   static void checkFormat(byte[] bytes) {
-    if (!begins(bytes) || !new ByteReader(bytes).readString().equals(FORMAT)) {
+    if (bytes[0] != FORMAT.length() || !new ByteReader(bytes).readString().equals(FORMAT)) {
       throw UnsupportedFormat.newer("it is of a kind that this release does not know");
     }
     UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), 1, VERSION);
   }
 
   static Entry decode(byte[] bytes) {
-    int version = Math.clamp(Envelope.version(bytes), 1, VERSION);
-    ByteReader in = Envelope.read(FORMAT, version, bytes);
-    Stamp stamp = version == 1 ? Stamp.dateOnly(in.readSignedVarLong()) : Stamp.read(in);
-    List<Batch> batches = new ArrayList<>();
+    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+    Stamp stamp = Stamp.read(in);
+    List<Change> changes = new ArrayList<>();
     while (in.remaining() > 0) {
-      batches.add(Batch.read(in, version));
+      int tag = in.readByte();
+      changes.add(
+          switch (tag) {
+            case BATCH -> Batch.read(in);
+            case SOURCE -> new Source(in.readString(), in.readString(), readSources(in));
+            case CURRENCY -> new Currency(in.readString());
+            case LIMIT -> new Limit(in.readVarLong());
+            default ->
+                throw UnsupportedFormat.newer("an entry of " + FORMAT + " has the tag " + tag);
+          });
     }
-    return new Entry(stamp, batches);
+    return new Entry(stamp, changes);
+  }
+
+  static ByteWriter writeSources(ByteWriter out, Set<String> names) {
+    out.writeVarInt(names.size());
+    new TreeSet<>(names).forEach(out::writeString);
+    return out;
+  }
+
+  static Set<String> readSources(ByteReader in) {
+    Set<String> names = new TreeSet<>();
+    for (int left = in.readVarInt(); left > 0; left--) {
+      names.add(in.readString());
+    }
+    return names;
   }
 }

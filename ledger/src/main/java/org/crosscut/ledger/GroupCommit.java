@@ -21,7 +21,7 @@ import org.crosscut.base.codec.ByteReader;
 final class GroupCommit {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
-  /** Under the log's limit for an entry. A batch that its marks make larger goes alone. */
+  /** Under the log's limit for an entry. A batch that its names make larger goes alone. */
   private static final int MAX_GROUP_BYTES = 4_100_000;
 
   /** For a batch's turn and its entry together. */
@@ -112,7 +112,7 @@ final class GroupCommit {
             .thenCompose(batches -> append.apply(Entry.encode(clock.get(), batches)))
             .thenAccept(reply -> {
               ByteReader verdicts = new ByteReader(reply);
-              group.forEach(each -> each.verdict.complete(Verdict.readReply(verdicts)));
+              group.forEach(each -> each.verdict.complete(Verdict.read(verdicts)));
             })
             .whenComplete((_, failure) -> {
               if (failure != null)

@@ -2,19 +2,17 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
+import org.crosscut.ledger.BatchParser.Parsed;
 import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.store.Decimal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes clients' batches into a bank's log. Any number of threads may submit at once, and each does
@@ -32,50 +30,27 @@ public final class Intake {
   /** A small batch counts as this large, which bounds the number of waiting threads. */
   private static final int LEAST_CHARGE_BYTES = 8_000;
 
-  private final Members members;
+  /** Under the log's limit for an entry. Only a full batch of tiny rows with names is over it. */
+  private static final int MAX_ENCODED_BYTES = 8_000_000;
+
+  private static final int MAX_PROFILE_CHARS = 1 << 18;
+
+  private final Ledger ledger;
   private final GroupCommit log;
-
-  /** For batches that a full log will refuse, which must not take others with them. */
-  private final GroupCommit apart;
-
   private final Semaphore room = new Semaphore(ROOM_BYTES);
-  private volatile Function<Batch, @Nullable Verdict> saved = _ -> null;
-  private volatile BooleanSupplier full = () -> false;
-  private volatile Predicate<Batch> addsAccounts = _ -> true;
-  private volatile Predicate<byte[]> storedBefore = _ -> false;
-  private volatile BooleanSupplier lacksCurrency = () -> false;
   private volatile Runnable catchUp = () -> {};
   private volatile Consumer<String> agree = _ -> {};
 
-  /** {@code append} commits an entry and yields what {@link Ledger#apply} returned for it. */
-  public Intake(List<String> banks, int bank, Function<byte[], CompletableFuture<byte[]>> append) {
-    this(banks, bank, append, () -> Stamp.at(System.currentTimeMillis()));
-  }
-
-  /** Keys and the window age only by what {@code clock} says, which is {@link Ledger#stamp}. */
-  public Intake(
-      List<String> banks,
-      int bank,
-      Function<byte[], CompletableFuture<byte[]>> append,
-      Supplier<Stamp> clock) {
-    members = new Members(banks, bank);
-    log = new GroupCommit(append, clock);
-    apart = new GroupCommit(append, clock);
-  }
-
   /**
-   * While the log is too {@code full} for new accounts, a key that has saved a batch still gets its
-   * receipt. So does one whose batch an earlier release saved and this one would refuse.
+   * @param ledger this node's copy, which may be behind the log
+   * @param append commits an entry and yields what {@link Ledger#apply} returned for it
    */
-  public void replayFrom(Ledger ledger, BooleanSupplier full) {
-    this.full = full;
-    saved = ledger::find;
-    addsAccounts = ledger::addsAccounts;
-    storedBefore = ledger::storedBefore;
-    lacksCurrency = () -> ledger.provenance().currency().isEmpty();
+  public Intake(Ledger ledger, Function<byte[], CompletableFuture<byte[]>> append) {
+    this.ledger = ledger;
+    log = new GroupCommit(append, ledger::stamp);
   }
 
-  /** Has a refusal wait until the ledger knows the keys that were saved before this node began. */
+  /** Has a batch that seems wrong wait until the ledger knows the latest keys and profiles. */
   public void beforeRefusing(Runnable catchUp) {
     this.catchUp = catchUp;
   }
@@ -92,7 +67,7 @@ public final class Intake {
   public static Optional<String> accountProblem(String id) {
     // A character is at most three bytes, so a short id need not be encoded to tell.
     int bytes = 3 * id.length() <= MAX_ACCOUNT_BYTES ? id.length() : id.getBytes(UTF_8).length;
-    return Optional.ofNullable(BatchParser.accountProblem(bytes));
+    return Optional.ofNullable(AccountId.problem(bytes));
   }
 
   /** Why an amount would be refused, as the end of a sentence about it; empty if it is fine. */
@@ -109,71 +84,128 @@ public final class Intake {
    * Saves all of a batch or none of it, and returns once it is committed. The same key and body
    * again give the same receipt and save nothing.
    *
-   * @throws BadBatch if the key or a row is wrong, or it names another currency
+   * @throws BadBatch if the key or a row is wrong
    * @throws TooLarge if the batch is over {@link #MAX_BATCH_BYTES}
-   * @throws KeyConflict if the key has saved another body
+   * @throws Refused if it does not fit what is saved
    * @throws Unavailable if the node is overloaded or the log fails; the batch may yet be saved
    */
   public Receipt submit(String key, byte[] csv, Terms terms) {
-    return submit(key, csv, terms, new byte[0]);
-  }
-
-  /**
-   * The same, for a part of a load that comes with encoded {@link Marks}.
-   *
-   * @throws LoadsChanged if their basis no longer holds
-   */
-  public Receipt submit(String key, byte[] csv, Terms terms, byte[] marks) {
     if (key.isBlank() || key.length() > MAX_KEY_CHARS) {
       throw new BadBatch(
           "a batch needs an Idempotency-Key of 1 to " + MAX_KEY_CHARS + " characters");
     }
-    if (csv.length + marks.length > MAX_BATCH_BYTES) {
+    return withRoom(csv, () -> save(key, csv, terms));
+  }
+
+  /**
+   * Decides a batch as {@link #submit} would, by this node's ledger, and saves nothing.
+   *
+   * @param checkReversals whether to fill {@link Preview#unmatched}, which reads the sums
+   */
+  public Preview preview(byte[] csv, Terms terms, boolean checkReversals) {
+    return withRoom(csv, () -> DryRun.of(ledger, parse("", csv, terms), checkReversals));
+  }
+
+  /**
+   * Keeps a source's profile in the log, in place of any that it had, and returns it as it is kept.
+   *
+   * @throws BadBatch if the name or the JSON is wrong
+   */
+  public String declare(String source, String json) {
+    if (json.length() > MAX_PROFILE_CHARS) {
+      throw new BadBatch("a profile has at most " + MAX_PROFILE_CHARS + " characters");
+    }
+    Profile profile = Terms.profile(json);
+    String kept = profile.toJson();
+    log.commit(new Entry.Source(Terms.sourceName(source), kept, profile.disjointFrom()).encode());
+    return kept;
+  }
+
+  /** Gives the ledger this currency, unless it has one. */
+  public void adoptCurrency(String code) {
+    log.commit(new Entry.Currency(code).encode());
+  }
+
+  /** Sets how many names of rows the ledger keeps beyond those of the last three days. */
+  public void limitNames(long names) {
+    if (names < 0) {
+      throw new BadBatch("the limit on names cannot be negative");
+    }
+    log.commit(new Entry.Limit(names).encode());
+  }
+
+  private <T> T withRoom(byte[] csv, Supplier<T> work) {
+    if (csv.length > MAX_BATCH_BYTES) {
       throw new TooLarge();
     }
-    if (marks.length > 0) {
-      if (terms.part() == null) {
-        throw new BadBatch("only a part of a load has marks");
-      }
-      Marks.check(marks, terms.part());
-    }
-    int charge = Math.max(csv.length + marks.length, LEAST_CHARGE_BYTES);
+    int charge = Math.max(csv.length, LEAST_CHARGE_BYTES);
     if (!room.tryAcquire(charge)) {
       throw new Unavailable("too many batches are in progress; send this one again shortly");
     }
     try {
-      Batch batch;
-      try {
-        batch = BatchParser.parse(members, key, csv, terms, storedBefore);
-        batch = marks.length == 0 ? batch : batch.withMarks(marks);
-      } catch (BadBatch bad) {
-        catchUp.run();
-        Batch unread = BatchParser.unread(key, csv, terms);
-        Verdict earlier = saved.apply(unread);
-        if (earlier == null || earlier.bodyDigest() != unread.bodyDigest()) {
-          throw bad;
-        }
-        return earlier.receipt();
-      }
-      Verdict known = full.getAsBoolean() ? saved.apply(batch) : null;
-      String currency = Origin.of(batch).currency();
-      if (!currency.isEmpty() && lacksCurrency.getAsBoolean() && saved.apply(batch) == null) {
-        agree.accept(currency);
-      }
-      GroupCommit way = full.getAsBoolean() && addsAccounts.test(batch) ? apart : log;
-      Verdict verdict = known != null ? known : way.commit(batch.encode());
-      if (verdict.objection().equals(LoadsChanged.WHY)) {
-        throw new LoadsChanged();
-      }
-      if (!verdict.objection().isEmpty()) {
-        throw new BadBatch(verdict.objection());
-      }
-      if (verdict.bodyDigest() != batch.bodyDigest()) {
-        throw new KeyConflict(verdict.receipt().position());
-      }
-      return verdict.receipt();
+      return work.get();
     } finally {
       room.release(charge);
     }
+  }
+
+  /** The ledger may be behind, so a batch is not refused by a profile that may be old. */
+  private Receipt save(String key, byte[] csv, Terms terms) {
+    Sources.Stored source = ledger.source(terms.source());
+    try {
+      return commit(parse(key, csv, terms));
+    } catch (BadBatch bad) {
+      catchUp.run();
+      // It may have been saved under another profile, or by an earlier release.
+      Verdict.Saved earlier = ledger.find(RowNames.ofKey(key));
+      if (earlier != null && earlier.bodyDigest() == RowNames.ofBody(csv)) {
+        return earlier.receipt();
+      }
+      if (ledger.source(terms.source()).position() == source.position()) throw bad;
+    } catch (Refused refused) {
+      if (!refused.refusal().cause().equals(Refusal.STALE_PROFILE)) throw refused;
+      catchUp.run();
+      if (ledger.source(terms.source()).position() == source.position()) {
+        throw new Unavailable("this node has not heard of the source's new profile yet");
+      }
+    }
+    return save(key, csv, terms);
+  }
+
+  private Parsed parse(String key, byte[] csv, Terms terms) {
+    Sources.Stored source = ledger.source(terms.source());
+    if (source.position() == 0
+        && terms.file() == null
+        && !terms.source().equals(Terms.DEFAULT_SOURCE)
+        && terms.declared().equals(Profile.NONE)) {
+      throw new BadBatch(
+          "no source is called %1$s. Declare it with PUT /v1/sources/%1$s"
+              .formatted(terms.source()));
+    }
+    Parsed parsed = BatchParser.parse(ledger.members(), key, csv, terms, source);
+    if (parsed.batch().rows().length > MAX_ENCODED_BYTES) {
+      throw new BadBatch("the batch has too many rows to name; send it in two halves");
+    }
+    return parsed;
+  }
+
+  private Receipt commit(Parsed parsed) {
+    Batch batch = parsed.batch();
+    if (!batch.currency().isEmpty()
+        && ledger.currency().isEmpty()
+        && ledger.find(batch.keyDigest()) == null) {
+      agree.accept(batch.currency());
+    }
+    return switch (log.commit(batch.encode())) {
+      case Verdict.Unsaved(Refusal refusal) -> throw parsed.locate(refusal);
+      case Verdict.Saved saved when saved.bodyDigest() == batch.bodyDigest() -> saved.receipt();
+      case Verdict.Saved other ->
+          throw new Refused(
+              Refusal.of(
+                  Refusal.KEY_REUSED,
+                  "this Idempotency-Key already saved a different body, at position "
+                      + other.receipt().position()
+                      + "; give a new batch a new key"));
+    };
   }
 }

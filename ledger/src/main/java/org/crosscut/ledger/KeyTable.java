@@ -3,112 +3,71 @@ package org.crosscut.ledger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.TreeMap;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.ledger.store.DigestRecord;
-import org.crosscut.ledger.store.DigestTable;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.store.NameTable;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The idempotency keys of recent batches. They are on disk, and are forgotten by {@link Ages}.
- * Those of release 0.2 are all that is known of its loads. After their week they answer only parts
- * of a {@link Load}, and do so for as long as their transfers are in the graph.
+ * The idempotency keys of recent batches, each with its {@link Verdict.Saved}. They are on disk,
+ * grouped by the hour of proven time in which they came, and are forgotten by {@link Ages}.
  *
  * <pre>
- * KeyTable = DatedKeys DigestTable           in a checkpoint; version 1 has only the first
- * value    = bodyDigest:u64 owned:varint mirrored:varint [savedAt:varint]
+ * KeyTable = count:varint (hour:varint lastPosition:varint){count} NameTable      in a checkpoint
  * </pre>
- *
- * <p>{@code savedAt} is there if the rows were saved before the key came.
  */
 final class KeyTable implements AutoCloseable {
   /** The promised week, and an hour for clocks that run fast. */
-  private static final long KEPT_MILLIS = Duration.ofDays(7).plusHours(1).toMillis();
+  static final long KEPT_MILLIS = Duration.ofDays(7).plusHours(1).toMillis();
 
-  private final DatedKeys dated;
-  private final DigestTable table;
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  private final NameTable table;
   private final Ages ages;
-  private final Window window;
+  private final TreeMap<Integer, Long> lastPositions = new TreeMap<>();
 
-  KeyTable(Scratch scratch, int memtableKeys, Ages ages, Window window) {
+  KeyTable(Scratch scratch, int memtableKeys, Ages ages) {
     this.ages = ages;
-    this.window = window;
-    dated = new DatedKeys(scratch);
-    table = new DigestTable(scratch, memtableKeys);
+    table = new NameTable(scratch, memtableKeys);
   }
 
   /** What later batches with this key are told, if it has saved one. */
-  @Nullable Verdict find(byte[] keyDigest, boolean ofLoad) throws IOException {
-    DigestRecord found = table.find(keyDigest);
-    if (found == null) {
-      Verdict old = dated.find(keyDigest);
-      boolean needed = ofLoad && old != null && old.receipt().position() >= window.erasedBefore();
-      return needed || !datedAreOld() ? old : null;
-    }
-    ByteReader in = new ByteReader(found.value());
-    long bodyDigest = in.readLong();
-    int owned = in.readVarInt();
-    int mirrored = in.readVarInt();
-    long savedAt = in.remaining() > 0 ? in.readVarLong() : found.position();
-    return new Verdict(bodyDigest, new Receipt(savedAt, owned, mirrored, true));
+  Verdict.@Nullable Saved find(byte[] keyDigest) throws IOException {
+    Verdict.Saved[] found = new Verdict.Saved[1];
+    table.findAll(
+        new int[] {high(keyDigest)},
+        new long[] {low(keyDigest)},
+        1,
+        (_, _, bytes, from, to) ->
+            found[0] = Verdict.Saved.decode(new ByteReader(bytes, from, to), true));
+    return found[0];
   }
 
-  /** The key's week begins at {@code position}. */
-  void add(byte[] keyDigest, Verdict verdict, long position, Stamp stamp) throws IOException {
-    if (stamp.isDateOnly()) {
-      dated.add(keyDigest, verdict.replayed(), stamp.dateMillis());
-      return;
-    }
-    Receipt receipt = verdict.receipt();
-    ByteWriter value = new ByteWriter().writeLong(verdict.bodyDigest());
-    value.writeVarInt(receipt.owned()).writeVarInt(receipt.mirrored());
-    if (receipt.position() != position) {
-      value.writeVarLong(receipt.position());
-    }
-    table.add(DigestRecord.of(keyDigest, position, value.toArray()));
+  /** Adds a key that is not known. Its week begins at {@code position}. */
+  void add(byte[] keyDigest, Verdict.Saved saved, long position) {
+    int hour = (int) (ages.totalMillis() / HOUR_MILLIS);
+    lastPositions.merge(hour, position, Math::max);
+    byte[] value = saved.encode();
+    table.put(high(keyDigest), low(keyDigest), false, hour, value, 0, value.length);
   }
 
   /** Whether the key saved a batch at that position, as far as that can still be told. */
   boolean savedAt(byte[] keyDigest, long position) throws IOException {
-    DigestRecord found = table.find(keyDigest);
+    Verdict.Saved found = find(keyDigest);
     return position <= ages.olderThan(KEPT_MILLIS)
-        || (found != null && found.position() == position);
+        || (found != null && found.receipt().position() == position);
   }
 
-  /** Whether any transfer that release 0.2 saved is still in the graph. */
-  boolean hasDatedTransfers() {
-    return dated.lastPosition() >= Math.max(1, window.erasedBefore());
-  }
-
-  void forgetOld() throws IOException {
-    table.forgetUpTo(ages.olderThan(KEPT_MILLIS));
-    if (datedAreOld() && dated.lastPosition() < window.erasedBefore()) {
-      dated.clear();
+  /** The present hour stays, since keys may still be added to it. */
+  void forgetOld() {
+    while (!lastPositions.isEmpty()
+        && lastPositions.firstKey() < ages.totalMillis() / HOUR_MILLIS
+        && lastPositions.firstEntry().getValue() <= ages.olderThan(KEPT_MILLIS)) {
+      table.forget(lastPositions.pollFirstEntry().getKey());
     }
-  }
-
-  /** All dated keys were logged before any time was proven. */
-  private boolean datedAreOld() {
-    return ages.totalMillis() > KEPT_MILLIS;
-  }
-
-  /** Those that have saved a batch; null if none has and there is no dated key at all. */
-  @Nullable List<String> usedAmong(List<String> keys) throws IOException {
-    List<String> used = new ArrayList<>();
-    for (String key : keys) {
-      byte[] digest = BatchParser.keyDigest(key);
-      if (dated.find(digest) != null || table.find(digest) != null) {
-        used.add(key);
-      }
-    }
-    return dated.lastPosition() == 0 && used.isEmpty() ? null : used;
-  }
-
-  long heapBytes() {
-    return dated.heapBytes();
   }
 
   /** Whether no merge is under way. */
@@ -117,20 +76,29 @@ final class KeyTable implements AutoCloseable {
   }
 
   void checkpoint(Path folder, ByteWriter manifest) throws IOException {
-    dated.checkpoint(folder, manifest);
+    manifest.writeVarInt(lastPositions.size());
+    lastPositions.forEach((hour, position) -> manifest.writeVarInt(hour).writeVarLong(position));
     table.checkpoint(folder, manifest);
   }
 
-  /** Fills a new table from a checkpoint of that version. */
-  void restore(Path folder, ByteReader manifest, int version) throws IOException {
-    dated.restore(folder, manifest);
-    if (version > 1) {
-      table.restore(folder, manifest);
+  /** Fills a new table from a checkpoint. */
+  void restore(Path folder, ByteReader manifest) throws IOException {
+    for (int left = manifest.readVarInt(); left > 0; left--) {
+      lastPositions.put(manifest.readVarInt(), manifest.readVarLong());
     }
+    table.restore(folder, manifest);
   }
 
   @Override
   public void close() {
     table.close();
+  }
+
+  private static int high(byte[] keyDigest) {
+    return (int) Packed.INTS.get(keyDigest, 0);
+  }
+
+  private static long low(byte[] keyDigest) {
+    return (long) Packed.LONGS.get(keyDigest, Integer.BYTES);
   }
 }

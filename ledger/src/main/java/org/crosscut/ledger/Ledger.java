@@ -1,6 +1,5 @@
 package org.crosscut.ledger;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -9,11 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.ledger.store.HeapWatch;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +31,6 @@ public final class Ledger implements AutoCloseable {
   private final Stamper stamper;
   private volatile LedgerState state;
   private volatile Consumer<Throwable> onDamage = _ -> {};
-  private HeapWatch heapWatch = HeapWatch.NONE;
 
   /** {@code folder} must be on the file system that holds the checkpoints. */
   public Ledger(Path folder, List<String> banks, int bank) {
@@ -75,9 +71,8 @@ public final class Ledger implements AutoCloseable {
     ByteWriter reply = new ByteWriter();
     age(position, decoded.stamp());
     try {
-      for (Batch batch : decoded.batches()) {
-        state.apply(position, decoded.stamp(), batch).writeReply(reply);
-        heapWatch.check(heapBytes(), heapBytes());
+      for (Entry.Change change : decoded.changes()) {
+        state.apply(position, decoded.stamp(), change).write(reply);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -85,81 +80,56 @@ public final class Ledger implements AutoCloseable {
     return reply.toArray();
   }
 
-  /** What {@link #apply} would answer, if the batch's key is used. */
-  synchronized @Nullable Verdict find(Batch batch) {
+  /** What is saved under a key, if it is used. */
+  synchronized Verdict.@Nullable Saved find(byte[] keyDigest) {
     try {
-      return state.find(batch, Origin.of(batch));
+      return state.keys.find(keyDigest);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Whether an earlier release stored this record of an account. */
-  boolean storedBefore(byte[] record) {
-    return state.storedBefore(record);
+  Members members() {
+    return members;
   }
 
-  /**
-   * The spellings under which earlier releases stored one of this bank's accounts, and so may have
-   * published it.
-   */
-  public List<String> spellingsOf(String account) {
-    return state.spellingsOf(account);
+  Sources.Stored source(String name) {
+    return state.sources.get(name);
   }
 
-  /** Whether an earlier release stored any account under other than its canonical id. */
-  public boolean hasFormerSpellings() {
-    return state.hasFormerSpellings();
+  /** The JSON of each source's profile, by its name. */
+  public Map<String, String> profiles() {
+    return state.sources.all();
   }
 
-  /** What a sender should know, and which of its keys are used. */
-  public synchronized Holdings holdings(List<String> keys) {
-    try {
-      return state.holdings(keys);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** What a sender of files should know. */
+  public synchronized Holdings holdings() {
+    return state.holdings();
   }
 
-  /**
-   * Where earlier releases saw a batch's transfers, whose ids must be as they were written. It
-   * saves nothing, and does not hold up the log.
-   *
-   * @param until loads with batches after this position are left out
-   * @throws BadBatch if a row is wrong
-   */
-  public Sightings search(byte[] csv, long until) {
-    Batch batch = BatchParser.parseAsRelease03(members, csv);
-    return offTheLog(searched -> searched.search(batch, until));
+  /** How many names of rows it knows, and how far back. */
+  public synchronized NameCount names() {
+    return state.names.count();
   }
 
-  /**
-   * Finds rows that were saved with {@link Marks}. It saves nothing, and does not hold up the log.
-   */
-  public Twins twins(Twins.Question question) {
-    LongSet sought = question.sought();
-    return offTheLog(searched -> searched.twins(sought, question.after()));
+  /** Only how many. It never waits. */
+  public long nameCount() {
+    return state.names.lastCount();
   }
 
-  private <T> T offTheLog(Function<LedgerState, Supplier<T>> prepare) {
-    LedgerState searched;
-    Supplier<T> search;
-    synchronized (this) {
-      searched = state;
-      search = prepare.apply(searched);
-    }
-    T seen = search.get();
-    synchronized (this) {
-      if (searched != state) {
-        throw new Unavailable("the ledger was restored meanwhile");
-      }
-    }
-    return seen;
+  /** Takes one step of a {@link DryRun}, between two entries. */
+  synchronized <T> T between(Function<LedgerState, T> step) {
+    return step.apply(state);
+  }
+
+  /** Has data of an earlier release put into this ledger, which must be empty. */
+  public synchronized Carryover carryOver() {
+    return new Carryover(state);
   }
 
   /** As of the last applied batch. It never waits. */
   public Watermark watermark() {
-    return state.watermark();
+    return state.watermark;
   }
 
   /** Facts of the saved rows, by name, on which all states of one history that have them agree. */
@@ -187,25 +157,20 @@ public final class Ledger implements AutoCloseable {
    *
    * @param windowDays the age at which published transfers leave the graph and the disk; 0 for
    *     never
-   * @param clocks null if a release before 0.4 logged the cut
    */
   public synchronized void cut(
-      long round, long position, Stamp stamp, int windowDays, @Nullable Clocks clocks) {
+      long round, long position, Stamp stamp, int windowDays, Clocks clocks) {
     if (windowDays < 0) {
       throw new IllegalArgumentException("windowDays must be >= 0, got " + windowDays);
     }
     age(position, stamp);
-    try {
-      state.cut(round, position, stamp, windowDays, clocks);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    state.cut(round, position, stamp, windowDays, clocks);
     stamper.cut();
   }
 
   /** The round's snapshot; {@link Aborted} if it is not cut yet or has been released. */
   public Snapshot snapshot(long round) {
-    Snapshot snapshot = state.snapshot(round);
+    Snapshot snapshot = state.books.snapshot(round);
     if (snapshot == null) {
       throw new Aborted("this node holds no cut for round " + round);
     }
@@ -216,67 +181,48 @@ public final class Ledger implements AutoCloseable {
    * What brings a {@link ShardCopy} with these segments near the end of the log. It never waits.
    */
   public byte[] news(int partition, long[] segments) {
-    return state.news(partition, segments);
+    return state.books.news(partition, segments);
   }
 
   /** The rounds that have been cut and not released, in ascending order. */
   public List<Long> heldRounds() {
-    return state.heldRounds();
+    return state.books.heldRounds();
   }
 
   public synchronized void release(long round) {
-    state.release(round);
+    state.books.release(round);
   }
 
   /** The transfers up to this round's cut may now expire. Valid before or after its release. */
   public synchronized void published(long round) {
-    if (state.published(round)) {
+    if (state.books.published(round)) {
       stamper.checked();
     }
   }
 
   /** The totals as of the last applied batch: one for each bank, in order. */
   public List<PeerTotals> totals() {
-    return state.totals();
+    return state.peers.totals();
   }
 
-  /** The currency, loads and payees as of the last applied batch. */
-  public Provenance provenance() {
-    return state.provenance();
+  /** Who was paid in the rows between this bank and that one. */
+  public Payees payees(int bank) {
+    return state.peers.payees(bank);
   }
 
-  /** How many transfers this bank has ever owned. */
+  /** The first currency that any batch named, or "". */
+  public String currency() {
+    return state.currency();
+  }
+
+  /** How many transfers this bank owns, whatever has left the window. */
   public long ownedRows() {
     return totals().stream().mapToLong(PeerTotals::ownedRows).sum();
   }
 
   /** How many accounts it knows, at this bank and others. */
   public int accounts() {
-    return state.accounts();
-  }
-
-  /** Whether the log's entry is a ledger's, and names an account that this one has not stored. */
-  public boolean addsAccounts(byte[] entry) {
-    return Entry.begins(entry)
-        && Entry.decode(entry).batches().stream().anyMatch(this::addsAccounts);
-  }
-
-  boolean addsAccounts(Batch batch) {
-    Accounts known;
-    synchronized (this) {
-      known = state.known();
-    }
-    return batch.addsTo(known, members.self());
-  }
-
-  /** About how much heap its accounts take, with all else that grows with the log. */
-  public long heapBytes() {
-    return state.heapBytes();
-  }
-
-  /** Has the watch hear of {@link #heapBytes} from now on, before a restore has taken it all. */
-  public synchronized void watchHeap(HeapWatch watch) {
-    heapWatch = watch;
+    return state.books.accounts().size();
   }
 
   /**
@@ -296,16 +242,16 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  /** Replaces all state by a checkpoint's, checking every byte of it; null means empty. */
+  /** Replaces all state by a checkpoint's; null means empty. */
   public synchronized void restore(@Nullable Path folder) {
     state.close();
     LedgerState restored = emptyState();
     try {
       if (folder != null) {
-        restored.restore(folder, heapWatch);
+        restored.restore(folder);
       }
       state = restored;
-      stamper.applied(state.provenUpTo(), state.provenUpTo());
+      stamper.applied(state.books.ages().provenUpTo(), state.books.ages().provenUpTo());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore the ledger from " + folder, e);
     } finally {
@@ -330,12 +276,8 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void age(long position, Stamp stamp) {
-    try {
-      state.age(position, stamp);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    stamper.applied(position, state.provenUpTo());
+    state.age(position, stamp);
+    stamper.applied(position, state.books.ages().provenUpTo());
   }
 
   private LedgerState emptyState() {

@@ -1,234 +1,168 @@
 package org.crosscut.ledger;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
-import org.crosscut.base.codec.Packed;
-import org.crosscut.ledger.rows.Ids;
-import org.crosscut.ledger.store.Dictionary;
-import org.crosscut.ledger.store.HeapWatch;
-import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Scratch;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 6, beside the pages and segments that it names:
+ * the file {@code ledger.manifest}, version 7, beside the files that it names:
  *
  * <pre>
- * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
- *                     Upgrade count:varint Cut{count} Ages spelledAsSent:varint
- *                     Watermark KnownRows)
- * Upgrade  = upgradedAt:varint formerAccounts:varint respelled:varint
+ * Manifest = Envelope(Books Peers currency:string Watermark Sources Ways Loads KeyTable SavedNames)
  * </pre>
- *
- * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}. No version before
- * 5 has {@code Upgrade}.
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
 
-  private static final long NOT_YET = Long.MAX_VALUE;
-
-  /** A key takes several times the heap of a row. */
+  /** A key takes more heap than a row, and they come far more slowly. */
   private static final int ROWS_A_KEY = 8;
 
-  private final Members members;
-  private final Scratch scratch;
-  private final Dictionary accounts = new Dictionary(Integer.MAX_VALUE);
-  private final Ages ages = new Ages();
-  private final Window window = new Window(ages);
-  private final Provenance provenance = new Provenance();
-
-  /** As entries of release 0.3 see the accounts of earlier ones. */
-  private final Spellings formerSpellings = new Spellings(accounts, Ids.AS_RELEASE_03);
-
-  private final Spellings spellings = new Spellings(accounts, Ids.CANONICAL);
-  private final KeyTable keys;
-  private final PairStore pairs;
-  private final KnownRows knownRows;
-  private final RowLoader loader;
-  private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
-  private volatile List<PeerTotals> totals;
-  private volatile long heapBytes;
-
-  /** The position of this release's first entry, or {@link #NOT_YET}. */
-  private long upgradedAt = NOT_YET;
-
-  /** How many accounts earlier releases stored. */
-  private volatile int formerAccounts;
-
-  private volatile Watermark watermark = Watermark.ofRowsAlone(0);
+  final Members members;
+  final Books books;
+  final Peers peers;
+  final KeyTable keys;
+  final SavedNames names;
+  final Sources sources = new Sources();
+  final Ways ways = new Ways();
+  final Loads loads = new Loads();
+  volatile Watermark watermark = Watermark.ofRowsAlone(0);
+  private volatile String currency = "";
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
     this.members = members;
-    this.scratch = scratch;
-    keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), ages, window);
-    pairs = new PairStore(scratch, memtableRows);
-    knownRows = new KnownRows(scratch, memtableRows, provenance);
-    loader = new RowLoader(members.self(), accounts, pairs);
-    totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
+    books = new Books(members.names(), members.self(), scratch, memtableRows);
+    peers = new Peers(members);
+    keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());
+    names = new SavedNames(scratch, memtableRows, books);
   }
 
   /** Takes in the time that an entry proves. This comes before the entry's other effects. */
-  void age(long position, Stamp stamp) throws IOException {
-    ages.apply(position, stamp);
+  void age(long position, Stamp stamp) {
+    books.age(position, stamp);
     keys.forgetOld();
+    names.keepWithinLimit(stamp);
   }
 
-  long provenUpTo() {
-    return ages.provenUpTo();
+  Verdict apply(long position, Stamp stamp, Entry.Change change) throws IOException {
+    switch (change) {
+      case Batch batch -> {
+        return apply(position, stamp, batch);
+      }
+      case Entry.Source source -> sources.set(source, position);
+      case Entry.Currency adopted -> adoptCurrency(adopted.code());
+      case Entry.Limit limit -> names.limit(limit.names());
+    }
+    return Verdict.done(position);
   }
 
-  /** Saves the batch unless its key or its rows are known, or there is an objection. */
-  Verdict apply(long position, Stamp stamp, Batch batch) throws IOException {
-    if (batch.version() > 2) {
-      upgrade(position);
+  /** Saves the batch, unless its key is known or it is refused. */
+  private Verdict apply(long position, Stamp stamp, Batch batch) throws IOException {
+    Verdict.Saved known = keys.find(batch.keyDigest());
+    if (known != null) {
+      return known;
     }
-    Origin origin = Origin.of(batch);
-    Load.Part part = origin.part();
-    Marks given = batch.marks().length == 0 ? null : Marks.decode(batch.marks());
-    Marks marks = given == null || given.areOfFeed() ? null : given;
-    int rows = batch.ownedRows() + batch.mirroredRows();
-    Load holder = provenance.holder(origin);
-    if (part != null && holder == null && !provenance.admits(part, marks)) {
-      return Verdict.refusal(LoadsChanged.WHY);
-    }
-    Verdict verdict = find(batch, origin);
-    if (verdict == null && holder != null) {
-      Receipt again = new Receipt(holder.position(), batch.ownedRows(), batch.mirroredRows(), true);
-      verdict = new Verdict(batch.bodyDigest(), again);
-      if (batch.version() > 2) {
-        keys.add(batch.keyDigest(), verdict, position, stamp);
-      }
-    }
-    if (verdict == null) {
-      String objection = provenance.objection(origin);
-      if (!objection.isEmpty()) {
-        return Verdict.refusal(objection);
-      }
-      provenance.add(origin, position, stamp.dateMillis());
-      verdict = save(position, stamp, batch);
-      if (given != null && given.areOfFeed()) {
-        knownRows.addPosted(given, rows, position);
-      }
-      if (part != null) {
-        knownRows.addLoaded(part, new OwnedRows(batch.rows(), members.self()), position);
-      }
-    } else if (verdict.bodyDigest() == batch.bodyDigest()) {
-      if (batch.version() <= 2) {
-        provenance.addCurrency(origin);
-      }
-      long savedAt = marks == null ? verdict.receipt().position() : position;
-      provenance.addPart(origin, savedAt, stamp.dateMillis());
+    Load.Part part = batch.part();
+    Load stream = part == null ? null : loads.stream(part.id());
+    Receipt receipt;
+    if (part != null && stream != null && stream.missing(part.rows()).isEmpty()) {
+      receipt = replay(batch, stream.position());
     } else {
-      return verdict;
+      Decision decision;
+      try {
+        decision = begin(batch, false);
+        decision.find();
+        decision.decideNext(batch.count());
+      } catch (Refused refused) {
+        return new Verdict.Unsaved(refused.refusal());
+      }
+      receipt = save(decision, position, stamp);
     }
-    if (part != null && marks != null && holder == null) {
-      knownRows.addMarked(part, marks, rows, position);
+    Verdict.Saved saved = new Verdict.Saved(batch.bodyDigest(), receipt);
+    keys.add(batch.keyDigest(), saved, position);
+    return saved;
+  }
+
+  /** A batch whose offsets are all saved is answered as a key's second batch is. */
+  private static Receipt replay(Batch batch, long position) {
+    int[] rows = new int[4];
+    ByteReader in = new ByteReader(batch.rows());
+    Transfer row = new Transfer();
+    for (int index = 0; index < batch.count(); index++) {
+      row.read(batch.rows(), in, index);
+      rows[row.isVoid ? 2 : row.role.isOutside() ? 3 : row.role == Role.OWNED ? 0 : 1]++;
     }
-    return verdict;
+    return new Receipt(position, rows[0], rows[1], 0, 0, rows[2], rows[3], true);
+  }
+
+  Decision begin(Batch batch, boolean dryRun) {
+    check(batch, dryRun);
+    return Decision.of(this, batch);
   }
 
   /**
-   * Joins the accounts that earlier releases stored in several spellings, and drops what they took
-   * for a currency and is none. The first entry of this release does so, at every voter alike.
+   * @throws Refused for what is wrong with the batch as a whole
    */
-  private void upgrade(long position) throws IOException {
-    if (upgradedAt == NOT_YET) {
-      upgradedAt = position;
-      provenance.upgradeCurrency();
-      if (!spellings.twins().isEmpty()) {
-        pairs.rekey(Shards.joining(spellings.twins()));
-      }
-      if (spellings.isEmpty()) {
-        // This spares later starts the search.
-        spellings.cover(0);
-      }
+  void check(Batch batch, boolean dryRun) {
+    FileLoad file = batch.file();
+    if (file != null && !loads.admits(file, dryRun)) {
+      throw new Refused(
+          Refusal.of(
+              Refusal.STALE_BASIS,
+              "another file has been saved from since this one was checked; check it again"));
+    }
+    if (file == null
+        && sources.get(batch.sender().source()).position() != batch.sender().profileAt()) {
+      throw new Refused(Refusal.of(Refusal.STALE_PROFILE, "the source's profile has just changed"));
+    }
+    if (!currency.isEmpty() && !batch.currency().isEmpty() && !currency.equals(batch.currency())) {
+      throw new Refused(
+          Refusal.of(
+              Refusal.CURRENCY,
+              "this is in %s, but the cluster keeps %s. Convert the amounts first"
+                  .formatted(batch.currency(), currency)));
     }
   }
 
-  private void coverFormerAccounts() {
-    formerAccounts = accounts.size();
-    spellings.cover(formerAccounts);
+  private Receipt save(Decision decision, long position, Stamp stamp) {
+    Batch batch = decision.batch;
+    Postings postings = new Postings(this, batch, position, stamp);
+    decision.post(postings);
+    postings.finish();
+    Receipt receipt = decision.receipt(position);
+    adoptCurrency(batch.currency());
+    if (!batch.sender().disjointFrom().isEmpty()) {
+      sources.declare(batch.sender().source(), batch.sender().disjointFrom());
+    }
+    if (batch.part() != null) {
+      loads.add(batch.part(), position, stamp);
+    }
+    if (batch.file() != null) {
+      loads.add(batch.file(), batch.keyDigest(), receipt, decision.shares(), stamp);
+    }
+    watermark = watermark.after(batch.keyDigest(), receipt);
+    return receipt;
   }
 
-  private Spellings spellingsAt(long position) {
-    return position < upgradedAt ? formerSpellings : spellings;
+  String currency() {
+    return currency;
   }
 
-  boolean storedBefore(byte[] record) {
-    return accounts.find(record, formerAccounts) >= 0;
+  void adoptCurrency(String code) {
+    currency = currency.isEmpty() ? code : currency;
   }
 
-  boolean hasFormerSpellings() {
-    return !spellings.isEmpty();
-  }
-
-  List<String> spellingsOf(String account) {
-    byte[] record =
-        Packed.join(new byte[] {(byte) members.self()}, Ids.canonical(account).getBytes(UTF_8));
-    return spellings.storedNames(record).stream().map(name -> new String(name, UTF_8)).toList();
-  }
-
-  /** What is saved under the batch's key. */
-  @Nullable Verdict find(Batch batch, Origin origin) throws IOException {
-    return keys.find(batch.keyDigest(), origin.part() != null);
-  }
-
-  Holdings holdings(List<String> asked) throws IOException {
-    List<Feed> feeds = knownRows.feeds();
-    return new Holdings(
-        provenance.currency(),
-        provenance.loads(),
-        keys.usedAmong(asked),
-        provenance.basis(),
-        feeds.isEmpty() ? null : feeds);
-  }
-
-  Supplier<Twins> twins(LongSet digests, long after) {
-    return knownRows.twins(digests, after);
-  }
-
-  /** A search for any thread, of the batch's rows in the loads that had ended by a position. */
-  Supplier<Sightings> search(Batch batch, long until) {
-    List<Load> loads =
-        provenance.loads().stream().filter(load -> load.position() <= until).toList();
-    Accounts old =
-        new Accounts(spellings, keys.hasDatedTransfers() ? formerSpellings.covered() : 0);
-    Accounts all = known();
-    Consumer<LongConsumer> loaded = knownRows.loadedUntil(until);
-    pairs.compact();
-    return () -> {
-      OldPairs sums = OldPairs.find(pairs, old, new OwnedRows(batch.rows(), members.self()));
-      return new Sightings(
-          LoadedRows.find(loaded, loads, new OwnedRows(batch.rows(), members.self())),
-          sums.alone(),
-          sums.among(),
-          PaidPairs.refunds(pairs, all, new OwnedRows(batch.rows(), members.self())));
-    };
-  }
-
-  Watermark watermark() {
-    return watermark;
+  Holdings holdings() {
+    return new Holdings(currency, loads.basis(), watermark.rows(), loads.all());
   }
 
   boolean holds(Watermark earlier) throws IOException {
@@ -240,179 +174,63 @@ final class LedgerState implements AutoCloseable {
     if (watermark.rows() == 0) return Map.of();
     Map<String, String> traits = new HashMap<>();
     BigDecimal sum =
-        totals.stream()
+        peers.totals().stream()
             .map(peer -> peer.ownedAmount().add(peer.mirroredAmount()))
             .reduce(BigDecimal.ZERO, BigDecimal::add);
     traits.put("sum of " + watermark.rows() + " rows", sum.stripTrailingZeros().toPlainString());
-    Verdict last = keys.find(watermark.key(), false);
+    Verdict.Saved last = keys.find(watermark.key());
     if (last != null && last.receipt().position() == watermark.position()) {
       traits.put("batch " + watermark.position(), watermark.keyDigest() + " " + last.bodyDigest());
     }
     return traits;
   }
 
-  private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {
-    boolean asBefore = batch.version() <= 2;
-    if (window.add(
-        position, stamp.dateMillis(), batch.ownedRows(), batch.ownedAmount(), asBefore)) {
-      pairs.startEpoch(position);
-    }
-    boolean asSent = batch.origin().length == 0;
-    loader.load(asSent ? batch.rows() : spellingsAt(position).asStored(batch.rows()));
-    if (asSent) {
-      formerSpellings.cover(accounts.size());
-    }
-    if (asBefore) {
-      coverFormerAccounts();
-    }
-    List<PeerTotals> sums = new ArrayList<>(totals);
-    batch.totals().forEach(more -> sums.set(more.bank(), sums.get(more.bank()).plus(more)));
-    totals = List.copyOf(sums);
-    Receipt receipt = new Receipt(position, batch.ownedRows(), batch.mirroredRows(), false);
-    Verdict verdict = new Verdict(batch.bodyDigest(), receipt);
-    keys.add(batch.keyDigest(), verdict, position, stamp);
-    watermark = watermark.after(batch, position, stamp);
-    measureHeap();
-    return verdict;
-  }
-
-  void cut(long round, long position, Stamp stamp, int windowDays, @Nullable Clocks clocks)
-      throws IOException {
-    if (cuts.containsKey(round)) {
-      return;
-    }
-    if (clocks != null) {
-      upgrade(position);
-    }
-    Window.View view = window.cut(round, position, stamp, windowDays, clocks);
-    pairs.keepEpochs(window.epochIds());
-    knownRows.forgetBefore(window.erasedBefore());
-    pairs.pin(round, view.start());
-    Cut.Header header =
-        new Cut.Header(round, position, view.start(), view.transfers(), view.amount(), totals);
-    cuts.put(round, new Cut(header, new Accounts(spellingsAt(position), accounts.size()), pairs));
-  }
-
-  @Nullable Snapshot snapshot(long round) {
-    return cuts.get(round);
-  }
-
-  byte[] news(int partition, long[] segments) {
-    return ShardCopy.encodeNews(pairs.currentRuns(partition, ShardCopy.isAmong(segments)));
-  }
-
-  List<Long> heldRounds() {
-    return List.copyOf(cuts.keySet());
-  }
-
-  void release(long round) {
-    if (cuts.remove(round) != null) {
-      pairs.unpin(round);
-    }
-  }
-
-  /** Says whether the cut had a checked date. */
-  boolean published(long round) {
-    return window.published(round);
-  }
-
-  int accounts() {
-    return accounts.size();
-  }
-
-  Accounts known() {
-    return new Accounts(spellings, accounts.size());
-  }
-
-  Provenance provenance() {
-    return provenance;
-  }
-
-  List<PeerTotals> totals() {
-    return totals;
-  }
-
-  long heapBytes() {
-    return heapBytes;
+  /** Only a cut erases rows, so only here does what was known of them go too. */
+  void cut(long round, long position, Stamp stamp, int windowDays, Clocks clocks) {
+    books.cut(round, position, stamp, windowDays, clocks, peers.totals());
+    names.forgetErased(stamp);
+    ways.forget(bin -> books.isErased(bin) && books.lastPosition(bin) <= names.agedUpTo());
+    long aged = books.ages().olderThan(KeyTable.KEPT_MILLIS);
+    loads.forgetStreamsUpTo(Math.min(aged, books.erasedBefore() - 1));
   }
 
   boolean compact() {
-    return pairs.compact() && keys.isTidy();
+    return books.compact() && keys.isTidy() && names.table().isTidy();
   }
 
   void checkpoint(Path folder) throws IOException {
-    ByteWriter manifest = new ByteWriter().writeString(members.toString());
-    PeerTotals.write(totals, manifest);
-    window.write(manifest);
-    accounts.checkpoint(scratch, folder, manifest);
+    ByteWriter manifest = new ByteWriter();
+    books.checkpoint(folder, manifest);
+    peers.write(manifest);
+    watermark.write(manifest.writeString(currency));
+    sources.write(manifest);
+    ways.write(manifest);
+    loads.write(manifest);
     keys.checkpoint(folder, manifest);
-    pairs.checkpoint(folder, manifest);
-    manifest.writeVarLong(upgradedAt).writeVarInt(formerAccounts).writeVarInt(spellings.covered());
-    manifest.writeVarInt(cuts.size());
-    cuts.values().forEach(cut -> cut.write(manifest));
-    ages.write(manifest);
-    manifest.writeVarInt(formerSpellings.covered());
-    knownRows.checkpoint(folder, watermark.write(manifest));
-    provenance.checkpoint(folder);
+    names.checkpoint(folder, manifest);
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
   }
 
   /** Fills a new state from a checkpoint. */
-  void restore(Path folder, HeapWatch watch) throws IOException {
-    byte[] sealed = Files.readAllBytes(folder.resolve(MANIFEST_FILE));
-    int version = Math.clamp(Envelope.version(sealed), 1, VERSION);
-    ByteReader manifest = Envelope.read(folder.resolve(MANIFEST_FILE), FORMAT, version, sealed);
-    String saved = manifest.readString();
-    if (!saved.equals(members.toString())) {
-      throw new IllegalArgumentException(
-          "this node is configured as " + members + ", but its data belongs to " + saved);
-    }
-    totals = PeerTotals.read(manifest);
-    window.read(manifest, version);
-    accounts.restore(scratch, folder, manifest, watch);
-    keys.restore(folder, manifest, version);
-    pairs.restore(folder, manifest);
-    if (version > 4) {
-      upgradedAt = manifest.readVarLong();
-      formerAccounts = manifest.readVarInt();
-      spellings.cover(manifest.readVarInt());
-    } else {
-      coverFormerAccounts();
-    }
-    for (int left = manifest.readVarInt(); left > 0; left--) {
-      Cut cut = Cut.read(manifest, this::spellingsAt, pairs);
-      cuts.put(cut.round(), cut);
-    }
-    if (version > 1) {
-      ages.read(manifest);
-      provenance.restore(folder);
-    }
-    formerSpellings.cover(version == 1 ? accounts.size() : manifest.readVarInt());
-    if (version > 2) {
-      watermark = Watermark.read(manifest);
-    } else {
-      watermark =
-          Watermark.ofRowsAlone(
-              totals.stream().mapToLong(peer -> peer.ownedRows() + peer.mirroredRows()).sum());
-    }
-    knownRows.restore(folder, manifest, version);
+  void restore(Path folder) throws IOException {
+    Path file = folder.resolve(MANIFEST_FILE);
+    ByteReader manifest = Envelope.read(file, FORMAT, VERSION, Files.readAllBytes(file));
+    books.restore(folder, manifest);
+    peers.read(manifest);
+    currency = manifest.readString();
+    watermark = Watermark.read(manifest);
+    sources.read(manifest);
+    ways.read(manifest);
+    loads.read(manifest);
+    keys.restore(folder, manifest);
+    names.restore(folder, manifest);
     manifest.expectEnd();
-    measureHeap();
   }
 
   @Override
   public void close() {
-    pairs.close();
-    knownRows.close();
+    books.close();
+    names.close();
     keys.close();
-  }
-
-  private void measureHeap() {
-    heapBytes =
-        accounts.heapBytes()
-            + keys.heapBytes()
-            + provenance.heapBytes()
-            + spellings.heapBytes()
-            + formerSpellings.heapBytes();
   }
 }

@@ -2,47 +2,54 @@ package org.crosscut.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 
 /**
- * A file's rows as one bank has saved them. A bank knows a load for as long as any of its transfers
- * is in the graph, and saves none of its rows twice, whatever keys and text they come with.
+ * What a bank has saved of a stream, whose rows are named by their offsets, or of a file.
+ *
+ * <pre>
+ * Load = id:string note:string beganMillis:zigzag position:varint
+ *        count:varint (first:varint last:varint){count}
+ * </pre>
  *
  * @param id chosen by the sender
- * @param note what the sender needs to recognize the file again; the bank does not read it
+ * @param note the sender's own; the bank does not read it
  * @param beganMillis when its first batch was logged
  * @param position in the log, of its latest batch
- * @param saved ascending, and with a gap between each two
+ * @param saved ascending, with a gap between each two. A file's run from 1 to the rows it has
+ *     added.
  */
 public record Load(String id, String note, long beganMillis, long position, List<Rows> saved) {
-  private static final int MAX_ID_CHARS = 64;
-  private static final int MAX_NOTE_CHARS = 4096;
+  static final int MAX_ID_CHARS = 64;
+  static final int MAX_NOTE_CHARS = 4096;
 
-  /** A range of a load's rows, with both ends, counted from 1. It may be empty. */
+  /** A range of a load's rows, with both ends. It may be empty. */
   public record Rows(long first, long last) {
     public long count() {
       return last - first + 1;
     }
   }
 
-  /** A batch's place in a load. As text, it is {@code ID FIRST LAST NOTE}. */
+  /** A batch's place in a stream. As text, it is {@code ID FIRST LAST}, and perhaps a note. */
   public record Part(String id, Rows rows, String note) {
     /**
      * @throws BadBatch if the text is not of that form
      */
     public static Part parse(String text) {
-      String form =
-          "\\S{1,%d}( [1-9]\\d{0,15}){2} \\S{1,%d}".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS);
+      String form = "\\S{1,%d}( \\d{1,18}){2}( \\S{1,%d})?".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS);
       if (!text.matches(form)) {
-        throw new BadBatch("a batch's place in a load is given as ID FIRST LAST NOTE");
+        throw new BadBatch(
+            "a batch's place in a stream is given as ID FIRST LAST, or ID FIRST LAST NOTE");
       }
       String[] words = text.split(" ");
-      return new Part(
-          words[0], new Rows(Long.parseLong(words[1]), Long.parseLong(words[2])), words[3]);
+      Rows rows = new Rows(Long.parseLong(words[1]), Long.parseLong(words[2]));
+      return new Part(words[0], rows, words.length > 3 ? words[3] : "");
     }
 
     @Override
     public String toString() {
-      return id + " " + rows.first + " " + rows.last + " " + note;
+      return id + " " + rows.first + " " + rows.last + (note.isEmpty() ? "" : " " + note);
     }
   }
 
@@ -77,5 +84,23 @@ public record Load(String id, String note, long beganMillis, long position, List
     }
     ranges.add((int) ranges.stream().filter(rows -> rows.first < more.first).count(), joined);
     return new Load(id, note, beganMillis, atPosition, List.copyOf(ranges));
+  }
+
+  static Load read(ByteReader in) {
+    String id = in.readString();
+    String note = in.readString();
+    long beganMillis = in.readSignedVarLong();
+    long position = in.readVarLong();
+    List<Rows> saved = new ArrayList<>();
+    for (int left = in.readVarInt(); left > 0; left--) {
+      saved.add(new Rows(in.readVarLong(), in.readVarLong()));
+    }
+    return new Load(id, note, beganMillis, position, List.copyOf(saved));
+  }
+
+  void write(ByteWriter out) {
+    out.writeString(id).writeString(note).writeSignedVarLong(beganMillis);
+    out.writeVarLong(position).writeVarInt(saved.size());
+    saved.forEach(rows -> out.writeVarLong(rows.first).writeVarLong(rows.last));
   }
 }

@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LocalLedger implements AutoCloseable {
   private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount\n";
   private static final int BATCH_CHARS = 1 << 19;
+  private static final Terms LITERAL = Terms.of(Map.of("Literal-Ids", "true"));
 
   private final String name;
   private final Ledger ledger;
@@ -26,7 +28,7 @@ public final class LocalLedger implements AutoCloseable {
   public LocalLedger(Path folder, List<String> banks, int bank) {
     name = banks.get(bank);
     ledger = new Ledger(folder, banks, bank);
-    intake = new Intake(banks, bank, this::append);
+    intake = new Intake(ledger, this::append);
   }
 
   /** Adds a transfer or a mirror. A row between two other banks is ignored. */
@@ -62,7 +64,7 @@ public final class LocalLedger implements AutoCloseable {
     byte[] csv = (HEADER + unsent).getBytes(UTF_8);
     unsent.getBuffer().setLength(0);
     // Whoever added the rows has judged their ids.
-    intake.submit("batch " + position, csv, new Terms("", true, null));
+    intake.submit("batch " + position, csv, LITERAL);
   }
 
   private CompletableFuture<byte[]> append(byte[] entry) {

@@ -4,54 +4,63 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
 /**
- * What was first saved under an idempotency key. It is both the key table's record and the state
- * machine's reply: the batch that asked is saved if and only if its body's digest is this one.
+ * The state machine's reply to one record of an {@link Entry}.
  *
  * <pre>
- * Verdict = bodyDigest:u64 position:varint owned:varint mirrored:varint replayed:u8
- * Reply   = "":string Verdict | objection:string
+ * Verdict = 0:u8 Saved | 1:u8 Saved | 2:u8 Refusal       1 says that it is replayed
+ * Saved   = bodyDigest:u64 position:varint owned:varint mirrored:varint [Others]
+ * Others  = repeated:varint corrected:varint skipped:varint outside:varint
  * </pre>
  *
- * @param objection why the batch was refused and its key is still unused, or ""
+ * <p>{@code Saved} is also what a key remembers, and leaves {@code Others} out if all are 0.
  */
-record Verdict(long bodyDigest, Receipt receipt, String objection) {
-  Verdict(long bodyDigest, Receipt receipt) {
-    this(bodyDigest, receipt, "");
-  }
+sealed interface Verdict {
+  /** What is saved under a key. The batch that asked is so if and only if it has this digest. */
+  record Saved(long bodyDigest, Receipt receipt) implements Verdict {
+    static Saved decode(ByteReader in, boolean replayed) {
+      long bodyDigest = in.readLong();
+      long position = in.readVarLong();
+      int[] counts = new int[6];
+      for (int at = 0; in.remaining() > 0; at++) {
+        counts[at] = in.readVarInt();
+      }
+      return new Saved(
+          bodyDigest,
+          new Receipt(
+              position, counts[0], counts[1], counts[2], counts[3], counts[4], counts[5],
+              replayed));
+    }
 
-  static Verdict refusal(String objection) {
-    return new Verdict(0, new Receipt(0, 0, 0, false), objection);
-  }
-
-  static Verdict readReply(ByteReader in) {
-    String objection = in.readString();
-    return objection.isEmpty() ? read(in) : refusal(objection);
-  }
-
-  void writeReply(ByteWriter out) {
-    out.writeString(objection);
-    if (objection.isEmpty()) {
-      write(out);
+    byte[] encode() {
+      ByteWriter out = new ByteWriter().writeLong(bodyDigest).writeVarLong(receipt.position());
+      out.writeVarInt(receipt.owned()).writeVarInt(receipt.mirrored());
+      if ((receipt.repeated() | receipt.corrected() | receipt.skipped() | receipt.outside()) != 0) {
+        out.writeVarInt(receipt.repeated()).writeVarInt(receipt.corrected());
+        out.writeVarInt(receipt.skipped()).writeVarInt(receipt.outside());
+      }
+      return out.toArray();
     }
   }
 
+  /** Nothing was saved, and the key is still unused. */
+  record Unsaved(Refusal refusal) implements Verdict {}
+
+  /** For a record that is no batch. */
+  static Verdict done(long position) {
+    return new Saved(0, new Receipt(position, 0, 0, false));
+  }
+
   static Verdict read(ByteReader in) {
-    return new Verdict(
-        in.readLong(),
-        new Receipt(in.readVarLong(), in.readVarInt(), in.readVarInt(), in.readBoolean()));
+    int kind = in.readByte();
+    return kind == 2
+        ? new Unsaved(Refusal.read(in))
+        : Saved.decode(new ByteReader(in.readBytes()), kind == 1);
   }
 
-  ByteWriter write(ByteWriter out) {
-    return out.writeLong(bodyDigest)
-        .writeVarLong(receipt.position())
-        .writeVarInt(receipt.owned())
-        .writeVarInt(receipt.mirrored())
-        .writeBoolean(receipt.replayed());
-  }
-
-  /** What later batches with the same key are told. */
-  Verdict replayed() {
-    return new Verdict(
-        bodyDigest, new Receipt(receipt.position(), receipt.owned(), receipt.mirrored(), true));
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Saved saved -> out.writeBoolean(saved.receipt.replayed()).writeBytes(saved.encode());
+      case Unsaved unsaved -> unsaved.refusal.write(out.writeByte(2));
+    }
   }
 }

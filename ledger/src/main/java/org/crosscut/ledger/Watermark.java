@@ -12,12 +12,12 @@ import org.crosscut.base.codec.ByteWriter;
  * Watermark = rows:u64 position:u64 keyDigest:u8{12}    of fixed length, which so tells nothing
  * </pre>
  *
- * @param rows all that were ever saved, owned or mirrored
+ * @param rows all that were ever saved or corrected, so it never falls
  * @param position of the newest batch that had any; 0 if an earlier release saved it
  * @param keyDigest that batch's, in hexadecimal
  */
 public record Watermark(long rows, long position, String keyDigest) {
-  static Watermark ofRowsAlone(long rows) {
+  public static Watermark ofRowsAlone(long rows) {
     return new Watermark(rows, 0, "00".repeat(Batch.KEY_DIGEST_BYTES));
   }
 
@@ -34,13 +34,10 @@ public record Watermark(long rows, long position, String keyDigest) {
     return HexFormat.of().parseHex(keyDigest);
   }
 
-  Watermark after(Batch batch, long atPosition, Stamp stamp) {
-    long more = (long) batch.ownedRows() + batch.mirroredRows();
-    if (more == 0) {
-      return this;
-    }
-    return stamp.isDateOnly()
-        ? ofRowsAlone(rows + more)
-        : new Watermark(rows + more, atPosition, HexFormat.of().formatHex(batch.keyDigest()));
+  Watermark after(byte[] key, Receipt receipt) {
+    return receipt.changes() == 0
+        ? this
+        : new Watermark(
+            rows + receipt.changes(), receipt.position(), HexFormat.of().formatHex(key));
   }
 }

@@ -12,6 +12,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import java.math.BigDecimal;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.crosscut.base.codec.ByteReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -22,7 +23,11 @@ class BatchParserTest {
   private static final Members MEMBERS = new Members(Replica.BANKS, 0);
 
   private static Batch parse(String csv) {
-    return BatchParser.parse(MEMBERS, "key", csv.getBytes(UTF_8), Terms.NONE);
+    return parse(csv.getBytes(UTF_8), Terms.NONE);
+  }
+
+  private static Batch parse(byte[] csv, Terms terms) {
+    return BatchParser.parse(MEMBERS, "key", csv, terms, Sources.Stored.NONE).batch();
   }
 
   @ParameterizedTest
@@ -36,9 +41,7 @@ class BatchParserTest {
   void untidyCsvGivesTheSameRows(String csv) {
     Batch clean = parse(HEADER + "a,007,b,Zoë,1.50\nc,x,a,y,2\n");
     assertArrayEquals(clean.rows(), parse(csv).rows());
-    assertEquals(clean.totals(), parse(csv).totals());
-    assertEquals(1, clean.ownedRows());
-    assertEquals(1, clean.mirroredRows());
+    assertEquals(2, clean.count());
   }
 
   static Stream<Arguments> badRows() {
@@ -86,7 +89,7 @@ class BatchParserTest {
   @ValueSource(strings = {"", ",note"})
   void rowsThatHaveLostTheirLineEndsAreNoEmptyBatch(String column) {
     String header = HEADER.strip() + column;
-    assertEquals(0, parse(header).ownedRows());
+    assertEquals(0, parse(header).count());
     BadBatch bad = assertThrows(BadBatch.class, () -> parse(header + "a,x,b,y,5,rent"));
     assertTrue(String.valueOf(bad.getMessage()).contains("--data-binary"), bad.getMessage());
   }
@@ -101,17 +104,14 @@ class BatchParserTest {
   @Test
   void theCurrencyThatASenderNamesMustBeOne() {
     byte[] csv = (HEADER + "a,x,a,y,1\n").getBytes(UTF_8);
-    Terms terms = new Terms("NL91ABNA0417164300", false, null);
-    assertThrows(BadBatch.class, () -> BatchParser.parse(MEMBERS, "k", csv, terms));
+    Terms terms = Replica.terms("Currency", "NL91ABNA0417164300");
+    assertThrows(BadBatch.class, () -> parse(csv, terms));
   }
 
   @Test
   void textThatIsNotUtf8IsRefused() {
     byte[] csv = (HEADER + "a,x,a,y,1\na,Zoë,a,y,1\n").getBytes(ISO_8859_1);
-    assertEquals(
-        3,
-        assertThrows(BadBatch.class, () -> BatchParser.parse(MEMBERS, "k", csv, Terms.NONE))
-            .line());
+    assertEquals(3, assertThrows(BadBatch.class, () -> parse(csv, Terms.NONE)).line());
   }
 
   @ParameterizedTest
@@ -131,7 +131,8 @@ class BatchParserTest {
       })
   void amountsAreReadExactly(String amount) {
     assertEquals(Optional.empty(), Intake.amountProblem(amount));
-    BigDecimal read = parse(HEADER + "a,x,a,y," + amount).ownedAmount();
+    byte[] rows = parse(HEADER + "a,x,a,y," + amount).rows();
+    BigDecimal read = new Transfer().read(rows, new ByteReader(rows), 0).amount.toBigDecimal();
     assertEquals(0, new BigDecimal(amount).compareTo(read));
   }
 }

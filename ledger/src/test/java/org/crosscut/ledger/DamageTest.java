@@ -21,8 +21,6 @@ import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
-import org.crosscut.ledger.store.LongLog;
-import org.crosscut.ledger.store.RowTable;
 import org.crosscut.ledger.store.Scratch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -71,30 +69,11 @@ class DamageTest {
         Disk.write(file, whole);
         Scratch.verify(file);
       }
-      assertEquals(Set.of("digests", "manifest", "page", "segment", "provenance"), kinds);
+      assertEquals(Set.of("names", "manifest", "page", "segment"), kinds);
       bank.ledger.restore(checkpoint);
       assertEquals(
           Map.of("x>a:y", 1.5f, "x>b:y", 1e20f),
           Replica.edges(bank.ledger.snapshot(1), Weighting.AMOUNT));
-    }
-  }
-
-  @Test
-  void theFilesOfLoadsAreVerifiedToo() throws IOException {
-    Scratch scratch = new Scratch(folder.resolve("scratch"));
-    LongLog longs = new LongLog(scratch, 1);
-    longs.add(7, 1);
-    RowTable rows = new RowTable(scratch, 1);
-    rows.add(new byte[Long.BYTES], 0, 1);
-    rows.add(new byte[Long.BYTES], 0, 2);
-    List<Path> files = Disk.list(folder.resolve("scratch"));
-    assertEquals(2, files.size());
-    for (Path file : files) {
-      Scratch.verify(file);
-      refusesDamage(
-          file.toString(),
-          Files.readAllBytes(file),
-          bytes -> Scratch.verify(Files.write(file, bytes)));
     }
   }
 
@@ -131,7 +110,7 @@ class DamageTest {
         }
       }
       for (Executable read :
-          List.<Executable>of(snapshot::pairs, () -> bank.ledger.holdings(List.of("key")))) {
+          List.<Executable>of(snapshot::pairs, () -> bank.ledger.find(RowNames.ofKey("key")))) {
         reported.clear();
         assertThrows(Unavailable.class, read);
         assertFalse(reported.isEmpty());

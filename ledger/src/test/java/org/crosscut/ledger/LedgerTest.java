@@ -53,7 +53,7 @@ class LedgerTest {
       }
       bank.restart();
       assertEquals(new Receipt(2, 1, 1, true), bank.submit("k", "a,x,a,y,1", "b,x,a,y,1"));
-      assertThrows(KeyConflict.class, () -> bank.submit("k", "a,x,a,y,2"));
+      assertThrows(Refused.class, () -> bank.submit("k", "a,x,a,y,2"));
       assertEquals(Map.of("p>a:q", 1f, "x>a:y", 1f), amounts(bank.cut(1, 0)));
       for (int day = 0; day < 3; day++) {
         bank.nowMillis += DAY;

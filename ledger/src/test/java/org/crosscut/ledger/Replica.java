@@ -22,7 +22,7 @@ final class Replica implements AutoCloseable {
   static final String HEADER = "from_bank,from_account,to_bank,to_account,amount\n";
 
   final Path folder;
-  final Intake intake;
+  Intake intake;
   final List<byte[]> entries = new ArrayList<>();
   Ledger ledger;
   long position;
@@ -43,11 +43,38 @@ final class Replica implements AutoCloseable {
     this.folder = folder;
     this.memtableRows = memtableRows;
     ledger = newLedger();
-    intake = new Intake(BANKS, 0, this::append, this::stamp);
+    intake = new Intake(ledger, this::append);
   }
 
   Receipt submit(String key, String... rows) {
     return intake.submit(key, (HEADER + String.join("\n", rows)).getBytes(UTF_8));
+  }
+
+  /**
+   * Sends CSV that has its own header, under a new key. The headers are names and values in turn.
+   */
+  Receipt post(String csv, String... headers) {
+    return intake.submit("key " + position, csv.getBytes(UTF_8), terms(headers));
+  }
+
+  static Terms terms(String... headers) {
+    Map<String, String> byName = new TreeMap<>();
+    for (int at = 0; at < headers.length; at += 2) {
+      byName.put(headers[at], headers[at + 1]);
+    }
+    return Terms.of(byName);
+  }
+
+  /** Each day has a mirror and a published round. */
+  void passDays(int days, int windowDays) {
+    for (int day = 0; day < days; day++) {
+      nowMillis += Window.DAY_MILLIS;
+      add("b,p,a,q,1");
+      long round = position;
+      cut(round, windowDays);
+      ledger.published(round);
+      ledger.release(round);
+    }
   }
 
   Receipt add(String... rows) {
@@ -76,6 +103,7 @@ final class Replica implements AutoCloseable {
     nowMillis += millis;
     downMillis += millis;
     ledger = newLedger();
+    intake = new Intake(ledger, this::append);
     ledger.restore(checkpoint);
     Disk.deleteTree(checkpoint);
   }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.crosscut.base.Weighting;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,20 +144,6 @@ class WrongClockTest {
       assertEquals(Set.of("x>a:y"), publish(bank));
       bank.nowMillis += 1;
       assertEquals(Set.of(), publish(bank));
-    }
-  }
-
-  /** Voters that have it in a checkpoint have erased them, so one that replays it must too. */
-  @Test
-  @KnownBug("a cut that release 0.2 logged under a wrong clock still erases when it is replayed")
-  void aReplayedCutOfTheSecondReleaseErasesNothingByItsDate() {
-    try (Replica bank = new Replica(folder, 100)) {
-      bank.add("a,x,a,y,5");
-      for (long date : List.of(bank.nowMillis, bank.nowMillis + YEAR)) {
-        bank.ledger.cut(++round, ++bank.position, Stamp.dateOnly(date), WINDOW_DAYS, null);
-        bank.ledger.published(round);
-      }
-      assertEquals(Set.of("x>a:y"), publish(bank));
     }
   }
 

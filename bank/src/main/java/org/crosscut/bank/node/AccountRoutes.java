@@ -5,10 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.outcome.Outcome;
@@ -34,14 +32,8 @@ final class AccountRoutes {
   private final FileStore files;
   private final ServedClusterings servedClusterings;
   private final LabelTables tables;
-  private final Ledger ledger;
 
-  AccountRoutes(
-      Voter<?, ?, ?> voter,
-      ServedClusterings servedClusterings,
-      LabelTables tables,
-      Ledger ledger) {
-    this.ledger = ledger;
+  AccountRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, LabelTables tables) {
     this.bank = voter.node().config().site();
     this.files = voter.files();
     this.servedClusterings = servedClusterings;
@@ -99,16 +91,8 @@ final class AccountRoutes {
         new Account(picked.id(), label.cluster(), picked.stale(), rank.orElse(null), ring));
   }
 
-  /** A clustering that an earlier release published has ids as that release stored them. */
-  private Optional<LabelTable.Label> find(LabelTable table, String account) {
-    return table
-        .find(account)
-        .or(() -> table.find(Ids.canonical(account)))
-        .or(() ->
-            ledger.spellingsOf(account).stream()
-                .flatMap(stored -> Stream.of(stored, Ids.asRelease03(stored)))
-                .flatMap(name -> table.find(name).stream())
-                .findFirst());
+  private static Optional<LabelTable.Label> find(LabelTable table, String account) {
+    return table.find(account).or(() -> table.find(Ids.canonical(account)));
   }
 
   private void pseudonyms(Context request) {

@@ -3,6 +3,7 @@ package org.crosscut.bank.node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
@@ -45,7 +46,6 @@ public final class BankNode {
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
-      LeastHeap.guard(node, ledger);
       // Release 0.2 kept a round's ids here, and may have been stopped during one.
       Disk.deleteTree(node.path("spill"));
       SharedCurrency currency = new SharedCurrency(config, ledger);
@@ -67,18 +67,13 @@ public final class BankNode {
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
-      HeapRoom room = HeapRoom.guard(node, voter.log(), ledger, api.metrics());
       ClusteringRoutes.add(api, servedClusterings);
-      Intake intake =
-          new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp);
-      intake.replayFrom(ledger, () -> room.refusal().isPresent());
-      intake.beforeRefusing(() -> {
-        if (!voter.log().caughtUp()) voter.log().awaitCurrent();
-      });
+      Intake intake = new Intake(ledger, voter.log()::append);
+      intake.beforeRefusing(() -> catchUp(voter));
       currency.start(node, voter.log(), intake);
-      TransferRoutes.add(api, intake);
-      TransferRoutes.addSearch(api, voter, ledger);
-      new AccountRoutes(voter, servedClusterings, tables, ledger).add(api);
+      new TransferRoutes(api, voter, intake).add(api);
+      new SourceRoutes(voter, ledger, intake).add(api);
+      new AccountRoutes(voter, servedClusterings, tables).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);
       api.start();
@@ -92,6 +87,15 @@ public final class BankNode {
           });
     }
     return node;
+  }
+
+  /** With no quorum, a voter that has once caught up may still say what is wrong with a batch. */
+  private static void catchUp(Voter<?, ?, ?> voter) {
+    try {
+      voter.log().awaitCurrent();
+    } catch (Unavailable e) {
+      if (!voter.log().caughtUp()) throw e;
+    }
   }
 
   /**

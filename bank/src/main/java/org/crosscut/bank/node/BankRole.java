@@ -110,7 +110,12 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     BankState after = before.apply(logged.event(), config.site());
     long round = after.attempt().round();
     if (after.open() && !before.open()) {
-      ledger.cut(round, index, logged.stamp(), logged.windowDays(), logged.clocks());
+      ledger.cut(
+          round,
+          index,
+          logged.stamp(),
+          logged.windowDays(),
+          Objects.requireNonNull(logged.clocks()));
     }
     rounds.set(after);
     if (after.latestAttempt().isAfter(before.latestAttempt())) {
@@ -249,7 +254,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public long heldBytes() {
-    return ledger.heapBytes();
+    return 0;
   }
 
   /** The program of every rank. */

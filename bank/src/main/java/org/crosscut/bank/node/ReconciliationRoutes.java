@@ -1,7 +1,6 @@
 package org.crosscut.bank.node;
 
 import java.util.List;
-import java.util.Objects;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Payees;
 import org.crosscut.ledger.PeerTotals;
@@ -11,7 +10,7 @@ import org.crosscut.site.http.Dealings;
 import org.crosscut.site.http.Dealings.Peer;
 import org.crosscut.site.node.Voter;
 
-/** What this bank has saved, as of now: its side of its dealings with each bank, and its loads. */
+/** What this bank has saved, as of now: its side of its dealings with each bank. */
 final class ReconciliationRoutes {
   private ReconciliationRoutes() {}
 
@@ -24,17 +23,9 @@ final class ReconciliationRoutes {
           voter.log().awaitCurrent();
           List<Peer> peers =
               ledger.totals().stream()
-                  .map(totals -> peer(config, totals, ledger.provenance().payees(totals.bank())))
+                  .map(totals -> peer(config, totals, ledger.payees(totals.bank())))
                   .toList();
           Api.json(request, new Dealings(config.site(), peers));
-        });
-    api.get(
-        "/v1/loads",
-        Api.INGEST,
-        request -> {
-          voter.log().awaitCurrent();
-          String keys = Objects.requireNonNullElse(request.queryParam("old_keys"), "");
-          Api.json(request, ledger.holdings(List.of(keys.split(","))));
         });
   }
 

@@ -9,10 +9,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.Packed;
-import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
-import org.crosscut.ledger.Terms;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.site.NodeConfig;
@@ -21,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the first currency that any bank is sent the cluster's. A bank that has none saves no batch
- * that names one until the hub, or a bank that has one, has said which. Its leader then logs an
- * empty batch that names that. Only names from a fixed list cross links, and no text from rows.
+ * that names one until the hub, or a bank that has one, has said which. Its leader then logs that.
+ * Only names from a fixed list cross links, and no text from rows.
  *
  * <p>Any voter takes batches, so it tells its leader of the wish through the log, in an entry that
  * changes no state:
@@ -35,8 +33,6 @@ final class SharedCurrency implements Participant.Currency {
   private static final byte WISH = 80;
   private static final Duration ADOPT_EVERY = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
-  private static final byte[] NO_ROWS =
-      "from_bank,from_account,to_bank,to_account,amount\n".getBytes(UTF_8);
 
   private record Wish(String code, long sinceNanos) {}
 
@@ -51,12 +47,11 @@ final class SharedCurrency implements Participant.Currency {
     this.ledger = ledger;
   }
 
-  void start(Node node, ReplicatedLog log, Intake clients) {
-    Intake own = new Intake(config.banks(), config.siteNumber(), log::append, ledger::stamp);
-    node.repeat("currency", ADOPT_EVERY, () -> adopt(log, own));
+  void start(Node node, ReplicatedLog log, Intake intake) {
+    node.repeat("currency", ADOPT_EVERY, () -> adopt(log, intake));
     node.troubles().watch("currency", this::clash);
     if (config.banks().size() > 1) {
-      clients.agreeOnCurrency(code -> await(log, code));
+      intake.agreeOnCurrency(code -> await(log, code));
     }
   }
 
@@ -90,7 +85,7 @@ final class SharedCurrency implements Participant.Currency {
 
   @Override
   public @Nullable String own() {
-    String own = ledger.provenance().currency();
+    String own = ledger.currency();
     return own.isEmpty() ? null : own;
   }
 
@@ -124,8 +119,8 @@ final class SharedCurrency implements Participant.Currency {
       ofPeers.clear();
     } else if (own() == null && code != null) {
       try {
-        intake.submit("crosscut-currency-" + code, NO_ROWS, new Terms(code, false, null));
-      } catch (Unavailable | BadBatch notNowOrTooLate) {
+        intake.adoptCurrency(code);
+      } catch (Unavailable notNow) {
         // The next ping brings it back.
         ofPeers.clear();
       }

@@ -1,116 +1,114 @@
 package org.crosscut.bank.node;
 
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Base64;
-import java.util.concurrent.Callable;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.Intake;
-import org.crosscut.ledger.KeyConflict;
-import org.crosscut.ledger.Ledger;
-import org.crosscut.ledger.LoadsChanged;
 import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Refusal;
+import org.crosscut.ledger.Refused;
+import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.TooLarge;
-import org.crosscut.ledger.Twins;
-import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.node.Voter;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
-/** The calls that take a batch: to save it, or to search for its rows. */
+/** The call that takes a batch: to save it, or to say what saving it would do. */
 final class TransferRoutes {
-  private record Reply(long position, int owned, int mirrored) {}
+  private final Voter<?, ?, ?> voter;
+  private final Intake intake;
+  private final Counter saved;
+  private final Counter leftOut;
+  private final Counter refused;
 
-  private TransferRoutes() {}
-
-  static void add(Api api, Intake intake) {
-    Counter saved =
+  TransferRoutes(Api api, Voter<?, ?, ?> voter, Intake intake) {
+    this.voter = voter;
+    this.intake = intake;
+    saved =
         api.metrics()
             .counter("rows_saved_total", "New rows that this voter has acknowledged.", "kind");
-    saved.initLabelValues("owned");
-    saved.initLabelValues("mirrored");
-    api.post("/v1/transfers", Api.INGEST, request -> submit(intake, saved, request));
+    leftOut =
+        api.metrics()
+            .counter("rows_left_out_total", "Acknowledged rows that changed nothing.", "kind");
+    refused =
+        api.metrics()
+            .counter("batches_refused_total", "Batches that did not fit the ledger.", "cause");
+    count(new Receipt(0, 0, 0, false));
   }
 
-  static void addSearch(Api api, Voter<?, ?, ?> voter, Ledger ledger) {
-    api.post(
-        "/v1/loads/search",
-        Api.INGEST,
-        request -> {
-          voter.log().awaitCurrent();
-          long until = number("until", request.queryParam("until"), Long.MAX_VALUE);
-          answer(request, () -> ledger.search(body(request), until));
-        });
-    api.post(
-        "/v1/loads/twins",
-        Api.INGEST,
-        request -> {
-          voter.log().awaitCurrent();
-          answer(request, () -> ledger.twins(question(body(request))));
-        });
+  void add(Api api) {
+    api.post("/v1/transfers", Api.INGEST, refusing(this::take));
   }
 
-  private static void submit(Intake intake, Counter saved, Context request) throws Exception {
+  /** Answers the ledger's refusals with a {@link Refusal}. */
+  static Handler refusing(Handler handler) {
+    return request -> {
+      try {
+        handler.handle(request);
+      } catch (BadBatch e) {
+        String detail = String.valueOf(e.getMessage());
+        Api.json(request.status(400), new Refusal(detail, Refusal.BAD_BATCH, e.line(), "", "", ""));
+      } catch (Refused e) {
+        Api.json(request.status(e.status()), e.refusal());
+      } catch (TooLarge e) {
+        throw new ApiError(413, String.valueOf(e.getMessage()));
+      }
+    };
+  }
+
+  private void take(Context request) throws IOException {
+    Terms terms = Terms.read(request::header);
+    if (Terms.flag(request::header, "Dry-Run")) {
+      byte[] csv = body(request);
+      voter.log().awaitCurrent();
+      Api.json(request, intake.preview(csv, terms, Terms.flag(request::header, "Check-Reversals")));
+      return;
+    }
     String key = request.header("Idempotency-Key");
     if (key == null) {
       throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
     }
-    answer(
-        request,
-        () -> {
-          byte[] body = body(request);
-          int marks = (int) Math.min(number("Marks", request.header("Marks"), 0), body.length);
-          byte[] csv = marks == 0 ? body : Arrays.copyOfRange(body, marks, body.length);
-          Receipt receipt =
-              intake.submit(key, csv, TermHeaders.read(request), Arrays.copyOf(body, marks));
-          if (receipt.replayed()) {
-            request.header("Idempotent-Replayed", "true");
-          } else {
-            saved.labelValues("owned").inc(receipt.owned());
-            saved.labelValues("mirrored").inc(receipt.mirrored());
-          }
-          return new Reply(receipt.position(), receipt.owned(), receipt.mirrored());
-        });
-  }
-
-  private static void answer(Context request, Callable<?> reply) throws Exception {
     try {
-      Api.json(request, reply.call());
-    } catch (BadBatch e) {
-      throw new ApiError(400, String.valueOf(e.getMessage()));
-    } catch (KeyConflict e) {
-      throw new ApiError(409, String.valueOf(e.getMessage()));
-    } catch (LoadsChanged e) {
-      throw new ApiError(412, String.valueOf(e.getMessage()));
-    } catch (TooLarge e) {
-      throw new ApiError(413, String.valueOf(e.getMessage()));
+      acknowledge(request, intake.submit(key, body(request), terms));
+    } catch (Refused e) {
+      refused.labelValues(e.refusal().cause()).inc();
+      throw e;
     }
   }
 
-  private static Twins.Question question(byte[] body) {
-    try {
-      JsonNode json = Json.MAPPER.readTree(body);
-      byte[] digests = Base64.getDecoder().decode(json.path("digests").asString(""));
-      return new Twins.Question(json.path("after").asLong(0), digests);
-    } catch (JacksonException | IllegalArgumentException _) {
-      throw new ApiError(400, "send JSON with after, and digests in base64");
+  /** The body is the same for a replay, so only a header says that it is one. */
+  private void acknowledge(Context request, Receipt receipt) {
+    if (receipt.replayed()) {
+      request.header("Idempotent-Replayed", "true");
+    } else {
+      count(receipt);
     }
+    Map<String, Number> reply = new LinkedHashMap<>();
+    reply.put("position", receipt.position());
+    reply.put("owned", receipt.owned());
+    reply.put("mirrored", receipt.mirrored());
+    reply.put("repeated", receipt.repeated());
+    reply.put("corrected", receipt.corrected());
+    reply.put("skipped", receipt.skipped());
+    reply.put("outside", receipt.outside());
+    Api.json(request, reply);
   }
 
-  private static long number(String name, @Nullable String text, long otherwise) {
-    if (text != null && !text.matches("\\d{1,18}")) {
-      throw new ApiError(400, name + " must be a whole number, got " + text);
-    }
-    return text == null ? otherwise : Long.parseLong(text);
+  private void count(Receipt receipt) {
+    saved.labelValues("owned").inc(receipt.owned());
+    saved.labelValues("mirrored").inc(receipt.mirrored());
+    saved.labelValues("corrected").inc(receipt.corrected());
+    saved.labelValues("outside").inc(receipt.outside());
+    leftOut.labelValues("repeated").inc(receipt.repeated());
+    leftOut.labelValues("skipped").inc(receipt.skipped());
   }
 
   /** Reads at most one byte more than the intake accepts. */
-  private static byte[] body(Context request) throws IOException {
+  static byte[] body(Context request) throws IOException {
     if (request.req().getContentLengthLong() > Intake.MAX_BATCH_BYTES) {
       throw new TooLarge();
     }

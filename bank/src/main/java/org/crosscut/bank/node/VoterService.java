@@ -101,10 +101,7 @@ final class VoterService {
     if (kind == EXCERPT) {
       String name = in.readString();
       int parts = in.readVarInt();
-      boolean respell = ledger.hasFormerSpellings();
-      return tables.read(
-          name,
-          table -> respell ? table.respelledExcerpt(number, parts) : table.excerpt(number, parts));
+      return tables.read(name, table -> table.excerpt(number, parts));
     }
     try {
       if (kind == NEWS) {

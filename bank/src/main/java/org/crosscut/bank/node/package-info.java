@@ -4,8 +4,7 @@
  * and store their labels by {@code VoterCalls}, which each voter's {@code VoterService} answers. A
  * worker keeps its shards as a {@code LedgerCopy}. {@code Handover} stores the hub's outcome.
  *
- * <p>{@code HeapRoom} stops ingest before the ledger outgrows a voter, and {@code LeastHeap} ends
- * one that is started too small for it. {@code LedgerMarks} compares the ledger with what the hub
- * has witnessed under a {@code WatermarkSeal}.
+ * <p>{@code TransferRoutes} takes batches, and {@code SourceRoutes} their sources' profiles. {@code
+ * LedgerMarks} compares the ledger with what the hub has witnessed under a {@code WatermarkSeal}.
  */
 package org.crosscut.bank.node;

@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 
 /** Primitive arrays as bare little-endian bytes, with no length. */
 public final class Packed {
-  static final VarHandle INTS =
+  public static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Reads or writes eight bytes of an array at any offset. */

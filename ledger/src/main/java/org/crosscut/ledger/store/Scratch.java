@@ -102,8 +102,6 @@ public final class Scratch {
     switch (name.substring(name.lastIndexOf('.') + 1)) {
       case Segment.EXTENSION -> Segment.verify(file);
       case NameFile.EXTENSION -> NameFile.verify(file);
-      case RowTable.EXTENSION -> RowTable.verify(file);
-      case DigestFile.EXTENSION -> DigestFile.open(file).close();
       default -> Envelope.check("the file", Files.readAllBytes(file));
     }
   }

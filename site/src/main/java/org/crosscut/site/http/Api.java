@@ -97,6 +97,10 @@ public final class Api {
     routes.add(new Route(HandlerType.POST, path, roles, audited, handler));
   }
 
+  public void put(String path, Set<Role> roles, Handler handler) {
+    routes.add(new Route(HandlerType.PUT, path, roles, null, handler));
+  }
+
   public static void json(Context request, Object body) {
     request.contentType(JSON).result(Json.write(body));
   }

@@ -1,0 +1,76 @@
+package org.crosscut.bank.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.Ledger;
+import org.crosscut.protocol.Json;
+import org.crosscut.site.Tokens.Role;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ApiError;
+import org.crosscut.site.node.Voter;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** What a bank keeps so as to count each transfer once: its sources' profiles, loads and names. */
+record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake) {
+  private static final Set<Role> INGEST_OR_ADMIN = Set.of(Role.INGEST, Role.ADMIN);
+
+  void add(Api api) {
+    api.get("/v1/loads", Api.INGEST, request -> Api.json(request, current().holdings()));
+    api.get("/v1/sources", INGEST_OR_ADMIN, this::list);
+    api.get("/v1/sources/{source}", INGEST_OR_ADMIN, this::show);
+    api.put("/v1/sources/{source}", Api.INGEST, TransferRoutes.refusing(this::declare));
+    api.get("/v1/names", INGEST_OR_ADMIN, request -> Api.json(request, current().names()));
+    api.put("/v1/names", Api.ADMIN, TransferRoutes.refusing(this::limit));
+    api.metrics()
+        .gauge(
+            "ledger_names",
+            "The names of rows that the ledger knows.",
+            () -> Optional.of(ledger.nameCount()));
+  }
+
+  private Ledger current() {
+    voter.log().awaitCurrent();
+    return ledger;
+  }
+
+  private void list(Context request) {
+    Map<String, JsonNode> sources = new TreeMap<>();
+    current().profiles().forEach((name, json) -> sources.put(name, Json.MAPPER.readTree(json)));
+    Api.json(request, Map.of("sources", sources));
+  }
+
+  private void show(Context request) {
+    String json = current().profiles().get(request.pathParam("source"));
+    if (json == null) {
+      throw new ApiError(404, "this bank keeps no profile for that source");
+    }
+    Api.json(request, Json.MAPPER.readTree(json));
+  }
+
+  private void declare(Context request) throws IOException {
+    String json = new String(TransferRoutes.body(request), UTF_8);
+    Api.json(request, Json.MAPPER.readTree(intake.declare(request.pathParam("source"), json)));
+  }
+
+  private void limit(Context request) throws IOException {
+    JsonNode limit;
+    try {
+      limit = Json.MAPPER.readTree(TransferRoutes.body(request)).path("limit");
+    } catch (JacksonException _) {
+      throw new ApiError(400, "the body is not JSON");
+    }
+    if (!limit.isIntegralNumber() || !limit.canConvertToLong()) {
+      throw new ApiError(400, "give limit, a whole number of names");
+    }
+    intake.limitNames(limit.asLong());
+    Api.json(request, current().names());
+  }
+}

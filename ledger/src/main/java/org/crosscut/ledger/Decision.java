@@ -1,0 +1,113 @@
+package org.crosscut.ledger;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.base.codec.ByteReader;
+
+/**
+ * What one batch does to a ledger. It first decides every row, and changes nothing. Only then may
+ * it {@link #post}, which cannot refuse. So a batch is all or nothing, and a dry run is the same
+ * decision left unposted.
+ *
+ * <p>This class names rows by their batch's key and their offsets. Its subclasses add names.
+ */
+sealed class Decision permits ById, ByContent {
+  final LedgerState state;
+  final Batch batch;
+  final Admission admission;
+
+  /** How many copies of each row to add. */
+  final int[] adds;
+
+  int owned;
+  int mirrored;
+  int outside;
+  int repeated;
+  int corrected;
+  int skipped;
+
+  /** The rows whose offsets the stream has saved before. */
+  private final BitSet trimmed = new BitSet();
+
+  private final Transfer row = new Transfer();
+  private final ByteReader undecided;
+  private int next;
+
+  Decision(LedgerState state, Batch batch) {
+    this.state = state;
+    this.batch = batch;
+    admission = new Admission(state, batch);
+    adds = new int[batch.count()];
+    undecided = new ByteReader(batch.rows());
+    Load.Part part = batch.part();
+    Load stream = part == null ? null : state.loads.stream(part.id());
+    if (part != null && stream != null) {
+      long first = part.rows().first();
+      trimmed.set(0, batch.count());
+      for (Load.Rows gap : stream.missing(part.rows())) {
+        trimmed.clear((int) (gap.first() - first), (int) (gap.last() - first) + 1);
+      }
+    }
+  }
+
+  static Decision of(LedgerState state, Batch batch) {
+    if (batch.way().isById()) return new ById(state, batch);
+    return batch.way().isByContent() ? new ByContent(state, batch) : new Decision(state, batch);
+  }
+
+  /** Looks the batch's names up. It comes first, and needs no lock. */
+  void find() throws IOException {}
+
+  /**
+   * Decides so many more rows, and says whether any are left.
+   *
+   * @throws Refused if one of them refuses the batch
+   */
+  final boolean decideNext(int rows) {
+    for (int end = next + Math.min(rows, batch.count() - next); next < end; next++) {
+      row.read(batch.rows(), undecided, next);
+      if (trimmed.get(next)) {
+        repeated++;
+      } else if (row.isVoid) {
+        skipped++;
+      } else {
+        decide(row);
+      }
+    }
+    return next < batch.count();
+  }
+
+  void decide(Transfer transfer) {
+    if (admission.admits(transfer)) add(transfer, 1);
+  }
+
+  final void add(Transfer transfer, int copies) {
+    adds[transfer.index] = copies;
+    switch (transfer.role) {
+      case OWNED -> owned += copies;
+      case MIRROR -> mirrored += copies;
+      case TO_OUTSIDER, FROM_OUTSIDER -> outside += copies;
+    }
+  }
+
+  /** Changes the books and the names, once all rows are decided. */
+  void post(Postings postings) {
+    postings.addAll(adds, _ -> {}, (_, _, _, _) -> {});
+  }
+
+  final Receipt receipt(long position) {
+    return new Receipt(position, owned, mirrored, repeated, corrected, skipped, outside, false);
+  }
+
+  /** For a file with no ids, how each of the batch's days compares. */
+  List<DayCount> days() {
+    return List.of();
+  }
+
+  /** For a file with no ids, what the batch adds to each day. */
+  Map<Integer, Loads.Share> shares() {
+    return Map.of();
+  }
+}

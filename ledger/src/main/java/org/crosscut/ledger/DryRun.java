@@ -1,0 +1,110 @@
+package org.crosscut.ledger;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.ledger.BatchParser.Parsed;
+
+/**
+ * Makes a batch's {@link Decision} in a request thread, and never posts it. It holds the ledger
+ * only in short steps, so the log goes on meanwhile.
+ */
+final class DryRun {
+  /** About a millisecond's worth. */
+  private static final int ROWS_A_STEP = 1024;
+
+  private final Ledger ledger;
+  private final Batch batch;
+  private final Decision decision;
+
+  private DryRun(Ledger ledger, Batch batch) {
+    this.ledger = ledger;
+    this.batch = batch;
+    decision = ledger.between(state -> state.begin(batch, true));
+  }
+
+  static Preview of(Ledger ledger, Parsed parsed, boolean checkReversals) {
+    try {
+      DryRun run = new DryRun(ledger, parsed.batch());
+      List<DayCount> days = run.decide();
+      IntStream unmatched = checkReversals ? run.unmatchedReversals() : IntStream.empty();
+      return new Preview(
+          run.decision.receipt(0),
+          days,
+          unmatched.mapToObj(row -> (long) parsed.lines().getInt(row)).toList());
+    } catch (Refused refused) {
+      if (refused.refusal().cause().equals(Refusal.STALE_PROFILE)) {
+        throw new Unavailable(refused.refusal().detail() + "; ask again");
+      }
+      throw parsed.locate(refused.refusal());
+    }
+  }
+
+  private List<DayCount> decide() {
+    offTheLog(() -> {
+      try {
+        decision.find();
+        return true;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+    while (step(() -> decision.decideNext(ROWS_A_STEP))) {
+      // A monitor is not fair, so the apply thread must be let in.
+      Thread.yield();
+    }
+    return step(() -> {
+      decision.state.check(batch, true);
+      return decision.days();
+    });
+  }
+
+  /** The rows that would be added as reversals, of pairs that have no payment to reverse. */
+  private IntStream unmatchedReversals() {
+    IntArrayList rows = new IntArrayList();
+    IntArrayList ranges = new IntArrayList();
+    ByteReader in = new ByteReader(batch.rows());
+    Transfer row = new Transfer();
+    for (int index = 0; index < batch.count(); index++) {
+      row.read(batch.rows(), in, index);
+      if (decision.adds[index] > 0 && row.role == Role.OWNED && row.amount.signum() < 0) {
+        rows.add(index);
+        ranges.addAll(
+            IntArrayList.of(row.payerAt, row.end(row.payerAt), row.payeeAt, row.end(row.payeeAt)));
+      }
+    }
+    if (rows.isEmpty()) return IntStream.empty();
+    Books books = decision.state.books;
+    int[] ends = offTheLog(() -> books.find(batch.rows(), ranges.toIntArray(), 2 * rows.size()));
+    int[] payers = IntStream.range(0, rows.size()).map(at -> ends[2 * at]).toArray();
+    int[] payees = IntStream.range(0, rows.size()).map(at -> ends[2 * at + 1]).toArray();
+    boolean[] paid = offTheLog(step(() -> books.paid(payers, payees)));
+    return IntStream.range(0, paid.length).filter(at -> !paid[at]).map(rows::getInt);
+  }
+
+  private <T> T step(Supplier<T> work) {
+    return ledger.between(state -> {
+      if (!state.equals(decision.state)) {
+        throw new Unavailable("the ledger was restored meanwhile; ask again");
+      }
+      return work.get();
+    });
+  }
+
+  /** Whatever reads a state that a restore has closed meanwhile may fail in any way. */
+  private <T> T offTheLog(Supplier<T> work) {
+    T result;
+    try {
+      result = work.get();
+    } catch (RuntimeException e) {
+      step(() -> true);
+      throw e;
+    }
+    return step(() -> result);
+  }
+}

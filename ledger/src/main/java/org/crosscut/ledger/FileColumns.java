@@ -1,0 +1,42 @@
+package org.crosscut.ledger;
+
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The columns that only a file's batches have, because they take the whole file to fill in. */
+final class FileColumns {
+  private static final Pattern COPY = Pattern.compile("[1-9][0-9]{0,8}");
+
+  private final int writtenAmount;
+  private final int copy;
+  private final int again;
+
+  FileColumns(List<String> header) {
+    writtenAmount = header.indexOf("written_amount");
+    copy = header.indexOf("copy");
+    again = header.indexOf("again");
+  }
+
+  /** The amount and its currency before they were converted, or "" if they were not. */
+  String writtenAmount(CsvScanner row) {
+    return row.bare(writtenAmount);
+  }
+
+  /** See {@link Transfer#copy}. */
+  int copy(CsvScanner row) {
+    String text = row.bare(copy);
+    if (!text.isEmpty() && !COPY.matcher(text).matches()) {
+      throw row.bad("copy " + row.quote(copy) + " is not a number from 1 to 999999999");
+    }
+    return text.isEmpty() ? 1 : Integer.parseInt(text);
+  }
+
+  /** See {@link Transfer#again}. */
+  boolean again(CsvScanner row) {
+    String text = row.bare(again);
+    if (!text.isEmpty() && !text.equals("true")) {
+      throw row.bad("again " + row.quote(again) + " is neither true nor empty");
+    }
+    return !text.isEmpty();
+  }
+}

@@ -1,0 +1,135 @@
+package org.crosscut.ledger;
+
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.Load.Rows;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams that a bank has saved offsets of, and the files that it has lately been sent. In a
+ * checkpoint:
+ *
+ * <pre>
+ * Loads = count:varint Load{count} count:varint File{count} basis:string running:string
+ * File  = Load count:varint (day:zigzag rows:varint again:u8){count}
+ * </pre>
+ */
+final class Loads {
+  /** Forgetting a file doubles nothing. At worst, running it again needs --resume. */
+  private static final int MOST_FILES = 1000;
+
+  /** What a file with no ids has added to one day, and whether on top of equal rows. */
+  record Share(long rows, boolean again) {
+    static final Share NONE = new Share(0, false);
+
+    Share plus(Share more) {
+      return new Share(rows + more.rows, again || more.again);
+    }
+  }
+
+  private record File(Load load, Map<Integer, Share> days) {}
+
+  private final Map<String, Load> streams = new LinkedHashMap<>();
+  private final SequencedMap<String, File> files = new LinkedHashMap<>();
+  private String basis = "0";
+
+  /** The id of the file that was saved from last, and the basis on which it began. */
+  private String running = "";
+
+  String basis() {
+    return basis;
+  }
+
+  List<Load> all() {
+    return Stream.concat(streams.values().stream(), files.values().stream().map(File::load))
+        .toList();
+  }
+
+  @Nullable Load stream(String id) {
+    return streams.get(id);
+  }
+
+  void addStream(Load stream) {
+    streams.put(stream.id(), stream);
+  }
+
+  void add(Load.Part part, long position, Stamp stamp) {
+    Load empty = new Load(part.id(), part.note(), stamp.dateMillis(), 0, List.of());
+    addStream(streams.getOrDefault(part.id(), empty).with(part.rows(), position));
+  }
+
+  /** Forgets the streams that have had no batch since. */
+  void forgetStreamsUpTo(long position) {
+    streams.values().removeIf(stream -> stream.position() <= position);
+  }
+
+  /** Whether no other file has been saved from since this one's sender began to check it. */
+  boolean admits(FileLoad file, boolean dryRun) {
+    return file.basis().equals(basis) || (!dryRun && running.equals(run(file)));
+  }
+
+  private static String run(FileLoad file) {
+    return file.id() + " " + file.basis();
+  }
+
+  Share share(FileLoad file, int day) {
+    File known = files.get(file.id());
+    return known == null ? Share.NONE : known.days.getOrDefault(day, Share.NONE);
+  }
+
+  void add(
+      FileLoad file, byte[] keyDigest, Receipt receipt, Map<Integer, Share> days, Stamp stamp) {
+    File known = files.remove(file.id());
+    Load load =
+        known == null
+            ? new Load(file.id(), file.note(), stamp.dateMillis(), 0, List.of())
+            : known.load;
+    long before = load.saved().isEmpty() ? 0 : load.saved().getLast().last();
+    Map<Integer, Share> shares = known == null ? new TreeMap<>() : known.days;
+    days.forEach((day, more) -> shares.merge(day, more, Share::plus));
+    Rows more = new Rows(before + 1, before + receipt.changes());
+    files.put(file.id(), new File(load.with(more, receipt.position()), shares));
+    if (files.size() > MOST_FILES) {
+      files.pollFirstEntry();
+    }
+    running = run(file);
+    // The key tells this history from that of a restored copy, which reaches the same position.
+    basis = receipt.position() + "-" + HexFormat.of().formatHex(keyDigest);
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarInt(streams.size());
+    streams.values().forEach(stream -> stream.write(out));
+    out.writeVarInt(files.size());
+    for (File file : files.values()) {
+      file.load.write(out);
+      out.writeVarInt(file.days.size());
+      file.days.forEach((day, share) ->
+          out.writeSignedVarLong(day).writeVarLong(share.rows).writeBoolean(share.again));
+    }
+    out.writeString(basis).writeString(running);
+  }
+
+  /** Fills a new one from a checkpoint. */
+  void read(ByteReader in) {
+    for (int left = in.readVarInt(); left > 0; left--) {
+      addStream(Load.read(in));
+    }
+    for (int left = in.readVarInt(); left > 0; left--) {
+      File file = new File(Load.read(in), new TreeMap<>());
+      for (int days = in.readVarInt(); days > 0; days--) {
+        file.days.put((int) in.readSignedVarLong(), new Share(in.readVarLong(), in.readBoolean()));
+      }
+      files.put(file.load.id(), file);
+    }
+    basis = in.readString();
+    running = in.readString();
+  }
+}

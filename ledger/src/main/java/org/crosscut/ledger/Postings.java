@@ -1,0 +1,174 @@
+package org.crosscut.ledger;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.ledger.SavedNames.Shelf;
+import org.crosscut.ledger.store.Decimal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The apply thread's inner loop: enters one batch's rows in the {@link Books}, takes corrected ones
+ * out, and keeps every count and total in step with that.
+ */
+final class Postings {
+  /** Accounts are numbered a block at a time, because the dictionary is much faster that way. */
+  private static final int BLOCK_ROWS = 1 << 11;
+
+  /** Hears of each row that is added, with the number or the tag of each account. */
+  interface Added {
+    void added(Transfer row, int bin, int payer, int payee);
+  }
+
+  /** The owned rows that the batch adds to one booking day. */
+  private static final class Day {
+    final int day;
+    final int bin;
+    final Decimal sum = new Decimal();
+    long rows;
+
+    Day(int day, int bin) {
+      this.day = day;
+      this.bin = bin;
+    }
+  }
+
+  private final LedgerState state;
+  private final Books books;
+  private final Batch batch;
+  private final long position;
+  private final Stamp stamp;
+  private final Int2ObjectMap<Day> days = new Int2ObjectLinkedOpenHashMap<>();
+  private final Peers.Changes peers;
+  private @Nullable Day lastDay;
+  private @Nullable Shelf lastShelf;
+
+  Postings(LedgerState state, Batch batch, long position, Stamp stamp) {
+    this.state = state;
+    this.batch = batch;
+    this.position = position;
+    this.stamp = stamp;
+    books = state.books;
+    peers = state.peers.new Changes();
+  }
+
+  /** The bin that a row of that day now goes to. */
+  int bin(int day) {
+    return day(day).bin;
+  }
+
+  /** The shelf for a name that is recorded now, of a row in that bin. */
+  Shelf shelf(int bin) {
+    if (lastShelf == null || lastShelf.bin != bin) {
+      lastShelf = state.names.shelfOf(bin, position, stamp);
+    }
+    return lastShelf;
+  }
+
+  private Day day(int day) {
+    if (lastDay == null || lastDay.day != day) {
+      lastDay = days.computeIfAbsent(day, _ -> new Day(day, books.bin(position, stamp, day)));
+    }
+    return lastDay;
+  }
+
+  /** Adds so many copies of each row of the batch, once {@code amend} has seen it. */
+  void addAll(int[] copies, Consumer<Transfer> amend, Added added) {
+    Transfer[] block = new Transfer[Math.min(BLOCK_ROWS, copies.length)];
+    Arrays.setAll(block, _ -> new Transfer());
+    int[] ranges = new int[4 * block.length];
+    ByteReader in = new ByteReader(batch.rows());
+    for (int index = 0; index < copies.length; ) {
+      int rows = 0;
+      int accounts = 0;
+      for (; rows < block.length && index < copies.length; index++) {
+        Transfer row = block[rows].read(batch.rows(), in, index);
+        if (copies[index] == 0) continue;
+        rows++;
+        if (row.role.knowsPayer()) mark(ranges, accounts++, row, row.payerAt);
+        if (row.role.knowsPayee()) mark(ranges, accounts++, row, row.payeeAt);
+      }
+      int[] numbers = books.intern(batch.rows(), ranges, accounts);
+      for (int at = 0, next = 0; at < rows; at++) {
+        Transfer row = block[at];
+        int payer = row.role.knowsPayer() ? numbers[next++] : row.payerTag();
+        int payee = row.role.knowsPayee() ? numbers[next++] : row.payeeTag();
+        amend.accept(row);
+        Day day = day(row.day);
+        for (int left = copies[row.index]; left > 0; left--) {
+          add(row, day, payer, payee);
+        }
+        added.added(row, day.bin, payer, payee);
+      }
+    }
+  }
+
+  private static void mark(int[] ranges, int account, Transfer row, int at) {
+    ranges[2 * account] = at;
+    ranges[2 * account + 1] = row.end(at);
+  }
+
+  private void add(Transfer row, Day day, int payer, int payee) {
+    Decimal amount = row.amount;
+    if (row.role == Role.OWNED) {
+      day.rows++;
+      day.sum.add(amount);
+    }
+    if (row.role.isOutside()) {
+      state.ways.addOutside();
+    } else {
+      peers.count(
+          row.role, row.otherBank(), 1, amount, row.bytes, row.payeeAt + 1, row.end(row.payeeAt));
+    }
+    if (!weighs(row.role, payer, payee, amount)) return;
+    switch (row.role) {
+      case OWNED -> books.addOwned(day.bin, payer, payee, amount);
+      case MIRROR -> books.addMirror(day.bin, row.otherBank(), payer, payee, amount);
+      case TO_OUTSIDER -> books.addOutside(day.bin, payer, false, amount);
+      case FROM_OUTSIDER -> books.addOutside(day.bin, payee, true, amount);
+    }
+  }
+
+  /** Takes a saved payment out of its own bin, so that it leaves a window exactly. */
+  void remove(int bin, SavedRow row, int payerBank) {
+    BigDecimal negative = row.amount().toBigDecimal().negate();
+    if (row.role() == Role.OWNED) {
+      books.count(bin, -1, negative);
+    }
+    if (!row.role().isOutside()) {
+      Accounts accounts = books.accounts();
+      int bank = row.role() == Role.OWNED ? accounts.bank(row.payee()) : payerBank;
+      byte[] payee = accounts.name(row.payee());
+      peers.count(row.role(), bank, -1, new Decimal().set(negative), payee, 0, payee.length);
+    }
+    if (!weighs(row.role(), row.payer(), row.payee(), row.amount())) return;
+    switch (row.role()) {
+      case OWNED -> books.removeOwned(bin, row.payer(), row.payee(), row.amount());
+      case MIRROR -> books.removeMirror(bin, payerBank, row.payer(), row.payee(), row.amount());
+      case TO_OUTSIDER -> books.removeOutside(bin, row.payer(), false, row.amount());
+      case FROM_OUTSIDER -> books.removeOutside(bin, row.payee(), true, row.amount());
+    }
+  }
+
+  /** Self-transfers and zero amounts are counted, and are in no sum. */
+  private static boolean weighs(Role role, int payer, int payee, Decimal amount) {
+    return amount.signum() != 0 && (role != Role.OWNED || payer != payee);
+  }
+
+  /** After the last row. */
+  void finish() {
+    String source = batch.sender().source();
+    for (Day day : days.values()) {
+      if (day.rows == 0) continue;
+      books.count(day.bin, day.rows, day.sum.toBigDecimal());
+      int accounts = books.accounts().size();
+      state.ways.add(new Ways.Use(day.day, batch.way(), source, day.rows, accounts, day.bin));
+      if (batch.file() == null) state.ways.addFeed(source, batch.way());
+    }
+    peers.publish();
+    state.names.publish();
+  }
+}

@@ -1,0 +1,156 @@
+package org.crosscut.ledger;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.store.Decimal;
+
+/**
+ * What a bank keeps under an id: enough to know the row again, and to take it back. Its day is its
+ * shelf's, and a mirror's bank is part of its name.
+ *
+ * <pre>
+ * Value = flags:u8 [version:varint] [written:u32] [payer:End payee:End amount:Decimal]
+ * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if it is a payment
+ * End   = number:varint | tag:u32          a tag where the Role keeps no id
+ * </pre>
+ */
+record SavedRow(
+    Role role, long version, int written, boolean payment, int payer, int payee, Decimal amount) {
+  private static final int VERSIONED = 4;
+  private static final int CONVERTED = 8;
+  private static final int PAYMENT = 16;
+
+  static SavedRow of(Transfer row, long version, int payer, int payee) {
+    return new SavedRow(row.role, version, row.written, true, payer, payee, row.amount);
+  }
+
+  static SavedRow noPayment(Role role, long version) {
+    return new SavedRow(role, version, 0, false, 0, 0, new Decimal());
+  }
+
+  SavedRow withVersion(long newVersion) {
+    return new SavedRow(role, newVersion, written, payment, payer, payee, amount);
+  }
+
+  static SavedRow read(ByteReader in) {
+    int flags = in.readByte();
+    Role role = Role.of(flags);
+    long version = (flags & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
+    if ((flags & PAYMENT) == 0) return noPayment(role, version);
+    int written = (flags & CONVERTED) == 0 ? 0 : in.readInt();
+    int payer = role.knowsPayer() ? in.readVarInt() : in.readInt();
+    int payee = role.knowsPayee() ? in.readVarInt() : in.readInt();
+    Decimal amount = new Decimal();
+    amount.read(in);
+    return new SavedRow(role, version, written, true, payer, payee, amount);
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter(40);
+    out.writeByte(
+        role.code
+            | (version == Facts.NO_VERSION ? 0 : VERSIONED)
+            | (written == 0 ? 0 : CONVERTED)
+            | (payment ? PAYMENT : 0));
+    if (version != Facts.NO_VERSION) out.writeVarLong(version);
+    if (written != 0) out.writeInt(written);
+    if (payment) {
+      writeEnd(out, payer, role.knowsPayer());
+      writeEnd(out, payee, role.knowsPayee());
+      amount.write(out, false);
+    }
+    return out.toArray();
+  }
+
+  private static void writeEnd(ByteWriter out, int end, boolean numbered) {
+    if (numbered) {
+      out.writeVarInt(end);
+    } else {
+      out.writeInt(end);
+    }
+  }
+
+  /** Spelled out, to be compared with a row. */
+  Content content(int day, int otherBank, Accounts accounts) {
+    if (!payment) return new Content(role, false, day, End.NONE, End.NONE, BigDecimal.ZERO, 0);
+    return new Content(
+        role,
+        true,
+        day,
+        role.knowsPayer() ? End.of(accounts, payer) : End.tagged(otherBank, payer),
+        role.knowsPayee() ? End.of(accounts, payee) : End.tagged(0, payee),
+        amount.toBigDecimal(),
+        written);
+  }
+
+  /** An account, with its id or its tag as a {@link Transfer} has them. */
+  record End(int bank, byte[] id) {
+    static final End NONE = new End(0, new byte[0]);
+
+    static End of(Transfer row, int at) {
+      return new End(row.bank(at), Arrays.copyOfRange(row.bytes, at + 1, row.end(at)));
+    }
+
+    static End of(Accounts accounts, int number) {
+      return new End(accounts.bank(number), accounts.name(number));
+    }
+
+    static End tagged(int bank, int tag) {
+      return new End(bank, new ByteWriter(Integer.BYTES).writeInt(tag).toArray());
+    }
+
+    boolean is(End other) {
+      return bank == other.bank && Arrays.equals(id, other.id);
+    }
+  }
+
+  /** What a row says, whether it is saved or not. */
+  record Content(
+      Role role, boolean payment, int day, End payer, End payee, BigDecimal amount, int written) {
+
+    static Content of(Transfer row) {
+      return new Content(
+          row.role,
+          row.payment,
+          row.day,
+          End.of(row, row.payerAt),
+          End.of(row, row.payeeAt),
+          row.amount.toBigDecimal(),
+          row.written);
+    }
+
+    /** The same payment, as it would be saved if its other bank were no member. */
+    static Content outside(Transfer row) {
+      Content inside = of(row);
+      return new Content(
+          row.role.outside(),
+          row.payment,
+          row.day,
+          row.role.knowsPayer() ? inside.payer : End.tagged(0, row.payerTag()),
+          row.role.knowsPayer() ? End.tagged(0, row.payeeTag()) : inside.payee,
+          inside.amount,
+          row.written);
+    }
+
+    /** The first thing in which another differs, or "" if they are one transfer. */
+    String difference(Content other) {
+      if (payment != other.payment) return "another standing as a payment";
+      if (!payment) return "";
+      if (!payer.is(other.payer)) return "another payer";
+      if (role != other.role || !payee.is(other.payee)) return "another payee";
+      if (!hasAmountOf(other)) return "another amount";
+      boolean dated = day != Bins.UNDATED && other.day != Bins.UNDATED;
+      return dated && day != other.day ? "another booking day" : "";
+    }
+
+    /** Rates change from day to day, so converted amounts are compared as they were written. */
+    private boolean hasAmountOf(Content other) {
+      return written != 0 && other.written != 0
+          ? written == other.written
+          : amount.compareTo(other.amount) == 0;
+    }
+  }
+}

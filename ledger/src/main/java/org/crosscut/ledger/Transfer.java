@@ -1,0 +1,160 @@
+package org.crosscut.ledger;
+
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.store.Decimal;
+
+/**
+ * A reusable register for one row of a {@link Batch}. Its accounts are ranges of the batch's bytes.
+ *
+ * <pre>
+ * Transfer = 255:u8                                        a row that only takes up an offset
+ *          | flags:u8 [day:zigzag] [Named] payer:Account payee:Account amount:Decimal
+ * flags    = bits 0-1 the Role, bit 2 set if it has a day, bit 3 if it is Named
+ * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint]
+ * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again
+ * Account  = length:u8 bank:u8 id:u8{length - 1}
+ * </pre>
+ *
+ * <p>An account that the bank does not keep has four bytes of {@link Books#payerTag} for an id, and
+ * a non-member's bank is 0. A plain row is never longer than its line of CSV, but for such a tag.
+ */
+final class Transfer {
+  private static final int VOID = 255;
+  private static final int DATED = 4;
+  private static final int NAMED = 8;
+  private static final int VERSIONED = 1;
+  private static final int CONVERTED = 2;
+  private static final int COPIED = 4;
+  private static final int NO_PAYMENT = 8;
+  private static final int CORRECTS = 16;
+  private static final int AGAIN = 32;
+
+  final Decimal amount = new Decimal();
+
+  /** Its place in the batch, from 0. */
+  int index;
+
+  /** If set, no other field means anything. */
+  boolean isVoid;
+
+  Role role = Role.OWNED;
+  int day = Bins.UNDATED;
+
+  /** The digest of its id or its content. {@link NameSlots} makes a name of it. */
+  int high;
+
+  long low;
+  long version = Facts.NO_VERSION;
+
+  /** A check of the amount before it was converted, or 0 if it was not. */
+  int written;
+
+  /** In a file with no ids: which of the equal rows it is, from 1. */
+  int copy = 1;
+
+  boolean payment = true;
+  boolean corrects;
+
+  /** In a file with no ids: whether it is another transfer than any equal one that is saved. */
+  boolean again;
+
+  byte[] bytes = new byte[0];
+
+  /** Where each account's bank is, and its id then follows. */
+  int payerAt;
+
+  int payeeAt;
+
+  static void writeVoid(ByteWriter out) {
+    out.writeByte(VOID);
+  }
+
+  /** Writes all that comes before the accounts. */
+  void writeHead(ByteWriter out, boolean named) {
+    out.writeByte(role.code | (day == Bins.UNDATED ? 0 : DATED) | (named ? NAMED : 0));
+    if (day != Bins.UNDATED) out.writeSignedVarLong(day);
+    if (!named) return;
+    int marks =
+        (version == Facts.NO_VERSION ? 0 : VERSIONED)
+            | (written == 0 ? 0 : CONVERTED)
+            | (copy == 1 ? 0 : COPIED)
+            | (payment ? 0 : NO_PAYMENT)
+            | (corrects ? CORRECTS : 0)
+            | (again ? AGAIN : 0);
+    out.writeByte(marks).writeInt(high).writeLong(low);
+    if ((marks & VERSIONED) != 0) out.writeVarLong(version);
+    if ((marks & CONVERTED) != 0) out.writeInt(written);
+    if ((marks & COPIED) != 0) out.writeVarInt(copy);
+  }
+
+  static void writeAccount(ByteWriter out, int bank, byte[] id, int from, int to, boolean kept) {
+    if (kept) {
+      out.writeByte(to - from + 1).writeByte(bank).writeRaw(id, from, to);
+    } else {
+      out.writeByte(1 + Integer.BYTES).writeByte(bank).writeInt(Books.payerTag(id, from, to));
+    }
+  }
+
+  /** Takes the next row from {@code in}, which reads {@code rows}. */
+  Transfer read(byte[] rows, ByteReader in, int rowIndex) {
+    bytes = rows;
+    index = rowIndex;
+    int flags = in.readByte();
+    isVoid = flags == VOID;
+    if (isVoid) return this;
+    role = Role.of(flags);
+    day = (flags & DATED) == 0 ? Bins.UNDATED : (int) in.readSignedVarLong();
+    int marks = 0;
+    if ((flags & NAMED) != 0) {
+      marks = in.readByte();
+      high = in.readInt();
+      low = in.readLong();
+    }
+    version = (marks & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
+    written = (marks & CONVERTED) == 0 ? 0 : in.readInt();
+    copy = (marks & COPIED) == 0 ? 1 : in.readVarInt();
+    payment = (marks & NO_PAYMENT) == 0;
+    corrects = (marks & CORRECTS) != 0;
+    again = (marks & AGAIN) != 0;
+    payerAt = skipAccount(in);
+    payeeAt = skipAccount(in);
+    amount.read(in);
+    return this;
+  }
+
+  private static int skipAccount(ByteReader in) {
+    int length = in.readByte();
+    int at = in.position();
+    in.skip(length);
+    return at;
+  }
+
+  /** Where the account at {@code at} ends. */
+  int end(int at) {
+    return at + (bytes[at - 1] & 0xff);
+  }
+
+  int bank(int at) {
+    return bytes[at] & 0xff;
+  }
+
+  /** The bank that is not this one, or this one's if both ends are here. */
+  int otherBank() {
+    return bank(role.knowsPayer() ? payeeAt : payerAt);
+  }
+
+  int payerTag() {
+    return tag(payerAt, role.knowsPayer());
+  }
+
+  int payeeTag() {
+    return tag(payeeAt, role.knowsPayee());
+  }
+
+  private int tag(int at, boolean kept) {
+    return kept ? Books.payerTag(bytes, at + 1, end(at)) : (int) Packed.INTS.get(bytes, at + 1);
+  }
+}
