@@ -1,159 +1,250 @@
 package org.crosscut.ledger;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.ledger.store.ByteHash;
+import org.crosscut.ledger.Bins.Bin;
+import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Scratch;
+import org.crosscut.ledger.store.Tally;
 import org.jspecify.annotations.Nullable;
 
-/** The graph half of a ledger's state. For now it keeps no sums by bin. */
+/**
+ * The graph half of a ledger's state: its accounts, their sums by {@linkplain Bins bin}, and the
+ * cuts that rounds hold. The log's apply thread makes every call that changes it.
+ *
+ * <p>A row is taken out again by a {@code remove} method with the same arguments that added it. Its
+ * negative would be a reversal, which is a row too. Nothing changes in a bin that is erased. Its
+ * part of a checkpoint:
+ *
+ * <pre>
+ * Books = Roster Ages Bins Window Store Dictionary count:varint Cut{count}
+ * </pre>
+ */
 public final class Books implements AutoCloseable {
-  private final Scratch scratch;
-  private final Dictionary accounts = new Dictionary(Integer.MAX_VALUE);
+  /** As a payer's tag, it says that converted data did not know the payer. */
+  public static final int UNKNOWN_PAYER = 0;
+
+  /** The heap holds about as many bytes of the newest ids' hashes as of a few memtables. */
+  private static final int RECENT_IDS_A_ROW = 4;
+
+  /**
+   * Where the clocks and the window of converted data stood.
+   *
+   * @param ages as {@link Ages} writes them
+   * @param dates as {@link Dates} writes them
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Past(
+      byte[] ages,
+      byte[] dates,
+      boolean daily,
+      long erasedBefore,
+      long publishedPosition,
+      long datedUpTo) {}
+
+  private final Members members;
   private final Ages ages = new Ages();
-  private final Window window = new Window(ages);
+  private final Bins bins = new Bins();
+  private final Window window = new Window(ages, bins);
+  private final Dictionary dictionary;
   private final PairStore pairs;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
-  private final IntArrayList days = new IntArrayList();
-  private final LongArrayList logged = new LongArrayList();
-  private long position;
-  private long dateMillis;
+  private final Decimal negative = new Decimal();
 
   public Books(List<String> banks, int bank, Scratch scratch, int memtableRows) {
-    this.scratch = scratch;
+    members = new Members(banks, bank);
+    dictionary = new Dictionary(scratch, RECENT_IDS_A_ROW * memtableRows);
     pairs = new PairStore(scratch, memtableRows);
   }
 
-  /** What stands for a payer's id in its mirrors. */
+  /** What stands for a payer's id in its mirrors. The payer's bank can compute it too. */
   public static int payerTag(byte[] id, int from, int to) {
-    int tag = (int) ByteHash.of(0, id, from, to);
-    return tag == 0 ? 1 : tag;
+    return Mirrors.tag(id, from, to);
   }
 
-  public void age(long at, Stamp stamp) {
-    ages.apply(at, stamp);
+  /** Takes in the time that an entry proves. This comes before the entry's other effects. */
+  public void age(long position, Stamp stamp) {
+    ages.apply(position, stamp);
   }
 
   Ages ages() {
     return ages;
   }
 
-  public int bin(long at, Stamp stamp, int day) {
-    position = at;
-    dateMillis = stamp.dateMillis();
-    if (window.add(at, dateMillis, 0, BigDecimal.ZERO, false)) {
-      pairs.startEpoch(at);
-    }
-    if (!days.contains(day)) {
-      days.add(day);
-      logged.add(at);
-    }
-    logged.set(days.indexOf(day), at);
-    return days.indexOf(day);
+  /**
+   * The bin for an entry's rows of one day. Every entry that adds rows must ask.
+   *
+   * @param day since 1970, or {@link Bins#UNDATED}
+   */
+  public int bin(long position, Stamp stamp, int day) {
+    return window.open(position, stamp.dateMillis(), day).number;
   }
 
+  /** How many there are, erased ones included. */
   public int bins() {
-    return days.size();
+    return bins.size();
   }
 
   public int day(int bin) {
-    return days.getInt(bin);
+    return bins.get(bin).day;
   }
 
   public boolean isErased(int bin) {
-    return lastPosition(bin) < window.erasedBefore();
+    return bins.get(bin).erased;
   }
 
+  /** A position before which none of the bin's rows was logged. */
+  public long firstPosition(int bin) {
+    return window.epochOf(bins.get(bin)).first();
+  }
+
+  /** A position by which all the bin's rows had been logged. */
+  public long lastPosition(int bin) {
+    return window.epochOf(bins.get(bin)).last();
+  }
+
+  /** All undated rows before this position are erased. */
   public long erasedBefore() {
     return window.erasedBefore();
   }
 
-  public java.util.function.Supplier<boolean[]> paid(int[] payers, int[] payees) {
-    return () -> new boolean[Math.min(payers.length, payees.length)];
-  }
-
-  public long lastPosition(int bin) {
-    return logged.getLong(bin);
-  }
-
+  /**
+   * Each account's number, new ones in order. Record i is a bank's number in one byte and then an
+   * id, from {@code ranges[2 * i]} to {@code ranges[2 * i + 1]}.
+   */
   public int[] intern(byte[] records, int[] ranges, int count) {
-    return accounts.internAll(records, ranges, count);
+    return dictionary.intern(records, ranges, count);
   }
 
+  /** The same, with -1 for an unknown account. Any thread may ask. */
   public int[] find(byte[] records, int[] ranges, int count) {
-    int[] ids = new int[count];
-    Arrays.setAll(
-        ids,
-        i ->
-            accounts.find(
-                Arrays.copyOfRange(records, ranges[2 * i], ranges[2 * i + 1]), accounts.size()));
-    return ids;
+    return dictionary.find(records, ranges, count, dictionary.size());
   }
 
+  /** What was interned for an account. */
+  public byte[] record(int account) {
+    return dictionary.get(account);
+  }
+
+  /** Those known by now. Any thread may ask. */
   public Accounts accounts() {
-    return new Accounts(spellings(), accounts.size());
+    return new Accounts(dictionary, dictionary.size());
   }
 
-  private Spellings spellings() {
-    return new Spellings(accounts, org.crosscut.ledger.rows.Ids.CANONICAL);
-  }
-
+  /** Adds to a pair's sum. {@link #count} is apart, as it can serve many rows at once. */
   public void addOwned(int bin, int payer, int payee, Decimal amount) {
-    Shards.addOwned(pairs, payer, payee, amount);
+    window.owns(bins.get(bin));
+    addOwnedSum(bin, payer, payee, amount, Tally.ofRow(amount));
   }
 
   public void removeOwned(int bin, int payer, int payee, Decimal amount) {
-    addOwned(bin, payer, payee, new Decimal().set(amount.toBigDecimal().negate()));
+    addOwnedSum(bin, payer, payee, negative.setToNegativeOf(amount), -Tally.ofRow(amount));
   }
 
-  public void addMirror(int bin, int payerBank, int payerTag, int payee, Decimal amount) {
-    Shards.addMirror(pairs, payerBank, payerTag & 0x7fffff, payee, amount);
-  }
-
-  public void removeMirror(int bin, int payerBank, int payerTag, int payee, Decimal amount) {
-    addMirror(bin, payerBank, payerTag, payee, new Decimal().set(amount.toBigDecimal().negate()));
-  }
-
-  public void addOutside(int bin, int account, boolean incoming, Decimal amount) {}
-
-  public void removeOutside(int bin, int account, boolean incoming, Decimal amount) {}
-
-  public void count(int bin, long transfers, BigDecimal amount) {
-    window.add(position, dateMillis, transfers, amount, false);
-  }
-
-  public void cut(
-      long round, long at, Stamp stamp, int windowDays, Clocks clocks, List<PeerTotals> totals) {
-    if (!cuts.containsKey(round)) {
-      Window.View view = window.cut(round, at, stamp, windowDays, clocks);
-      pairs.keepEpochs(window.epochIds());
-      pairs.pin(round, view.start());
-      Cut.Header header =
-          new Cut.Header(round, at, view.start(), view.transfers(), view.amount(), totals);
-      cuts.put(round, new Cut(header, accounts(), pairs));
+  /** Adds many rows at once, with their {@link Tally}, and leaves the bin's age as it is. */
+  public void addOwnedSum(int bin, int payer, int payee, Decimal sum, long tally) {
+    if (payer != payee) {
+      add(bin, Shards.partition(Shards.OWNED, payer), Shards.key(payer, payee), sum, tally);
     }
   }
 
+  public void addMirror(int bin, int payerBank, int payerTag, int payee, Decimal amount) {
+    addMirrorSum(bin, payerBank, payerTag, payee, amount, Tally.ofRow(amount));
+  }
+
+  public void removeMirror(int bin, int payerBank, int payerTag, int payee, Decimal amount) {
+    addMirrorSum(
+        bin, payerBank, payerTag, payee, negative.setToNegativeOf(amount), -Tally.ofRow(amount));
+  }
+
+  public void addMirrorSum(
+      int bin, int payerBank, int payerTag, int payee, Decimal sum, long tally) {
+    long key = Mirrors.key(payerBank, payee / Snapshot.SHARDS, payerTag);
+    add(bin, Shards.partition(Shards.MIRRORS, payee), key, sum, tally);
+  }
+
+  /** Adds to an own account's total with banks that are not members. */
+  public void addOutside(int bin, int account, boolean incoming, Decimal amount) {
+    addOutsideSum(bin, account, incoming, amount, Tally.ofRow(amount));
+  }
+
+  public void removeOutside(int bin, int account, boolean incoming, Decimal amount) {
+    addOutsideSum(bin, account, incoming, negative.setToNegativeOf(amount), -Tally.ofRow(amount));
+  }
+
+  private void addOutsideSum(int bin, int account, boolean incoming, Decimal sum, long tally) {
+    long key = Shards.outsideKey(account, incoming);
+    add(bin, Shards.partition(Shards.OUTSIDE, account), key, sum, tally);
+  }
+
+  private void add(int number, int partition, long key, Decimal sum, long tally) {
+    Bin bin = bins.get(number);
+    if (!bin.erased) {
+      pairs.add(window.shelfOf(bin), partition, key, number, sum, tally);
+    }
+  }
+
+  /** Counts owned rows into a bin or, if negative, out of it. */
+  public void count(int bin, long transfers, BigDecimal amount) {
+    Bin counted = bins.get(bin);
+    if (!counted.erased) {
+      counted.transfers += transfers;
+      counted.amount = counted.amount.add(amount);
+    }
+  }
+
+  /**
+   * A search, for any thread, of which pairs have a positive sum in the bins that are not erased.
+   * An account of -1 has none.
+   */
+  public Supplier<boolean[]> paid(int[] payers, int[] payees) {
+    pairs.compact();
+    return () -> Shards.paid(pairs, payers, payees);
+  }
+
+  /**
+   * Holds the present state as the round's snapshot, unless the round has one, and erases and folds
+   * what is due.
+   *
+   * @param windowDays 0 for no window
+   */
+  public void cut(
+      long round,
+      long position,
+      Stamp stamp,
+      int windowDays,
+      Clocks clocks,
+      List<PeerTotals> totals) {
+    if (!cuts.containsKey(round)) {
+      Window.View view = window.cut(round, position, stamp, windowDays, clocks);
+      pairs.keep(bins.storage(), window.lastJoined());
+      pairs.pin(round, view.bins());
+      cuts.put(round, new Cut(round, position, view, totals, accounts(), pairs));
+    }
+  }
+
+  /** Any thread may ask. */
   public @Nullable Snapshot snapshot(long round) {
     return cuts.get(round);
   }
 
+  /** What brings a {@link ShardCopy} near the end of the log. Any thread may ask. */
   public byte[] news(int partition, long[] segments) {
-    return ShardCopy.encodeNews(pairs.currentRuns(partition, ShardCopy.isAmong(segments)));
+    return ShardCopy.encodeNews(
+        BinMap.NONE, pairs.currentRuns(partition, ShardCopy.isAmong(segments)));
   }
 
+  /** In ascending order. Any thread may ask. */
   public List<Long> heldRounds() {
     return List.copyOf(cuts.keySet());
   }
@@ -164,39 +255,62 @@ public final class Books implements AutoCloseable {
     }
   }
 
+  /** The undated rows up to the round's cut may now expire. Says whether its date was checked. */
   public boolean published(long round) {
     return window.published(round);
   }
 
+  /** Hands the newest rows to the background threads, and says whether they have nothing to do. */
   public boolean compact() {
-    return pairs.compact();
+    return pairs.compact() && dictionary.isTidy();
   }
 
+  /** Begins new books where converted data stood. Its epochs follow, oldest first. */
+  public void resume(Past past) {
+    ages.read(new ByteReader(past.ages()));
+    window.resume(past);
+  }
+
+  /** Adds an epoch of converted data, and returns its undated bin. */
+  public int resume(Epoch epoch) {
+    return window.open(epoch, Bins.UNDATED).number;
+  }
+
+  /** Links files into the folder. A failure leaves the books as they were. */
   public void checkpoint(Path folder, ByteWriter manifest) throws IOException {
-    window.write(manifest);
+    members.write(manifest);
     ages.write(manifest);
-    manifest.writeInts(days.toIntArray()).writeLongs(logged.toLongArray());
-    accounts.checkpoint(scratch, folder, manifest);
+    bins.write(manifest);
+    window.write(manifest);
     pairs.checkpoint(folder, manifest);
+    dictionary.checkpoint(folder, manifest);
     manifest.writeVarInt(cuts.size());
     cuts.values().forEach(cut -> cut.write(manifest));
   }
 
+  /** Fills new books from a checkpoint. Of most files it reads only the footer. */
   public void restore(Path folder, ByteReader manifest) throws IOException {
-    window.read(manifest, 6);
+    Members saved = Members.read(manifest);
+    if (!saved.equals(members)) {
+      throw new IllegalArgumentException(
+          "this node is configured as " + members + ", but its data belongs to " + saved);
+    }
     ages.read(manifest);
-    days.addElements(0, manifest.readInts());
-    logged.addElements(0, manifest.readLongs());
-    accounts.restore(scratch, folder, manifest);
+    bins.read(manifest);
+    window.read(manifest);
     pairs.restore(folder, manifest);
+    dictionary.restore(folder, manifest);
     for (int left = manifest.readVarInt(); left > 0; left--) {
-      Cut cut = Cut.read(manifest, _ -> spellings(), pairs);
+      Cut cut = Cut.read(manifest, dictionary, pairs);
       cuts.put(cut.round(), cut);
     }
+    pairs.keep(bins.storage(), window.lastJoined());
   }
 
+  /** Deletes no file. */
   @Override
   public void close() {
     pairs.close();
+    dictionary.close();
   }
 }

@@ -3,87 +3,102 @@ package org.crosscut.ledger;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.Objects;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
+import org.crosscut.ledger.store.Sums;
 
 /**
- * A snapshot whose pairs the store has pinned under its round's number. In a checkpoint:
+ * A snapshot whose sums the store has pinned under its round's number. In a checkpoint:
  *
  * <pre>
- * Cut = round:varint position:varint windowStart:varint transfers:varint amount:Decimal
- *       totals:List accounts:varint
+ * Cut = round:varint position:varint windowStart:varint firstDay:zigzag transfers:zigzag
+ *       amount:Decimal BinMap totals:List accounts:varint
  * </pre>
  */
 final class Cut implements Snapshot {
-  /** What a cut says about itself. */
-  record Header(
-      long round,
-      long position,
-      long windowStart,
-      long transfers,
-      BigDecimal amount,
-      List<PeerTotals> totals) {}
-
-  private final Header header;
+  private final long round;
+  private final long position;
+  private final Window.View view;
+  private final List<PeerTotals> totals;
   private final Accounts accounts;
   private final PairStore pairs;
   private long pairsEstimate = -1;
 
-  Cut(Header header, Accounts accounts, PairStore pairs) {
-    this.header = header;
+  Cut(
+      long round,
+      long position,
+      Window.View view,
+      List<PeerTotals> totals,
+      Accounts accounts,
+      PairStore pairs) {
+    this.round = round;
+    this.position = position;
+    this.view = view;
+    this.totals = totals;
     this.accounts = accounts;
     this.pairs = pairs;
   }
 
-  static Cut read(ByteReader in, LongFunction<Spellings> namesAt, PairStore pairs) {
-    Header header =
-        new Header(
+  static Cut read(ByteReader in, Dictionary dictionary, PairStore pairs) {
+    return new Cut(
+        in.readVarLong(),
+        in.readVarLong(),
+        new Window.View(
             in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
+            (int) in.readSignedVarLong(),
+            in.readSignedVarLong(),
             Decimal.readValue(in),
-            PeerTotals.read(in));
-    return new Cut(header, new Accounts(namesAt.apply(header.position()), in.readVarInt()), pairs);
+            BinMap.read(in)),
+        PeerTotals.read(in),
+        new Accounts(dictionary, in.readVarInt()),
+        pairs);
   }
 
   void write(ByteWriter out) {
-    out.writeVarLong(round()).writeVarLong(position()).writeVarLong(windowStart());
-    Decimal.writeValue(out.writeVarLong(transfers()), amount());
-    PeerTotals.write(totals(), out);
+    out.writeVarLong(round).writeVarLong(position).writeVarLong(windowStart());
+    out.writeSignedVarLong(firstDay()).writeSignedVarLong(transfers());
+    Decimal.writeValue(out, amount());
+    PeerTotals.write(totals, view.bins().write(out));
     out.writeVarInt(accounts.size());
   }
 
   long round() {
-    return header.round();
+    return round;
   }
 
   @Override
   public long position() {
-    return header.position();
+    return position;
   }
 
   @Override
   public long windowStart() {
-    return header.windowStart();
+    return view.start();
+  }
+
+  @Override
+  public int firstDay() {
+    return view.firstDay();
   }
 
   @Override
   public long transfers() {
-    return header.transfers();
+    return view.transfers();
   }
 
   @Override
   public BigDecimal amount() {
-    return header.amount();
+    return view.amount();
   }
 
   @Override
   public List<PeerTotals> totals() {
-    return header.totals();
+    return totals;
   }
 
   @Override
@@ -94,33 +109,48 @@ final class Cut implements Snapshot {
   @Override
   public synchronized long pairs() {
     if (pairsEstimate < 0) {
-      pairsEstimate = Math.min(transfers(), Shards.estimatePairs(pairs, round(), accounts.size()));
+      pairsEstimate = Math.min(transfers(), Shards.estimatePairs(this::owned, accounts.size()));
     }
     return pairsEstimate;
   }
 
   @Override
   public BitSet someVertices() {
-    return Shards.someEnds(pairs, round());
+    return Shards.someEnds(this::owned);
   }
 
   @Override
   public byte[] shard(int shard) {
-    return Shards.encode(pairs, round(), shard);
+    return read(Shards.OWNED, shard).encode();
   }
 
   @Override
   public byte[] mirrors(int shard) {
-    return Shards.encodeMirrors(pairs, round(), shard);
+    return read(Shards.MIRRORS, shard).encode();
+  }
+
+  @Override
+  public byte[] outside(int shard) {
+    return read(Shards.OUTSIDE, shard).encode();
   }
 
   @Override
   public byte[] news(int partition, long[] segments) {
-    return ShardCopy.encodeNews(pairs.runs(round(), partition, ShardCopy.isAmong(segments)));
+    return ShardCopy.encodeNews(
+        view.bins(), pairs.runs(round, partition, ShardCopy.isAmong(segments)));
   }
 
   @Override
   public byte[] namePage(int page) {
     return accounts.page(page);
+  }
+
+  private Sums owned(int shard) {
+    return read(Shards.OWNED, shard).sums();
+  }
+
+  private Shard read(int kind, int shard) {
+    int partition = Shards.partition(kind, Objects.checkIndex(shard, SHARDS));
+    return new Shard(shard, view.bins(), pairs.runs(round, partition));
   }
 }

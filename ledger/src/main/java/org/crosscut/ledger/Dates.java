@@ -91,11 +91,6 @@ final class Dates {
     last = reading;
   }
 
-  /** The position of the last published cut with a reading, or 0. */
-  long checkedUpTo() {
-    return last == null ? 0 : last.position;
-  }
-
   void write(ByteWriter out) {
     Reading.write(last, out);
   }

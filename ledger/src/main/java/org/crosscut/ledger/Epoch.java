@@ -1,74 +1,53 @@
 package org.crosscut.ledger;
 
-import java.math.BigDecimal;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.ledger.store.Decimal;
 
 /**
- * A stretch of the log that leaves the {@link Window} whole.
+ * A day of logging: the batches from one position of the log to another.
  *
  * <pre>
- * Epoch = first:varint last:varint lastMillis:zigzag transfers:varint amount:Decimal
- *         dated:varint datedMillis:zigzag                    not before version 5
+ * Epoch = first:varint last:varint lastMillis:zigzag ownsRows:u8 dated:varint datedMillis:zigzag
  * </pre>
  *
  * @param lastMillis the latest date of its batches, which says when the next epoch begins
- * @param dated the position that gives it its age: of its last own transfers, if it has any
+ * @param dated the position that gives it its age: of its last owned rows, if it has any
  * @param datedMillis the date there, and once that has been checked the time by {@link Dates}
  */
-record Epoch(
-    long first,
-    long last,
-    long lastMillis,
-    long transfers,
-    BigDecimal amount,
-    long dated,
-    long datedMillis) {
+public record Epoch(
+    long first, long last, long lastMillis, boolean ownsRows, long dated, long datedMillis) {
 
-  static Epoch of(long position, long dateMillis, long transfers, BigDecimal amount) {
-    return new Epoch(position, position, dateMillis, transfers, amount, position, dateMillis);
+  static Epoch of(long position, long dateMillis) {
+    return new Epoch(position, position, dateMillis, false, position, dateMillis);
   }
 
-  Epoch join(Epoch later) {
-    Epoch dating = later.transfers > 0 || transfers == 0 ? later : this;
-    return new Epoch(
-        first,
-        later.last,
-        Math.max(lastMillis, later.lastMillis),
-        transfers + later.transfers,
-        amount.add(later.amount),
-        dating.dated,
-        dating.datedMillis);
+  Epoch with(long position, long dateMillis) {
+    Epoch longer =
+        new Epoch(first, position, Math.max(lastMillis, dateMillis), ownsRows, dated, datedMillis);
+    return ownsRows ? longer : longer.datedAt(position, dateMillis);
   }
 
-  /** As releases before 0.4 joined them, when mirrors too gave an epoch its age. */
-  Epoch joinAsBefore(Epoch later) {
-    Epoch both = join(later);
-    return both.datedAt(both.last, both.lastMillis);
+  /** Its last batch, of this date, has owned rows. */
+  Epoch owning(long dateMillis) {
+    return new Epoch(first, last, lastMillis, true, last, dateMillis);
   }
 
   Epoch datedAt(long position, long millis) {
-    return new Epoch(first, last, lastMillis, transfers, amount, position, millis);
+    return new Epoch(first, last, lastMillis, ownsRows, position, millis);
   }
 
   void write(ByteWriter out) {
     out.writeVarLong(first).writeVarLong(last).writeSignedVarLong(lastMillis);
-    Decimal.writeValue(out.writeVarLong(transfers), amount);
-    out.writeVarLong(dated).writeSignedVarLong(datedMillis);
+    out.writeBoolean(ownsRows).writeVarLong(dated).writeSignedVarLong(datedMillis);
   }
 
-  static Epoch read(ByteReader in, int version) {
-    long first = in.readVarLong();
-    long last = in.readVarLong();
-    long lastMillis = in.readSignedVarLong();
+  static Epoch read(ByteReader in) {
     return new Epoch(
-        first,
-        last,
-        lastMillis,
         in.readVarLong(),
-        Decimal.readValue(in),
-        version < 5 ? last : in.readVarLong(),
-        version < 5 ? lastMillis : in.readSignedVarLong());
+        in.readVarLong(),
+        in.readSignedVarLong(),
+        in.readBoolean(),
+        in.readVarLong(),
+        in.readSignedVarLong());
   }
 }

@@ -47,7 +47,7 @@ public final class Ledger implements AutoCloseable {
     this.scratchFolder = folder.resolve("ledger-scratch");
     this.members = new Members(banks, bank);
     this.memtableRows = memtableRows;
-    this.state = emptyState();
+    this.state = new LedgerState(members, newScratch(), memtableRows);
   }
 
   /** The stamp for an entry or a cut that this node is about to log. */
@@ -244,20 +244,25 @@ public final class Ledger implements AutoCloseable {
 
   /** Replaces all state by a checkpoint's; null means empty. */
   public synchronized void restore(@Nullable Path folder) {
-    state.close();
-    LedgerState restored = emptyState();
     try {
-      if (folder != null) {
-        restored.restore(folder);
+      Scratch scratch = newScratch();
+      LedgerState restored = new LedgerState(members, scratch, memtableRows);
+      try {
+        if (folder != null) {
+          restored.restore(folder);
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        restored.close();
+        scratch.delete();
+        throw e;
       }
+      LedgerState replaced = state;
       state = restored;
       stamper.applied(state.books.ages().provenUpTo(), state.books.ages().provenUpTo());
+      replaced.close();
+      scratch.deleteOthers();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore the ledger from " + folder, e);
-    } finally {
-      if (state != restored) {
-        restored.close();
-      }
     }
   }
 
@@ -280,12 +285,9 @@ public final class Ledger implements AutoCloseable {
     stamper.applied(position, state.books.ages().provenUpTo());
   }
 
-  private LedgerState emptyState() {
+  private Scratch newScratch() {
     try {
-      return new LedgerState(
-          members,
-          new Scratch(scratchFolder).reportingTo(damage -> onDamage.accept(damage)),
-          memtableRows);
+      return new Scratch(scratchFolder).reportingTo(damage -> onDamage.accept(damage));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot prepare " + scratchFolder, e);
     }

@@ -1,11 +1,22 @@
 package org.crosscut.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.FormatException;
 
-/** The consortium's banks in their configured order, and the number of this one. */
+/**
+ * The consortium's banks by their permanent numbers, and the number of this one. Stored rows name a
+ * bank by its number, in an unsigned byte, and nothing stored depends on how many there are.
+ *
+ * <pre>
+ * Roster = self:u8 count:varint (number:u8 name:string){count}
+ * </pre>
+ */
 record Members(List<String> names, int self) {
-  private static final int MAX_BANKS = 64;
+  static final int MAX_BANKS = 256;
 
   Members {
     if (names.size() > MAX_BANKS) {
@@ -15,7 +26,27 @@ record Members(List<String> names, int self) {
     names = List.copyOf(names);
   }
 
-  /** Stored in checkpoints: rows name banks by number, so the order must never change. */
+  void write(ByteWriter out) {
+    out.writeByte(self).writeVarInt(names.size());
+    for (int number = 0; number < names.size(); number++) {
+      out.writeByte(number).writeString(names.get(number));
+    }
+  }
+
+  static Members read(ByteReader in) {
+    int self = in.readByte();
+    List<String> names = new ArrayList<>();
+    for (int left = in.readVarInt(); left > 0; left--) {
+      int number = in.readByte();
+      if (number != names.size()) {
+        throw new FormatException(
+            "expected bank " + names.size() + " in the roster, found " + number);
+      }
+      names.add(in.readString());
+    }
+    return new Members(names, self);
+  }
+
   @Override
   public String toString() {
     return names.get(self) + " of " + names;

@@ -10,6 +10,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.SegmentRun;
 
 /**
@@ -17,16 +18,18 @@ import org.crosscut.ledger.store.SegmentRun;
  * segments, so a voter need only list those that it has, and send the runs that the copy lacks:
  *
  * <pre>
- * News = Envelope("crosscut.news", 1, (segment:u64 isSent:u8 [run:bytes])*)
+ * News = Envelope("crosscut.news", 2, BinMap (segment:u64 isSent:u8 [run:bytes])*)
  * </pre>
  *
  * <p>Every list is complete, so a copy that is old, or from another voter, costs only bytes.
  */
 public final class ShardCopy {
   private static final String FORMAT = "crosscut.news";
+  private static final int VERSION = 2;
 
   private final int partition;
   private final Long2ObjectMap<byte[]> runs = new Long2ObjectLinkedOpenHashMap<>();
+  private BinMap bins = BinMap.NONE;
 
   /**
    * An empty one. A partition is a shard's number, plus {@link Snapshot#SHARDS} for its mirrors.
@@ -39,8 +42,9 @@ public final class ShardCopy {
     return new LongOpenHashSet(segments)::contains;
   }
 
-  static byte[] encodeNews(List<SegmentRun> runs) {
+  static byte[] encodeNews(BinMap bins, List<SegmentRun> runs) {
     List<byte[]> parts = new ArrayList<>();
+    parts.add(bins.write(new ByteWriter()).toArray());
     for (SegmentRun run : runs) {
       byte[] bytes = run.bytes();
       ByteWriter head = new ByteWriter().writeLong(run.segment()).writeBoolean(bytes != null);
@@ -50,7 +54,7 @@ public final class ShardCopy {
         parts.addAll(List.of(head.writeVarInt(bytes.length).toArray(), bytes));
       }
     }
-    return Envelope.seal(FORMAT, 1, parts.toArray(byte[][]::new));
+    return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
   }
 
   public int partition() {
@@ -69,7 +73,9 @@ public final class ShardCopy {
   /** The copy of what the voter had when it gave the news. */
   public ShardCopy after(byte[] news) {
     ShardCopy next = new ShardCopy(partition);
-    for (ByteReader in = Envelope.read(FORMAT, 1, news); in.remaining() > 0; ) {
+    ByteReader in = Envelope.read(FORMAT, VERSION, news);
+    next.bins = BinMap.read(in);
+    while (in.remaining() > 0) {
       long segment = in.readLong();
       byte[] run = in.readBoolean() ? in.readBytes() : runs.get(segment);
       if (run == null) {
@@ -80,8 +86,8 @@ public final class ShardCopy {
     return next;
   }
 
-  /** As {@link Snapshot#shard} or {@link Snapshot#mirrors} gives it. */
+  /** After a cut's news, as {@link Snapshot#shard} or {@link Snapshot#mirrors} gives it. */
   public byte[] encode() {
-    return Shards.encode(partition % Snapshot.SHARDS, List.copyOf(runs.values()));
+    return new Shard(partition % Snapshot.SHARDS, bins, List.copyOf(runs.values())).encode();
   }
 }

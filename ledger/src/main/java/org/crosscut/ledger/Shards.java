@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,35 +9,32 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
-import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Envelope;
-import org.crosscut.base.codec.Segments;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.PairStore;
-import org.crosscut.ledger.store.Rekeying;
 import org.crosscut.ledger.store.Run;
 import org.crosscut.ledger.store.RunIndex;
 import org.crosscut.ledger.store.Sums;
 
 /**
- * How pairs are divided, and one division on its way from a voter to a worker. Version 1:
- *
- * <pre>
- * Shard = Envelope(shard:varint run:bytes*)    the worker adds the runs up
- * </pre>
- *
- * <p>With S shards, an owned pair lies in partition payer % S of the store under the key (payer /
- * S, payee). {@link Mirrors} lie in partition S + payee % S, and travel apart, in the same form.
+ * How sums are divided, and what a round reads from each {@link Shard}. With S shards, an own
+ * account's sums lie in shard account % S, at the <em>line</em> account / S. Each shard has three
+ * partitions of the store: the pairs that its accounts pay, under the key (line, payee); the {@link
+ * Mirrors} of what they are paid; and their totals with non-members, under 2 × line for what they
+ * paid and the next key for what they received.
  */
 public final class Shards {
-  private static final String FORMAT = "crosscut.shard";
-  private static final int VERSION = 1;
+  static final int OWNED = 0;
+  static final int MIRRORS = 1;
+  static final int OUTSIDE = 2;
+
   private static final int COUNT = Snapshot.SHARDS;
 
   /** Read in some milliseconds. The bound on traffic for their ends lets a round wait for long. */
@@ -44,20 +42,38 @@ public final class Shards {
 
   private Shards() {}
 
+  static int partition(int kind, int account) {
+    return kind * COUNT + account % COUNT;
+  }
+
+  static long key(int payer, int payee) {
+    return Run.key(payer / COUNT, payee);
+  }
+
+  static long outsideKey(int account, boolean incoming) {
+    return 2L * (account / COUNT) + (incoming ? 1 : 0);
+  }
+
   /** The shard's pairs with a positive sum, from payer to payee, in ascending order of both. */
   public static EdgeList decode(byte[] bytes, Weighting weighting) {
-    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-    int shard = in.readVarInt();
-    Sums sums = new Sums(Segments.read(in));
-    EdgeList edges = new EdgeList(sums.sizeBound());
+    Shard shard = Shard.decode(bytes);
+    Sums sums = shard.sums();
+    EdgeList edges = new EdgeList(sums.mostKeysInARun());
     while (sums.next()) {
       if (sums.amount().signum() > 0) {
-        int payer = Run.major(sums.key()) * COUNT + shard;
         edges.add(
-            payer, Run.minor(sums.key()), weighting.of(sums.amount().doubleValue(), sums.count()));
+            shard.account(Run.major(sums.key())),
+            Run.minor(sums.key()),
+            weighting.of(sums.amount().doubleValue(), sums.count()));
       }
     }
-    return edges;
+    return edges.size() == edges.from().length ? edges : edges.trimmed();
+  }
+
+  /** A shard of any kind with its days added up, for a reader that holds it for long. */
+  public static byte[] totals(byte[] bytes) {
+    Shard shard = Shard.decode(bytes);
+    return new Shard(shard.number(), BinMap.NONE, List.of(shard.sums().toTotals())).encode();
   }
 
   /** Hears of a bank that, by its mirrors, pays an account. */
@@ -67,13 +83,12 @@ public final class Shards {
 
   /** Visits a shard's payees with each bank whose mirrors to them have a positive sum. */
   public static void decodeMirrors(byte[] bytes, MirrorVisitor visitor) {
-    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-    int shard = in.readVarInt();
+    Shard shard = Shard.decode(bytes);
     Decimal sum = new Decimal();
-    for (Mirrors mirrors = new Mirrors(Segments.read(in)); mirrors.next(); ) {
+    for (Mirrors mirrors = new Mirrors(shard.sums()); mirrors.next(); ) {
       mirrors.addAll(sum.set(0, 0));
       if (sum.signum() > 0) {
-        visitor.visit(mirrors.bank(), mirrors.line() * COUNT + shard);
+        visitor.visit(mirrors.bank(), shard.account(mirrors.line()));
       }
     }
   }
@@ -90,15 +105,20 @@ public final class Shards {
    */
   public record Received(int account, int bank, Ring.Sum sum, long rows) {}
 
+  /** An own account's totals with banks that are not members. Neither is below zero. */
+  public record Outside(int account, Ring.Sum paid, Ring.Sum received) {}
+
   /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
   public static List<Total> paidBy(byte[] bytes, IntPredicate accounts) {
-    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-    int shard = in.readVarInt();
+    return paidBy(Shard.decode(bytes), accounts);
+  }
+
+  private static List<Total> paidBy(Shard shard, IntPredicate accounts) {
     List<Total> totals = new ArrayList<>();
     int account = -1;
     boolean wanted = false;
-    for (Sums sums = new Sums(Segments.read(in)); sums.next(); ) {
-      int next = Run.major(sums.key()) * COUNT + shard;
+    for (Sums sums = shard.sums(); sums.next(); ) {
+      int next = shard.account(Run.major(sums.key()));
       if (next != account) {
         account = next;
         wanted = accounts.test(account);
@@ -110,27 +130,26 @@ public final class Shards {
     return totals;
   }
 
-  /** A shard that has been read through. */
+  /** A shard that has been read through. It holds each pair once. */
   public static final class Index {
-    private final int shard;
-    private final List<RunIndex> runs;
+    private final int number;
+    private final RunIndex pairs;
 
     public Index(byte[] bytes) {
-      ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-      shard = in.readVarInt();
-      runs = Segments.read(in).stream().map(RunIndex::new).toList();
+      Shard shard = Shard.decode(bytes);
+      number = shard.number();
+      pairs = new RunIndex(shard.sums());
     }
 
     /** Finds at once the pairs that a few accounts pay. */
     public List<Total> paidBy(int[] accounts) {
       int[] lines =
           Arrays.stream(accounts)
-              .filter(a -> a % COUNT == shard)
+              .filter(a -> a % COUNT == number)
               .map(a -> a / COUNT)
               .sorted()
               .toArray();
-      List<byte[]> selected = runs.stream().map(run -> run.select(lines)).toList();
-      return Shards.paidBy(encode(shard, selected), _ -> true);
+      return Shards.paidBy(new Shard(number, BinMap.NONE, List.of(pairs.select(lines))), _ -> true);
     }
 
     /**
@@ -139,7 +158,7 @@ public final class Shards {
      */
     public Map<Integer, Ring.Sum> paidTo(IntPredicate payees) {
       Map<Integer, Ring.Sum> paid = new HashMap<>();
-      for (Sums sums = new Sums(runs.stream().map(RunIndex::whole).toList()); sums.next(); ) {
+      for (Sums sums = new Sums(List.of(pairs.whole()), BinMap.NONE); sums.next(); ) {
         if (payees.test(Run.minor(sums.key()))) {
           BigDecimal amount = sums.amount().toBigDecimal().max(BigDecimal.ZERO);
           paid.merge(Run.minor(sums.key()), new Ring.Sum(amount, sums.count()), Ring.Sum::plus);
@@ -151,12 +170,11 @@ public final class Shards {
 
   /** What some accounts received from each bank, by the shard's mirrors. */
   public static List<Received> mirroredTo(byte[] bytes, IntPredicate accounts) {
-    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-    int shard = in.readVarInt();
+    Shard shard = Shard.decode(bytes);
     List<Received> totals = new ArrayList<>();
     Decimal skipped = new Decimal();
-    for (Mirrors mirrors = new Mirrors(Segments.read(in)); mirrors.next(); ) {
-      int payee = mirrors.line() * COUNT + shard;
+    for (Mirrors mirrors = new Mirrors(shard.sums()); mirrors.next(); ) {
+      int payee = shard.account(mirrors.line());
       if (accounts.test(payee)) {
         Ring.Sum sum = mirrors.received();
         if (sum.amount().signum() > 0)
@@ -168,32 +186,68 @@ public final class Shards {
     return totals;
   }
 
+  /** Of some accounts, in order, those that have any such total in a {@link Snapshot#outside}. */
+  public static List<Outside> outside(byte[] bytes, IntPredicate accounts) {
+    Shard shard = Shard.decode(bytes);
+    List<Outside> totals = new ArrayList<>();
+    for (Sums sums = shard.sums(); sums.next(); ) {
+      int account = shard.account((int) (sums.key() / 2));
+      if (sums.amount().signum() > 0 && accounts.test(account)) {
+        boolean hasPaid = !totals.isEmpty() && totals.getLast().account == account;
+        Ring.Sum paid = hasPaid ? totals.removeLast().paid : Ring.Sum.ZERO;
+        totals.add(
+            sums.key() == outsideKey(account, true)
+                ? new Outside(account, paid, Ring.Sum.of(sums))
+                : new Outside(account, Ring.Sum.of(sums), Ring.Sum.ZERO));
+      }
+    }
+    return totals;
+  }
+
+  /** Which of the pairs have a positive sum now. It reads each shard that has one of the payers. */
+  static boolean[] paid(PairStore pairs, int[] payers, int[] payees) {
+    boolean[] paid = new boolean[payers.length];
+    IntStream.range(0, paid.length)
+        .filter(i -> payers[i] >= 0 && payees[i] >= 0)
+        .boxed()
+        .collect(Collectors.groupingBy(i -> partition(OWNED, payers[i])))
+        .forEach((partition, asked) -> {
+          LongSet unpaid = new LongOpenHashSet();
+          asked.forEach(i -> unpaid.add(key(payers[i], payees[i])));
+          for (Sums sums = pairs.currentSums(partition); sums.next(); ) {
+            if (sums.amount().signum() > 0) unpaid.remove(sums.key());
+          }
+          asked.forEach(i -> paid[i] = !unpaid.contains(key(payers[i], payees[i])));
+        });
+    return paid;
+  }
+
   /**
    * From the median of three shards, since one payer can have most of a shard's pairs. If that
    * leaves accounts with no pair, such payers may have them all, so every shard is counted.
    */
-  static long estimatePairs(PairStore pairs, long pin, int accounts) {
-    List<Long> counts = Parallel.map(3, sample -> countPairs(pairs, pin, sample * COUNT / 3));
+  static long estimatePairs(IntFunction<Sums> owned, int accounts) {
+    List<Long> counts = Parallel.map(3, sample -> countPairs(owned.apply(sample * COUNT / 3)));
     long estimate = COUNT * counts.stream().sorted().toList().get(1);
     return 2 * estimate >= accounts
         ? estimate
-        : Parallel.map(COUNT, shard -> countPairs(pairs, pin, shard)).stream()
+        : Parallel.map(COUNT, shard -> countPairs(owned.apply(shard))).stream()
             .reduce(0L, Long::sum);
   }
 
-  private static long countPairs(PairStore pairs, long pin, int shard) {
+  private static long countPairs(Sums sums) {
     long count = 0;
-    for (Sums sums = new Sums(pairs.runs(pin, shard)); sums.next(); ) {
+    while (sums.next()) {
       count += sums.amount().signum() > 0 ? 1 : 0;
     }
     return count;
   }
 
-  static BitSet someEnds(PairStore pairs, long pin) {
+  static BitSet someEnds(IntFunction<Sums> owned) {
     BitSet ends = new BitSet();
     int left = SOME_PAIRS;
     for (int shard = 0; shard < COUNT && left > 0; shard++) {
-      for (Sums sums = new Sums(pairs.runs(pin, shard)); left > 0 && sums.next(); ) {
+      for (Sums sums = owned.apply(shard); left > 0 && sums.next(); ) {
         if (sums.amount().signum() <= 0) continue;
         ends.set(Run.major(sums.key()) * COUNT + shard);
         ends.set(Run.minor(sums.key()));
@@ -201,51 +255,5 @@ public final class Shards {
       }
     }
     return ends;
-  }
-
-  static byte[] encodeMirrors(PairStore pairs, long pin, int shard) {
-    return encode(shard, pairs.runs(pin, COUNT + Objects.checkIndex(shard, COUNT)));
-  }
-
-  static byte[] encode(PairStore pairs, long pin, int shard) {
-    return encode(shard, pairs.runs(pin, Objects.checkIndex(shard, COUNT)));
-  }
-
-  static byte[] encode(int shard, List<byte[]> runs) {
-    List<byte[]> parts = new ArrayList<>();
-    parts.add(new ByteWriter().writeVarInt(shard).toArray());
-    for (byte[] run : runs) {
-      parts.add(new ByteWriter().writeVarInt(run.length).toArray());
-      parts.add(run);
-    }
-    return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
-  }
-
-  /** Moves each account's sums to the one that it maps to. What it paid that one adds no weight. */
-  static Rekeying.Rule joining(Int2IntMap twins) {
-    return place -> {
-      int major = Run.major(place.key());
-      int minor = Run.minor(place.key());
-      if (place.partition() >= COUNT) {
-        int payee = Mirrors.line(place.key()) * COUNT + place.partition() - COUNT;
-        payee = twins.getOrDefault(payee, payee);
-        return new Rekeying.Place(
-            COUNT + payee % COUNT, Mirrors.withLine(place.key(), payee / COUNT));
-      }
-      int payer = major * COUNT + place.partition();
-      payer = twins.getOrDefault(payer, payer);
-      int payee = twins.getOrDefault(minor, minor);
-      return payer == payee
-          ? null
-          : new Rekeying.Place(payer % COUNT, Run.key(payer / COUNT, payee));
-    };
-  }
-
-  static void addOwned(PairStore pairs, int payer, int payee, Decimal amount) {
-    pairs.add(payer % COUNT, Run.key(payer / COUNT, payee), amount);
-  }
-
-  static void addMirror(PairStore pairs, int payerBank, int payer, int payee, Decimal amount) {
-    pairs.add(COUNT + payee % COUNT, Mirrors.key(payerBank, payee / COUNT, payer), amount);
   }
 }

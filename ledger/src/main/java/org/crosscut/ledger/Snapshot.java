@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * A bank's ledger at one cut. It is the same on every voter and safe for any thread. Once the cut
- * is released, or the ledger restored or closed, reading its pairs throws {@link
+ * is released, or the ledger restored or closed, reading its sums throws {@link
  * org.crosscut.base.Aborted}.
  */
 public interface Snapshot {
@@ -15,10 +15,15 @@ public interface Snapshot {
   /** The cut's place in the log. */
   long position();
 
-  /** The lowest position whose transfers are still in the graph; 0 until some have expired. */
+  /** The lowest position whose undated rows are still in the graph; 0 until some have expired. */
   long windowStart();
 
-  /** The rows that this bank owns, from the window's start to the cut. */
+  /**
+   * The first booking day in the graph, since 1970, or {@link Bins#UNDATED} if there is no limit.
+   */
+  int firstDay();
+
+  /** The rows that this bank owns in the window, up to the cut. */
   long transfers();
 
   /** Their exact sum. */
@@ -44,6 +49,9 @@ public interface Snapshot {
    * Shards#decodeMirrors}. They are a good guess at the peers' ghosts here, and no more.
    */
   byte[] mirrors(int shard);
+
+  /** The totals with non-members of the same accounts, for {@link Shards#outside}. */
+  byte[] outside(int shard);
 
   /** What brings a {@link ShardCopy} with these segments to the cut. */
   byte[] news(int partition, long[] segments);

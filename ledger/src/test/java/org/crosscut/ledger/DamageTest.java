@@ -2,6 +2,7 @@ package org.crosscut.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
@@ -55,13 +56,7 @@ class DamageTest {
         String kind = file.toString().substring(file.toString().lastIndexOf('.') + 1);
         kinds.add(kind);
         byte[] whole = Files.readAllBytes(file);
-        refusesDamage(
-            kind,
-            whole,
-            bytes -> {
-              Disk.write(file, bytes);
-              bank.ledger.restore(checkpoint);
-            });
+        servesNoDamage(bank, file);
         refusesDamage(
             kind + " before it is sealed",
             whole,
@@ -69,20 +64,47 @@ class DamageTest {
         Disk.write(file, whole);
         Scratch.verify(file);
       }
-      assertEquals(Set.of("names", "manifest", "page", "segment"), kinds);
+      assertEquals(Set.of("names", "manifest", "ids", "segment"), kinds);
       bank.ledger.restore(checkpoint);
-      assertEquals(
-          Map.of("x>a:y", 1.5f, "x>b:y", 1e20f),
-          Replica.edges(bank.ledger.snapshot(1), Weighting.AMOUNT));
+      assertWhole(bank);
     }
+  }
+
+  /** A restore reads only footers, so it may be a later read that refuses a flipped bit. */
+  private static void servesNoDamage(Replica bank, Path file) throws IOException {
+    byte[] whole = Files.readAllBytes(file);
+    Random random = new Random(whole.length);
+    for (int trial = 0; trial < TRIALS / 2; trial++) {
+      int at = trial < 6 ? trial : random.nextInt(whole.length);
+      Disk.write(file, Arrays.copyOf(whole, at));
+      assertThrows(FormatException.class, () -> bank.ledger.restore(file.getParent()));
+      byte[] flipped = whole.clone();
+      flipped[at] ^= (byte) (1 << random.nextInt(8));
+      Disk.write(file, flipped);
+      try {
+        bank.ledger.restore(file.getParent());
+        assertWhole(bank);
+      } catch (FormatException | Unavailable refused) {
+        // Either outcome is right.
+      }
+    }
+  }
+
+  private static void assertWhole(Replica bank) {
+    assertEquals(
+        Map.of("x>a:y", 1.5f, "x>b:y", 1e20f),
+        Replica.edges(bank.ledger.snapshot(1), Weighting.AMOUNT));
+    assertNotNull(bank.ledger.find(RowNames.ofKey("key 0")));
   }
 
   @Test
   void aFileThatGoesBadInUseIsReportedByWhoeverReadsIt() throws IOException {
     assertReadsReport((_, inPlace) -> {
-      int first = inPlace.read();
+      byte[] bytes = new byte[(int) inPlace.length()];
+      inPlace.readFully(bytes);
+      for (int at = 0; at < bytes.length; at++) bytes[at] ^= 16;
       inPlace.seek(0);
-      inPlace.write(first ^ 16);
+      inPlace.write(bytes);
     });
   }
 
@@ -91,7 +113,7 @@ class DamageTest {
   @ValueSource(ints = {0, 128})
   void aFileThatCanNoLongerBeReadIsReportedToo(int bytesLeft) throws IOException {
     assertReadsReport(
-        (file, inPlace) -> inPlace.setLength(file.toString().endsWith(".digests") ? bytesLeft : 0));
+        (file, inPlace) -> inPlace.setLength(file.toString().endsWith(".names") ? bytesLeft : 0));
   }
 
   private interface Harm {

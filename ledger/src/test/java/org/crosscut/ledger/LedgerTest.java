@@ -67,7 +67,8 @@ class LedgerTest {
   void aKeyCostsUnderThirtyBytesOfDisk() throws IOException {
     try (Replica bank = new Replica(folder, 100)) {
       IntStream.range(0, 3000).forEach(number -> bank.submit("k".repeat(200) + number));
-      assertTrue(bank.compactedBytes() < 3000 * 30);
+      long bytes = bank.compactedBytes();
+      assertTrue(bytes < 3000 * 30, bytes + " bytes");
     }
   }
 
@@ -202,7 +203,7 @@ class LedgerTest {
   @Test
   void aDiskThatRefusesWritesLosesNothing() throws IOException {
     try (Replica bank = new Replica(folder, 10)) {
-      Path scratch = folder.resolve("ledger-scratch");
+      Path scratch = Disk.list(folder.resolve("ledger-scratch")).getFirst();
       Files.delete(scratch);
       bank.add(rows(25, row -> "a,x,a,y,1"));
       assertEquals(Map.of("x>a:y", 25f), amounts(bank.cut(1, 0)));
@@ -210,6 +211,25 @@ class LedgerTest {
       Files.createDirectory(scratch);
       bank.restart();
       assertEquals(Map.of("x>a:y", 25f), amounts(bank.ledger.snapshot(1)));
+    }
+  }
+
+  @Test
+  void theLastCopyOutlivesAFailedCheckpointAFailedRestoreAndANewLedger() throws IOException {
+    try (Replica bank = new Replica(folder, 10)) {
+      bank.add(rows(25, row -> "a,x,a,y,1"));
+      bank.compactedBytes();
+      Path gone = folder.resolve("deleted");
+      assertThrows(UncheckedIOException.class, () -> bank.ledger.checkpoint(gone));
+      Path incomplete = bank.checkpoint();
+      for (Path file : Disk.list(incomplete)) {
+        if (file.toString().endsWith(".ids")) Files.delete(file);
+      }
+      assertThrows(UncheckedIOException.class, () -> bank.ledger.restore(incomplete));
+      new Ledger(folder, Replica.BANKS, 0).close();
+      bank.restart();
+      assertEquals(Map.of("x>a:y", 25f), amounts(bank.cut(1, 0)));
+      assertEquals(1, Disk.list(folder.resolve("ledger-scratch")).size());
     }
   }
 

@@ -41,6 +41,11 @@ record VoterCalls(Node node, long round, @Nullable VoterService local, LedgerCop
   }
 
   @Override
+  public byte[] outside(int shard) {
+    return read(shard, request(VoterService.OUTSIDE, shard));
+  }
+
+  @Override
   public void spare(long bytes) {
     if (local == null) copy.limit(bytes);
   }

@@ -40,6 +40,7 @@ final class VoterService {
   static final int FILE = 6;
   static final int NEWS_OF_CUT = 7;
   static final int NEWS = 8;
+  static final int OUTSIDE = 9;
 
   /** What a reply is taken to need while it is being made. */
   private static final long REPLY_BYTES = 4 << 20;
@@ -111,6 +112,7 @@ final class VoterService {
       return switch (kind) {
         case SHARD -> snapshot.shard(number);
         case MIRRORS -> snapshot.mirrors(number);
+        case OUTSIDE -> snapshot.outside(number);
         case NEWS_OF_CUT -> snapshot.news(number, in.readLongs());
         case NAMES -> snapshot.namePage(number);
         case NUMBERS ->
@@ -118,7 +120,7 @@ final class VoterService {
                 .writeInts(snapshot.accounts().find(number, Segments.read(in)))
                 .toArray();
         case HOLDERS -> snapshot.accounts().banks(in.readInts());
-        default -> throw new IllegalArgumentException("expected a kind below 9, found " + kind);
+        default -> throw new IllegalArgumentException("expected a kind below 10, found " + kind);
       };
     } catch (Unavailable e) {
       throw new Aborted("a segment is damaged, and is being copied again", e);

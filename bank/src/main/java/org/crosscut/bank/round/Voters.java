@@ -14,6 +14,9 @@ public interface Voters {
   /** As {@link Snapshot#mirrors}. */
   byte[] mirrors(int shard);
 
+  /** As {@link Snapshot#outside}. */
+  byte[] outside(int shard);
+
   /** Says how much heap may stay in use for shards and mirrors, once this rank has read its own. */
   default void spare(long bytes) {}
 

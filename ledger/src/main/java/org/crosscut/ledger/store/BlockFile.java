@@ -1,5 +1,7 @@
 package org.crosscut.ledger.store;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -27,6 +29,10 @@ import org.crosscut.base.codec.UnsupportedFormat;
  * </pre>
  */
 public final class BlockFile {
+  // As Packed lays numbers out.
+  static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
   private final String name;
   private final MemorySegment bytes;
   private final long[] starts;
@@ -111,14 +117,26 @@ public final class BlockFile {
     }
   }
 
-  /** Checks every block of a file. */
-  static void verify(String name, int version, Path file) throws IOException {
+  /** Checks every block of a file, whatever its format and version. */
+  static void verify(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      BlockFile blocks = open(name, version, file, arena);
-      for (int number = 0; number < blocks.count(); number++) {
-        blocks.block(number);
-      }
+      MemorySegment bytes = map(file, arena);
+      byte[] sealed = sealedIndex("the file", bytes);
+      Envelope.check("the file", sealed);
+      ByteReader head = new ByteReader(sealed);
+      new BlockFile(head.readString(), head.readVarInt(), bytes).checkAll();
     }
+  }
+
+  private void checkAll() {
+    for (int number = 0; number < count(); number++) {
+      block(number);
+    }
+  }
+
+  /** Some consecutive blocks where they lie, for a reader that has its own checks. */
+  MemorySegment unchecked(int first, int end) {
+    return bytes.asSlice(starts[first], starts[end] - starts[first]);
   }
 
   public int count() {

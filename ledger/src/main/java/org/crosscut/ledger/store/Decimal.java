@@ -54,6 +54,12 @@ public final class Decimal {
     wide = other.wide;
   }
 
+  public Decimal setToNegativeOf(Decimal other) {
+    return other.wide == null && other.units != Long.MIN_VALUE
+        ? set(-other.units, other.scale)
+        : set(other.toBigDecimal().negate());
+  }
+
   public void add(Decimal other) {
     int common = Math.max(scale, other.scale);
     if (fitsHalfALongAt(common) && other.fitsHalfALongAt(common)) {

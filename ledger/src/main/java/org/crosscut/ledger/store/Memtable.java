@@ -3,37 +3,50 @@ package org.crosscut.ledger.store;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * Recent rows, unsorted, in one array for each partition. Adding a row is two stores, and each
+ * Recent rows, unsorted, in one array for each partition. Adding a row is three stores, and each
  * partition is later sorted by itself, inside the processor's nearest cache.
  */
 final class Memtable {
-  private static final long KEY_MASK = (1L << Run.KEY_BITS) - 1;
+  /** The key, the units, and then bin:32 net:16 reversals:8 scale:8. */
+  private static final int LONGS_A_ROW = 3;
 
-  /** As a scale, it says that the units are an index into {@link #wideAmounts}. */
+  /** As a scale, it says that the units are an index into {@link #wideRows}. */
   private static final int WIDE = Decimal.MAX_SCALE + 1;
 
-  /** Two longs a row: the scale above the key, then the units. */
-  private final long[][] rows = new long[PairStore.PARTITIONS][0];
+  private record Wide(BigDecimal amount, long tally) {}
 
+  private final long[][] rows = new long[PairStore.PARTITIONS][];
   private final int[] usedLongs = new int[PairStore.PARTITIONS];
-  private final List<BigDecimal> wideAmounts = new ArrayList<>();
+  private final List<Wide> wideRows = new ArrayList<>();
+  private final BitSet bins = new BitSet();
   private int size;
 
-  void add(int partition, long key, Decimal amount) {
+  Memtable() {
+    Arrays.fill(rows, new long[0]);
+  }
+
+  void add(int partition, long key, int bin, Decimal amount, long tally) {
     int at = usedLongs[partition];
     if (at == rows[partition].length) {
-      rows[partition] = Arrays.copyOf(rows[partition], 2 * at + 16);
+      rows[partition] = Arrays.copyOf(rows[partition], 2 * at + 8 * LONGS_A_ROW);
     }
-    boolean wide = amount.isWide();
-    rows[partition][at] = (long) (wide ? WIDE : amount.scale()) << Run.KEY_BITS | key;
-    rows[partition][at + 1] = wide ? wideAmounts.size() : amount.units();
+    short net = (short) tally;
+    byte reversals = (byte) Tally.reversals(tally);
+    boolean wide = amount.isWide() || Tally.of(net, reversals) != tally;
+    int small = net << 16 | (reversals & 0xff) << 8 | ((wide ? WIDE : amount.scale()) & 0xff);
+    long[] into = rows[partition];
+    into[at] = key;
+    into[at + 1] = wide ? wideRows.size() : amount.units();
+    into[at + 2] = (long) bin << Integer.SIZE | Integer.toUnsignedLong(small);
     if (wide) {
-      wideAmounts.add(amount.toBigDecimal());
+      wideRows.add(new Wide(amount.toBigDecimal(), tally));
     }
-    usedLongs[partition] = at + 2;
+    usedLongs[partition] = at + LONGS_A_ROW;
+    bins.set(bin);
     size++;
   }
 
@@ -41,20 +54,26 @@ final class Memtable {
     return size;
   }
 
+  BitSet bins() {
+    return bins;
+  }
+
   /** Sorts and sums one partition. */
   byte[] toRun(int partition) {
     int used = usedLongs[partition];
     long[] sorted = sort(Arrays.copyOf(rows[partition], used));
-    Run.Writer run = new Run.Writer(used / 2);
+    Run.Writer run = new Run.Writer(used / LONGS_A_ROW);
     Decimal amount = new Decimal();
-    for (int at = 0; at < used; at += 2) {
-      int scale = (int) (sorted[at] >> Run.KEY_BITS);
-      if (scale == WIDE) {
-        amount.set(wideAmounts.get((int) sorted[at + 1]));
+    for (int at = 0; at < used; at += LONGS_A_ROW) {
+      int bin = (int) (sorted[at + 2] >>> Integer.SIZE);
+      int small = (int) sorted[at + 2];
+      if ((byte) small == WIDE) {
+        Wide row = wideRows.get((int) sorted[at + 1]);
+        run.add(sorted[at], bin, amount.set(row.amount), row.tally);
       } else {
-        amount.set(sorted[at + 1], scale);
+        amount.set(sorted[at + 1], (byte) small);
+        run.add(sorted[at], bin, amount, Tally.of(small >> 16, (byte) (small >> 8)));
       }
-      run.add(sorted[at] & KEY_MASK, amount, Run.tallyOfRow(amount.signum()));
     }
     return run.finish();
   }
@@ -62,8 +81,8 @@ final class Memtable {
   /** Radix sort by key, lowest byte first, skipping bits that no key uses. */
   private static long[] sort(long[] unsorted) {
     long unsortedBits = 0;
-    for (int at = 0; at < unsorted.length; at += 2) {
-      unsortedBits |= unsorted[at] & KEY_MASK;
+    for (int at = 0; at < unsorted.length; at += LONGS_A_ROW) {
+      unsortedBits |= unsorted[at];
     }
     long[] from = unsorted;
     long[] to = new long[from.length];
@@ -80,21 +99,23 @@ final class Memtable {
 
   private static void distribute(long[] from, long[] to, int shift) {
     int[] next = new int[257];
-    for (int at = 0; at < from.length; at += 2) {
-      next[digit(from[at], shift) + 1] += 2;
+    for (int at = 0; at < from.length; at += LONGS_A_ROW) {
+      next[digit(from[at], shift) + 1] += LONGS_A_ROW;
     }
     for (int digit = 1; digit < next.length; digit++) {
       next[digit] += next[digit - 1];
     }
-    for (int at = 0; at < from.length; at += 2) {
+    for (int at = 0; at < from.length; at += LONGS_A_ROW) {
       int digit = digit(from[at], shift);
-      to[next[digit]] = from[at];
-      to[next[digit] + 1] = from[at + 1];
-      next[digit] += 2;
+      int place = next[digit];
+      to[place] = from[at];
+      to[place + 1] = from[at + 1];
+      to[place + 2] = from[at + 2];
+      next[digit] = place + LONGS_A_ROW;
     }
   }
 
-  private static int digit(long scaleAndKey, int shift) {
-    return (int) ((scaleAndKey & KEY_MASK) >>> shift) & 0xff;
+  private static int digit(long key, int shift) {
+    return (int) (key >>> shift) & 0xff;
   }
 }

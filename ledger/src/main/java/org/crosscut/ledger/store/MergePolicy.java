@@ -14,7 +14,7 @@ import java.util.TreeMap;
 final class MergePolicy {
   static final int SEGMENTS_PER_TIER = 8;
 
-  /** Segments may hold this many sums for each distinct key. */
+  /** Segments may hold this many sums for each distinct key and bin. */
   private static final double TOLERATED_REPETITION = 1.1;
 
   /** Segments below this size all count as the lowest tier. */
@@ -24,14 +24,21 @@ final class MergePolicy {
 
   private static final int SAMPLE_SUMS = 1 << 15;
 
-  /** Odd, so the walk meets every partition, and it alternates between their two halves. */
-  private static final int SAMPLE_STRIDE = PairStore.PARTITIONS / 2 + 1;
+  /** The partitions come in so many equal ranges, which may hold different kinds of key. */
+  private static final int KINDS = 3;
+
+  /** The walk meets every partition, and takes the ranges in turn. */
+  private static final int SAMPLE_STRIDE = PairStore.PARTITIONS / KINDS + 1;
 
   private MergePolicy() {}
 
-  /** Two or more of the segments, or none. */
-  static List<Segment> choose(List<Segment> segments) {
-    if (repetitive(segments)) {
+  /** The segments to write anew as one, or none. The map erases and folds their bins. */
+  static List<Segment> choose(List<Segment> segments, BinMap map) {
+    List<Segment> overdue = segments.stream().filter(one -> map.leavesOutAny(one.bins())).toList();
+    if (!overdue.isEmpty()) {
+      return overdue;
+    }
+    if (repetitive(segments, map)) {
       return segments;
     }
     return segments.stream()
@@ -51,9 +58,14 @@ final class MergePolicy {
     return tier;
   }
 
-  private static boolean repetitive(List<Segment> segments) {
+  private static boolean repetitive(List<Segment> segments, BinMap map) {
+    if (segments.isEmpty()) {
+      return false;
+    }
     var sizes = segments.stream().mapToLong(Segment::size).summaryStatistics();
-    if (segments.size() < 2 || sizes.getSum() <= TOLERATED_REPETITION * sizes.getMax()) {
+    boolean folds =
+        segments.stream().anyMatch(one -> !map.numbersOf(one.bins()).equals(one.bins()));
+    if (!folds && sizes.getSum() <= TOLERATED_REPETITION * sizes.getMax()) {
       return false;
     }
     // A sample is whole partitions, which in a large store dwarf one memtable.
@@ -63,13 +75,12 @@ final class MergePolicy {
     }
     long stored = 0;
     long distinct = 0;
-    // Both halves are always sampled, as they may hold different kinds of key.
-    for (int step = 0; step < PairStore.PARTITIONS && (step < 2 || stored < SAMPLE_SUMS); step++) {
-      Sums sums = new Sums(Segment.runs(segments, step * SAMPLE_STRIDE % PairStore.PARTITIONS));
-      stored += sums.sizeBound();
-      while (sums.next()) {
-        distinct += sums.tally() != 0 || sums.amount().signum() != 0 ? 1 : 0;
-      }
+    for (int step = 0;
+        step < PairStore.PARTITIONS && (step % KINDS != 0 || stored < SAMPLE_SUMS);
+        step++) {
+      List<byte[]> runs = Segment.runs(segments, step * SAMPLE_STRIDE % PairStore.PARTITIONS);
+      stored += runs.stream().mapToLong(Run::sums).sum();
+      distinct += Run.sums(new Sums(runs, map).toRun());
     }
     boolean repetitive = stored > TOLERATED_REPETITION * distinct;
     segments.forEach(segment -> segment.sampledAmong = repetitive ? 0 : sizes.getSum());

@@ -1,16 +1,55 @@
 package org.crosscut.ledger.store;
 
-/**
- * The first records of a {@link Page} as they lie in memory, for another process of the same build.
- */
+import java.util.Arrays;
+import org.crosscut.base.codec.Packed;
+
+/** The first records of a {@link Page}, laid out as they are stored. */
 public record PageImage(long[] cells, byte[] stems) {
   public static final int RECORDS = Page.RECORDS;
 
   /** Visits the records in order. */
   public void forEach(Visitor visitor) {
-    byte[] record = new byte[Page.ROOM];
+    byte[] record = new byte[Page.MOST_RECORD_BYTES + Long.BYTES];
     for (int place = 0; place < cells.length; place++) {
-      visitor.visit(place, record, 0, Page.copy(stems, cells[place], record, 0));
+      long cell = cells[place];
+      visitor.visit(place, record, 0, copy(stems, (int) (cell >>> Page.STEM_SHIFT), cell, record));
     }
+  }
+
+  /** The record of a cell whose stem begins at {@code start}. */
+  static byte[] record(byte[] stems, int start, long cell) {
+    byte[] record = new byte[(stems[start + 1] & 0xff) + Long.BYTES];
+    return Arrays.copyOf(record, copy(stems, start, cell, record));
+  }
+
+  /** Writes the record, and up to eight bytes beyond it, and returns its length. */
+  private static int copy(byte[] stems, int start, long cell, byte[] into) {
+    int stemLength = stems[start] & 0xff;
+    int length = stems[start + 1] & 0xff;
+    int done = 0;
+    do {
+      Packed.LONGS.set(into, done, (long) Packed.LONGS.get(stems, start + Page.STEM_HEAD + done));
+      done += Long.BYTES;
+    } while (done < stemLength);
+    int end = length;
+    long digits = cell;
+    if (end - stemLength >= Long.BYTES) {
+      end -= Long.BYTES;
+      Packed.LONGS.set(into, end, eightDigits((int) digits));
+      digits >>>= Integer.SIZE;
+    }
+    for (; end > stemLength; digits >>>= Page.DIGIT_BITS) {
+      into[--end] = (byte) ('0' + (digits & 0xf));
+    }
+    return length;
+  }
+
+  /** Spreads each half byte to a byte of text. */
+  static long eightDigits(int digits) {
+    long spread = Integer.toUnsignedLong(digits);
+    spread = (spread | spread << 16) & 0x0000ffff0000ffffL;
+    spread = (spread | spread << 8) & 0x00ff00ff00ff00ffL;
+    spread = (spread | spread << 4) & 0x0f0f0f0f0f0f0f0fL;
+    return Long.reverseBytes(spread | 0x3030303030303030L);
   }
 }

@@ -1,23 +1,27 @@
 package org.crosscut.ledger.store;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
@@ -25,39 +29,43 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
 /**
- * An exact sum for each (partition, key), as a log-structured merge tree.
+ * An exact sum for each (partition, key, bin), as a log-structured merge tree.
  *
- * <p>Rows belong to an <i>epoch</i>. Segments of different epochs are never merged, so an epoch can
- * be dropped whole. A <i>pin</i> holds the segments of one moment, which later merges leave alone.
- * How the sums are divided among segments depends on timing; what they add up to does not.
+ * <p>Rows are put on a <i>shelf</i>. Segments of different shelves are never merged, so bins that
+ * share a shelf and are erased together cost no writing. A <i>pin</i> holds the segments of one
+ * moment, which later merges leave alone. How the sums are divided among segments, and whether bins
+ * have been folded or erased in them yet, depends on timing. What a {@link BinMap} reads does not.
  *
  * <p>One thread at a time writes, and any may call {@link #runs}. Its part of a checkpoint:
  *
  * <pre>
- * Store = count:varint fileName:string{count} epochs:Lists pins:Lists
+ * Store = count:varint fileName:string{count} shelves:Lists pins:Lists
  * Lists = count:varint (id:varint size:varint fileNumber:varint{size}){count}
  * </pre>
  */
 public final class PairStore implements AutoCloseable {
-  public static final int PARTITIONS = 512;
+  public static final int PARTITIONS = 768;
 
   /** Beyond this the writer sorts for itself, which bounds memory by slowing it. */
   private static final int MAX_WAITING_MEMTABLES = 3;
 
   private final Scratch scratch;
   private final int memtableRows;
-  private final ExecutorService saver =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ledger-save").daemon().factory());
-  private final Tidier tidier = new Tidier("ledger-merge", this::tidy);
-  private final AtomicInteger waitingMemtables = new AtomicInteger();
-
+  private final Queue<Segment> unsaved = new ConcurrentLinkedQueue<>();
+  private final Tidier saver = new Tidier("ledger-save", this::saveAll);
+  private final Tidier merger = new Tidier("ledger-merge", this::tidy);
+  private final Readers readers = new Readers();
   private volatile boolean closed;
-  private Memtable memtable = new Memtable();
+
+  // For the thread that writes.
+  private final Int2ObjectMap<Memtable> memtables = new Int2ObjectOpenHashMap<>();
+  private int unsealedRows;
 
   // Guarded by this, which is never held during I/O.
-  private final TreeMap<Long, List<Segment>> epochs = new TreeMap<>();
+  private final TreeMap<Long, List<Segment>> shelves = new TreeMap<>();
   private final Map<Long, List<Segment>> pins = new TreeMap<>();
   private final Set<Segment> undeleted = new HashSet<>();
+  private BinMap kept = BinMap.NONE;
 
   /** Held while files are linked into a checkpoint, and while the doomed ones are chosen. */
   private final Object checkpointing = new Object();
@@ -67,81 +75,51 @@ public final class PairStore implements AutoCloseable {
     this.memtableRows = memtableRows;
   }
 
-  /** Adds to the newest epoch. {@code key} is from {@link Run#key}. */
-  public void add(int partition, long key, Decimal amount) {
-    memtable.add(partition, key, amount);
-    if (memtable.size() >= memtableRows) {
-      sealMemtable();
+  /** Adds an amount and its {@link Tally} to a sum. */
+  public void add(int shelf, int partition, long key, int bin, Decimal amount, long tally) {
+    Memtable memtable = memtables.get(shelf);
+    if (memtable == null) {
+      memtable = new Memtable();
+      memtables.put(shelf, memtable);
+    }
+    memtable.add(partition, key, bin, amount, tally);
+    if (++unsealedRows >= memtableRows) {
+      seal(Collections.max(memtables.keySet(), Comparator.comparingInt(this::rowsOn)));
     }
   }
 
-  /** Later rows go to a new epoch, whose id is higher than any before. */
-  public void startEpoch(long id) {
-    sealMemtable();
+  /**
+   * From now on merges erase and fold bins as the map says, so no later reader may tell those bins
+   * apart. The shelves up to {@code lastJoined} become shelf 0.
+   */
+  public void keep(BinMap bins, int lastJoined) {
+    sealAll();
     synchronized (this) {
-      epochs.put(id, new ArrayList<>());
+      kept = bins;
+      Map<Long, List<Segment>> joined = shelves.headMap((long) lastJoined, true);
+      List<Segment> first = new ArrayList<>();
+      joined.values().forEach(first::addAll);
+      joined.clear();
+      shelves.put(0L, first);
+      shelves.values().forEach(shelf -> shelf.removeIf(one -> bins.leavesOutAll(one.bins())));
+      shelves.values().removeIf(List::isEmpty);
+      // Folding makes repeats where there were none.
+      first.forEach(segment -> segment.sampledAmong = 0);
     }
+    merger.wake();
   }
 
-  /** Keeps the epochs with these ids, dropping older ones and joining others to the one before. */
-  public void keepEpochs(Collection<Long> ids) {
-    sealMemtable();
+  /** Holds the segments in which the map sees anything. */
+  public void pin(long id, BinMap visible) {
+    sealAll();
     synchronized (this) {
-      for (long id : List.copyOf(epochs.keySet())) {
-        if (!ids.contains(id)) {
-          List<Segment> segments = epochs.remove(id);
-          Map.Entry<Long, List<Segment>> before = epochs.lowerEntry(id);
-          if (before != null) {
-            before.getValue().addAll(segments);
-          }
-        }
-      }
-    }
-    tidier.wake();
-  }
-
-  /** Moves sums to other keys, each within its epoch. Pins keep what they hold. */
-  public void rekey(Rekeying.Rule rule) throws IOException {
-    sealMemtable();
-    List<Long> ids;
-    synchronized (this) {
-      ids = List.copyOf(epochs.keySet());
-    }
-    for (long epoch : ids) {
-      Rekeying moves = new Rekeying(rule);
-      for (int partition = 0; partition < PARTITIONS; partition++) {
-        int read = partition;
-        moves.scan(
-            read, new Sums(readCurrent(() -> segmentsOf(epoch), all -> Segment.runs(all, read))));
-        if (moves.size() >= memtableRows || (partition == PARTITIONS - 1 && moves.size() > 0)) {
-          addTo(epoch, Segment.write(moves::toRun, scratch));
-          moves = new Rekeying(rule);
-        }
-      }
-    }
-  }
-
-  private synchronized List<Segment> segmentsOf(long epoch) {
-    return List.copyOf(epochs.getOrDefault(epoch, List.of()));
-  }
-
-  private synchronized void addTo(long epoch, Segment segment) {
-    epochs.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(segment);
-    undeleted.add(segment);
-    tidier.wake();
-  }
-
-  /** Holds the epochs from {@code firstEpoch} on. */
-  public void pin(long id, long firstEpoch) {
-    sealMemtable();
-    synchronized (this) {
-      pins.put(id, epochs.tailMap(firstEpoch).values().stream().flatMap(List::stream).toList());
+      pins.put(id, current().stream().filter(one -> !visible.leavesOutAll(one.bins())).toList());
     }
   }
 
   public synchronized void unpin(long id) {
     pins.remove(id);
-    tidier.wake();
+    merger.wake();
   }
 
   /** The runs whose {@link Sums} are one partition as it was pinned. */
@@ -155,67 +133,57 @@ public final class PairStore implements AutoCloseable {
   }
 
   private <T> T readPinned(long pin, Function<List<Segment>, T> read) {
-    List<Segment> segments;
-    synchronized (this) {
-      segments = pins.get(pin);
-    }
-    if (segments == null || closed) {
-      throw new Aborted("cut " + pin + " is no longer held");
-    }
-    try {
-      return read.apply(segments);
-    } catch (IllegalStateException unmapped) {
-      throw new Aborted("cut " + pin + " was released while it was being read", unmapped);
-    }
-  }
-
-  /**
-   * The runs of one partition in all epochs, with every row from before the last {@link #compact}.
-   */
-  public List<byte[]> runs(int partition) {
-    return readCurrent(this::current, segments -> Segment.runs(segments, partition));
-  }
-
-  /** The same, for a reader that may have some segments' runs. */
-  public List<SegmentRun> currentRuns(int partition, LongPredicate isKnown) {
-    return readCurrent(this::current, segments -> Segment.runs(segments, partition, isKnown));
-  }
-
-  private <T> T readCurrent(Supplier<List<Segment>> current, Function<List<Segment>, T> read) {
-    for (List<Segment> segments = current.get(); !closed; ) {
-      try {
-        return read.apply(segments);
-      } catch (IllegalStateException unmapped) {
-        List<Segment> merged = current.get();
-        if (merged.equals(segments)) {
-          throw unmapped;
-        }
-        segments = merged;
+    return readers.during(() -> {
+      List<Segment> segments;
+      synchronized (this) {
+        segments = pins.get(pin);
       }
+      if (segments == null || closed) {
+        throw new Aborted("cut " + pin + " is no longer held");
+      }
+      return read.apply(segments);
+    });
+  }
+
+  /** The same of no pin, with every row from before the last {@link #compact}. */
+  public List<SegmentRun> currentRuns(int partition, LongPredicate isKnown) {
+    return readers.during(() -> {
+      List<Segment> segments = current();
+      if (closed) {
+        throw new Unavailable("the ledger is being restored or closed");
+      }
+      return Segment.runs(segments, partition, isKnown);
+    });
+  }
+
+  /** One partition of no pin, without the bins that are erased. */
+  public Sums currentSums(int partition) {
+    List<SegmentRun> runs = currentRuns(partition, _ -> false);
+    synchronized (this) {
+      return new Sums(runs.stream().map(run -> requireNonNull(run.bytes())).toList(), kept);
     }
-    throw new Unavailable("the ledger is being restored or closed");
   }
 
   private synchronized List<Segment> current() {
-    return epochs.values().stream().flatMap(List::stream).toList();
+    return shelves.values().stream().flatMap(List::stream).toList();
   }
 
-  /** Hands the memtable to the background threads, and says whether they have nothing to do. */
+  /** Hands the newest rows to the background threads, and says whether they have nothing to do. */
   public boolean compact() {
     if (!closed) {
-      sealMemtable();
+      sealAll();
     }
-    return waitingMemtables.get() == 0 && tidier.isIdle();
+    return saver.isIdle() && merger.isIdle();
   }
 
   public void checkpoint(Path folder, ByteWriter manifest) throws IOException {
-    sealMemtable();
+    sealAll();
     synchronized (checkpointing) {
       ByteWriter lists = new ByteWriter();
       List<Segment> used;
       synchronized (this) {
         used = List.copyOf(inUse());
-        writeLists(epochs, used, lists);
+        writeLists(shelves, used, lists);
         writeLists(pins, used, lists);
       }
       manifest.writeVarInt(used.size());
@@ -226,7 +194,7 @@ public final class PairStore implements AutoCloseable {
     }
   }
 
-  /** Fills a new store from a checkpoint. */
+  /** Fills a new store from a checkpoint. Merging begins with the next {@link #keep}. */
   public void restore(Path folder, ByteReader manifest) throws IOException {
     List<Segment> files = new ArrayList<>();
     for (int left = manifest.readVarInt(); left > 0; left--) {
@@ -236,46 +204,63 @@ public final class PairStore implements AutoCloseable {
       }
     }
     synchronized (this) {
-      epochs.putAll(readLists(manifest, files));
+      shelves.putAll(readLists(manifest, files));
       pins.putAll(readLists(manifest, files));
     }
-    tidier.wake();
   }
 
+  /** Deletes nothing, since the files may be a last copy. */
   @Override
   public void close() {
     closed = true;
     saver.close();
-    tidier.close();
+    merger.close();
+    List<Segment> open;
     synchronized (this) {
-      epochs.clear();
+      shelves.clear();
       pins.clear();
+      open = List.copyOf(undeleted);
+      undeleted.clear();
     }
-    Tidier.attempt("delete segments", this::deleteUnused);
+    readers.await();
+    open.forEach(Segment::close);
   }
 
-  private void sealMemtable() {
+  private int rowsOn(int shelf) {
+    return memtables.get(shelf).size();
+  }
+
+  private void sealAll() {
     if (closed) {
       // Above all, a checkpoint of a closed store must not pass for an empty one.
       throw new IllegalStateException("the ledger is closed");
     }
-    if (memtable.size() == 0) {
-      return;
+    for (int shelf : memtables.keySet().toIntArray()) {
+      seal(shelf);
     }
-    Segment segment = Segment.of(memtable, scratch);
-    memtable = new Memtable();
+  }
+
+  private void seal(int shelf) {
+    Segment segment = Segment.of(memtables.get(shelf), scratch);
     synchronized (this) {
-      epochs.lastEntry().getValue().add(segment);
+      shelves.computeIfAbsent((long) shelf, _ -> new ArrayList<>()).add(segment);
       undeleted.add(segment);
     }
-    if (waitingMemtables.incrementAndGet() > MAX_WAITING_MEMTABLES) {
+    unsealedRows -= memtables.remove(shelf).size();
+    if (unsaved.size() >= MAX_WAITING_MEMTABLES) {
       segment.sort();
     }
-    saver.execute(() -> {
-      Tidier.attempt("save a segment", segment::save);
-      tidier.wake();
-      waitingMemtables.decrementAndGet();
-    });
+    unsaved.add(segment);
+    saver.wake();
+  }
+
+  /** A segment that cannot be saved stays in memory, for a checkpoint to try again. */
+  private void saveAll() {
+    for (Segment next = unsaved.peek(); next != null && !closed; next = unsaved.peek()) {
+      Tidier.attempt("save a segment", next::save);
+      unsaved.remove();
+      merger.wake();
+    }
   }
 
   /** Only the merging thread deletes, so the inputs of a merge stay readable throughout. */
@@ -287,33 +272,37 @@ public final class PairStore implements AutoCloseable {
 
   private boolean mergeOnce() throws IOException {
     List<List<Segment>> candidates;
+    BinMap map;
     synchronized (this) {
-      candidates = epochs.values().stream().map(List::copyOf).toList();
+      candidates = shelves.values().stream().map(List::copyOf).toList();
+      map = kept;
     }
-    for (List<Segment> epoch : candidates) {
-      List<Segment> inputs = MergePolicy.choose(epoch);
+    for (List<Segment> shelf : candidates) {
+      List<Segment> inputs = MergePolicy.choose(shelf, map);
       long mostBytes = inputs.stream().mapToLong(Segment::fileBytes).sum();
       if (!inputs.isEmpty() && scratch.hasRoomFor(mostBytes)) {
-        replace(inputs, Segment.write(partition -> mergeRuns(inputs, partition), scratch));
+        BitSet bins = new BitSet();
+        inputs.forEach(input -> bins.or(map.numbersOf(input.bins())));
+        replace(inputs, Segment.write(at -> mergeRuns(inputs, at, map), bins, scratch));
         return true;
       }
     }
     return false;
   }
 
-  private byte[] mergeRuns(List<Segment> inputs, int partition) {
+  private byte[] mergeRuns(List<Segment> inputs, int partition, BinMap map) {
     if (closed) {
       throw new CancellationException();
     }
-    return new Sums(Segment.runs(inputs, partition)).toRun();
+    return new Sums(Segment.runs(inputs, partition), map).toRun();
   }
 
-  /** If the inputs' epoch was dropped meanwhile, the result is left unused and so deleted. */
+  /** If all the inputs were erased meanwhile, the result is left unused and so deleted. */
   private synchronized void replace(List<Segment> inputs, Segment merged) {
     undeleted.add(merged);
-    for (List<Segment> epoch : epochs.values()) {
-      if (epoch.removeAll(inputs)) {
-        epoch.add(merged);
+    for (List<Segment> shelf : shelves.values()) {
+      if (shelf.removeAll(inputs) && merged.size() > 0) {
+        shelf.add(merged);
       }
     }
   }
@@ -327,6 +316,7 @@ public final class PairStore implements AutoCloseable {
         undeleted.removeAll(unused);
       }
     }
+    readers.await();
     for (Segment segment : unused) {
       segment.delete();
     }
@@ -334,7 +324,7 @@ public final class PairStore implements AutoCloseable {
 
   private Set<Segment> inUse() {
     Set<Segment> used = new LinkedHashSet<>();
-    Stream.concat(epochs.values().stream(), pins.values().stream()).forEach(used::addAll);
+    Stream.concat(shelves.values().stream(), pins.values().stream()).forEach(used::addAll);
     return used;
   }
 

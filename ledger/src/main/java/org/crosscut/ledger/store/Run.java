@@ -1,45 +1,29 @@
 package org.crosscut.ledger.store;
 
+import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 
 /**
- * Sums in ascending order of key, each key once. The segment or shard that holds a run gives it its
- * version and checksum.
+ * Sums in ascending order of key and then of bin. A key is not negative, and below 2^63 − 1. The
+ * segment or shard that holds a run gives it its version and checksum.
  *
  * <pre>
- * Run = size:varint Sum{size}
- * Sum = keyGap:varint amount:Decimal [tally:zigzag]    the tally follows if the Decimal's flag is set
+ * Run = keys:varint sums:varint Sum{sums}
+ * Sum = step:varint [binChange:zigzag] amount:Decimal [tally:zigzag]
  * </pre>
  *
- * <p>The tally is the number of positive rows less the number of negative ones, plus 2^36 for each
- * negative one, so that tallies add up. Releases before 0.4 added no such term. Where it is left
- * out it is the amount's sign.
+ * <p>The step is twice the gap from the key before, plus one if the bin changes. Both begin at 0.
+ * So a key is spelled once, and a run of one bin pays a bit a sum for it. The {@link Tally} follows
+ * if the Decimal's flag is set, and is otherwise the amount's sign.
  */
 public final class Run {
   private static final int MINOR_BITS = 31;
-  static final int MAJOR_BITS = 23;
-  static final int KEY_BITS = MAJOR_BITS + MINOR_BITS;
-
-  private static final int NET_BITS = 36;
 
   private Run() {}
 
-  static long tallyOfRow(int sign) {
-    return sign < 0 ? (1L << NET_BITS) - 1 : sign;
-  }
-
-  /** Positive rows less negative ones. */
-  static long net(long tally) {
-    return tally << (Long.SIZE - NET_BITS) >> (Long.SIZE - NET_BITS);
-  }
-
-  static long positives(long tally) {
-    return net(tally) + ((tally - net(tally)) >> NET_BITS);
-  }
-
-  /** Keys sort by {@code major}, which is below 2^23, and then by {@code minor}. */
+  /** Keys sort by {@code major} and then by {@code minor}. Neither is negative. */
   public static long key(int major, int minor) {
     return (long) major << MINOR_BITS | minor;
   }
@@ -52,74 +36,138 @@ public final class Run {
     return (int) key & Integer.MAX_VALUE;
   }
 
-  static int size(byte[] run) {
+  static int keys(byte[] run) {
     return new ByteReader(run).readVarInt();
   }
 
-  /** Takes rows in order of key and adds up those that share one. */
-  public static final class Writer {
+  static int sums(byte[] run) {
+    ByteReader in = new ByteReader(run);
+    in.readVarInt();
+    return in.readVarInt();
+  }
+
+  /**
+   * Takes rows in order of key, with their bins in any order, and adds up those that share both.
+   */
+  static final class Writer {
     private final ByteWriter out;
-    private final Decimal sum = new Decimal();
-    private long count;
+
+    // The sums of the present key, in order of bin.
+    private int[] bins = new int[1];
+    private Decimal[] amounts = {new Decimal()};
+    private long[] tallies = new long[1];
+    private int open;
+
     private long key = -1;
     private long writtenKey;
-    private int size;
+    private int writtenBin;
+    private int keys;
+    private int sums;
 
-    public Writer(int expectedRows) {
-      out = new ByteWriter(8 * expectedRows);
+    Writer(int expectedSums) {
+      out = new ByteWriter(8 * expectedSums);
     }
 
-    public void add(long rowKey, Decimal amount, long rowCount) {
+    void add(long rowKey, int bin, Decimal amount, long tally) {
+      int place = 0;
       if (rowKey == key) {
-        sum.add(amount);
-        count += rowCount;
+        place = Arrays.binarySearch(bins, 0, open, bin);
+        if (place >= 0) {
+          amounts[place].add(amount);
+          tallies[place] += tally;
+          return;
+        }
+        place = -place - 1;
+        makeRoomAt(place);
       } else {
-        writeSum();
+        writeKey();
         key = rowKey;
-        sum.set(amount);
-        count = rowCount;
+      }
+      bins[place] = bin;
+      amounts[place].set(amount);
+      tallies[place] = tally;
+      open++;
+    }
+
+    byte[] finish() {
+      writeKey();
+      return Packed.join(
+          new ByteWriter().writeVarInt(keys).writeVarInt(sums).toArray(), out.toArray());
+    }
+
+    private void makeRoomAt(int place) {
+      if (open == bins.length) {
+        bins = Arrays.copyOf(bins, 2 * open);
+        tallies = Arrays.copyOf(tallies, 2 * open);
+        amounts = Arrays.copyOf(amounts, 2 * open);
+        for (int i = open; i < amounts.length; i++) {
+          amounts[i] = new Decimal();
+        }
+      }
+      if (place < open) {
+        Decimal spare = amounts[open];
+        System.arraycopy(bins, place, bins, place + 1, open - place);
+        System.arraycopy(tallies, place, tallies, place + 1, open - place);
+        System.arraycopy(amounts, place, amounts, place + 1, open - place);
+        amounts[place] = spare;
       }
     }
 
-    public byte[] finish() {
-      writeSum();
-      return Packed.join(new ByteWriter().writeVarInt(size).toArray(), out.toArray());
+    private void writeKey() {
+      int before = sums;
+      for (int i = 0; i < open; i++) {
+        writeSum(bins[i], amounts[i], tallies[i]);
+      }
+      keys += sums > before ? 1 : 0;
+      open = 0;
     }
 
-    private void writeSum() {
+    private void writeSum(int bin, Decimal amount, long tally) {
       // Only a sum that no later row could tell from an absent one may go: voters merge at
       // different moments and must still agree.
-      if (count == 0 && sum.signum() == 0) {
+      if (tally == 0 && amount.signum() == 0) {
         return;
       }
-      boolean spellCount = count != sum.signum();
-      sum.write(out.writeVarLong(key - writtenKey), spellCount);
-      if (spellCount) {
-        out.writeSignedVarLong(count);
+      out.writeVarLong((key - writtenKey) << 1 | (bin == writtenBin ? 0 : 1));
+      if (bin != writtenBin) {
+        out.writeSignedVarLong((long) bin - writtenBin);
+      }
+      boolean spellTally = tally != amount.signum();
+      amount.write(out, spellTally);
+      if (spellTally) {
+        out.writeSignedVarLong(tally);
       }
       writtenKey = key;
-      size++;
+      writtenBin = bin;
+      sums++;
     }
   }
 
-  /** A position in one run. */
+  /** A position in one run, which passes over the bins that a map leaves out. */
   static final class Reader {
     final Decimal amount = new Decimal();
     long key;
-    long count;
-    int remaining;
-    private final ByteReader in;
+    long tally;
 
-    Reader(byte[] run) {
-      in = new ByteReader(run);
-      remaining = in.readVarInt();
+    /** What the map makes of the sum's bin. */
+    int number;
+
+    private final ByteReader in;
+    private final BinMap map;
+    private int bin;
+
+    Reader(byte[] run, BinMap map) {
+      this(run, map, 0, 0);
+      in.readVarInt();
+      in.readVarInt();
     }
 
-    /** From a sum within the run, given the key before it and how many sums are left. */
-    Reader(byte[] run, int position, long keyBefore, int remaining) {
+    /** From a sum within a run that has only bin 0, given the key before it. */
+    Reader(byte[] run, BinMap map, int position, long keyBefore) {
       this.in = new ByteReader(run, position, run.length);
+      this.map = map;
       this.key = keyBefore;
-      this.remaining = remaining;
+      this.number = map.numberOf(0);
     }
 
     int position() {
@@ -127,14 +175,19 @@ public final class Run {
     }
 
     boolean next() {
-      if (remaining == 0) {
-        in.expectEnd();
-        return false;
+      while (in.remaining() > 0) {
+        long step = in.readVarLong();
+        key += step >>> 1;
+        if ((step & 1) != 0) {
+          bin += (int) in.readSignedVarLong();
+          number = map.numberOf(bin);
+        }
+        tally = amount.read(in) ? in.readSignedVarLong() : amount.signum();
+        if (number != BinMap.LEFT_OUT) {
+          return true;
+        }
       }
-      remaining--;
-      key += in.readVarLong();
-      count = amount.read(in) ? in.readSignedVarLong() : amount.signum();
-      return true;
+      return false;
     }
   }
 }

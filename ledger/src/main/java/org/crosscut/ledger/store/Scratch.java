@@ -15,7 +15,8 @@ import org.crosscut.base.files.Disk;
 
 /**
  * A flat folder of files that are written once. Nothing in it outlives the process: the state that
- * counts is the last checkpoint, whose files are links to these, and the log after it.
+ * counts is the last checkpoint, whose files are links to these, and the log after it. But if that
+ * checkpoint is lost they are the only copy, so they go only once another state stands.
  */
 public final class Scratch {
   /** What a voter needs to go on voting. */
@@ -30,15 +31,28 @@ public final class Scratch {
   private final LongSupplier freeBytes;
   private volatile Consumer<Throwable> onDamage = _ -> {};
 
-  /** Creates the folder, or empties it. */
-  public Scratch(Path folder) throws IOException {
-    this(folder, folder.toFile()::getUsableSpace);
+  /** Makes a new folder within this one, beside those of earlier states. */
+  public Scratch(Path parent) throws IOException {
+    this(parent, parent.toFile()::getUsableSpace);
   }
 
-  Scratch(Path folder, LongSupplier freeBytes) throws IOException {
+  Scratch(Path parent, LongSupplier freeBytes) throws IOException {
     this.freeBytes = freeBytes;
+    folder = Files.createDirectories(parent.resolve(UUID.randomUUID().toString()));
+  }
+
+  /** Deletes what all earlier states have left beside this folder. They must be closed. */
+  public void deleteOthers() throws IOException {
+    for (Path other : Disk.list(folder.resolve("..").normalize())) {
+      if (!other.endsWith(folder.getFileName())) {
+        Disk.deleteTree(other);
+      }
+    }
+  }
+
+  /** Deletes this folder, whose state is closed and never took another's place. */
+  public void delete() throws IOException {
     Disk.deleteTree(folder);
-    this.folder = Files.createDirectories(folder);
   }
 
   public Scratch reportingTo(Consumer<Throwable> listener) {
@@ -100,7 +114,7 @@ public final class Scratch {
   public static void verify(Path file) throws IOException {
     String name = file.getFileName().toString();
     switch (name.substring(name.lastIndexOf('.') + 1)) {
-      case Segment.EXTENSION -> Segment.verify(file);
+      case Segment.EXTENSION, PageFile.EXTENSION, HashFile.EXTENSION -> BlockFile.verify(file);
       case NameFile.EXTENSION -> NameFile.verify(file);
       default -> Envelope.check("the file", Files.readAllBytes(file));
     }

@@ -2,22 +2,27 @@ package org.crosscut.ledger.store;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.BufferedOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of sums, version 1: a {@link BlockFile} with one {@link Run} for each partition.
+ * An immutable set of sums, version 2: a {@link BlockFile} with one {@link Run} for each partition,
+ * and then a summary, which is all that opening it reads.
+ *
+ * <pre>
+ * Summary = sums:varint (binGap:varint)*        the bins that it may hold, ascending from 0
+ * </pre>
  *
  * <p>A new segment starts as a full memtable, is sorted by the first thread that needs it, and is
  * then saved and mapped. It reads the same at each step, so a cut never waits for the disk and a
@@ -27,50 +32,47 @@ final class Segment {
   static final String EXTENSION = "segment";
 
   private static final String FORMAT = "crosscut.segment";
-  private static final int VERSION = 1;
-  private static final int WRITE_BUFFER_BYTES = 1 << 18;
+  private static final int VERSION = 2;
   private static final SecureRandom IDS = new SecureRandom();
 
   /** How many sums there were in all when the merging thread last found few repeats. */
-  long sampledAmong;
+  volatile long sampledAmong;
 
   private final long id = IDS.nextLong();
   private final Path file;
   private final Scratch scratch;
   private @Nullable Memtable unsorted;
   private @Nullable Arena mapping;
-  private boolean deleted;
+  private boolean closed;
+  private volatile BitSet bins;
   private volatile @Nullable IntFunction<byte[]> runs;
   private volatile long size;
 
-  private Segment(Path file, Scratch scratch) {
+  private Segment(Path file, BitSet bins, Scratch scratch) {
     this.scratch = scratch;
+    this.bins = bins;
     this.file = file;
   }
 
   static Segment of(Memtable rows, Scratch scratch) {
-    Segment segment = new Segment(scratch.newFile(EXTENSION), scratch);
+    Segment segment = new Segment(scratch.newFile(EXTENSION), rows.bins(), scratch);
     segment.unsorted = rows;
     segment.size = rows.size();
     return segment;
   }
 
   /** Saves the runs, taking them one at a time. */
-  static Segment write(IntFunction<byte[]> runs, Scratch scratch) throws IOException {
-    Segment segment = new Segment(scratch.newFile(EXTENSION), scratch);
+  static Segment write(IntFunction<byte[]> runs, BitSet bins, Scratch scratch) throws IOException {
+    Segment segment = new Segment(scratch.newFile(EXTENSION), bins, scratch);
     segment.runs = runs;
     segment.save();
     return segment;
   }
 
   static Segment open(Path file, Scratch scratch) throws IOException {
-    Segment segment = new Segment(file, scratch);
-    segment.map();
+    Segment segment = new Segment(file, new BitSet(), scratch);
+    segment.mapping = MappedFile.open(segment::map);
     return segment;
-  }
-
-  static void verify(Path file) throws IOException {
-    BlockFile.verify(FORMAT, VERSION, file);
   }
 
   /** One partition's run from each segment. */
@@ -95,6 +97,11 @@ final class Segment {
     return size;
   }
 
+  /** Not to be changed. */
+  BitSet bins() {
+    return bins;
+  }
+
   /** None until it is saved. */
   long fileBytes() {
     return file.toFile().length();
@@ -112,46 +119,60 @@ final class Segment {
 
   /** Writes the file unless that is done, and returns it. May be tried again after a failure. */
   synchronized Path save() throws IOException {
-    if (mapping == null && !deleted) {
-      try {
-        try (OutputStream out =
-            new BufferedOutputStream(new FileOutputStream(file.toFile()), WRITE_BUFFER_BYTES)) {
-          BlockFile.write(FORMAT, VERSION, PairStore.PARTITIONS, sort(), out);
-        }
-        map();
-      } catch (IOException | RuntimeException e) {
-        Files.deleteIfExists(file);
-        throw e;
-      }
+    if (mapping == null && !closed) {
+      IntFunction<byte[]> source = sort();
+      long[] sums = {0};
+      IntFunction<byte[]> blocks =
+          number -> {
+            if (number == PairStore.PARTITIONS) {
+              return summary(sums[0]);
+            }
+            byte[] run = source.apply(number);
+            sums[0] += Run.sums(run);
+            return run;
+          };
+      MappedFile.write(
+          file, out -> BlockFile.write(FORMAT, VERSION, PairStore.PARTITIONS + 1, blocks, out));
+      mapping = MappedFile.open(this::map);
     }
     return file;
   }
 
-  /** Frees the disk at once. A later read throws {@link IllegalStateException}. */
-  synchronized void delete() throws IOException {
-    if (mapping != null && !deleted) {
+  /** Keeps the file. A later read throws {@link IllegalStateException}. */
+  synchronized void close() {
+    if (mapping != null && !closed) {
       mapping.close();
     }
-    deleted = true;
+    closed = true;
+  }
+
+  /** Closes it, and frees the disk at once. */
+  void delete() throws IOException {
+    close();
     Files.deleteIfExists(file);
   }
 
-  /** Reads every block, so that damage is found now and not in the middle of a round. */
-  @SuppressWarnings("MustBeClosedChecker") // delete() closes the arena.
-  private void map() throws IOException {
-    Arena arena = Arena.ofShared();
-    try {
-      BlockFile blocks = BlockFile.open(FORMAT, VERSION, file, arena);
-      long sums = 0;
-      for (int partition = 0; partition < PairStore.PARTITIONS; partition++) {
-        sums += Run.size(blocks.block(partition));
-      }
-      size = sums;
-      runs = partition -> scratch.checked(() -> blocks.block(partition));
-      mapping = arena;
-    } catch (IOException | RuntimeException e) {
-      arena.close();
-      throw e;
+  private byte[] summary(long sums) {
+    ByteWriter out = new ByteWriter().writeVarLong(sums);
+    int before = 0;
+    for (int bin : bins.stream().toArray()) {
+      out.writeVarInt(bin - before);
+      before = bin;
     }
+    return out.toArray();
+  }
+
+  private Arena map(Arena arena) throws IOException {
+    BlockFile blocks = BlockFile.open(FORMAT, VERSION, file, arena);
+    ByteReader summary = new ByteReader(blocks.block(PairStore.PARTITIONS));
+    size = summary.readVarLong();
+    BitSet held = new BitSet();
+    for (int bin = 0; summary.remaining() > 0; ) {
+      bin += summary.readVarInt();
+      held.set(bin);
+    }
+    bins = held;
+    runs = partition -> scratch.checked(() -> blocks.block(partition));
+    return arena;
   }
 }

@@ -1,74 +1,64 @@
 package org.crosscut.ledger.store;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * A cursor over several runs as if they were one: each key once, ascending, with its total.
+ * A cursor over several runs as if they were one: each key once, ascending, with its total in the
+ * bins that a map keeps.
  *
- * <p>Which run comes next is a coin toss, so the runs meet in a tournament whose matches are minima
- * and not branches. An entrant is one number: a run's next key, above the run's place.
+ * <p>Which run comes next is a coin toss, so the runs meet in a tournament whose matches are
+ * arithmetic and not branches.
  */
 public final class Sums {
-  private static final int PLACE_BITS = Long.SIZE - 1 - Run.KEY_BITS;
-
-  /** The last place stays free, so that no entrant can equal {@link #FINISHED}. */
-  private static final int MOST_RUNS = (1 << PLACE_BITS) - 1;
-
   private static final long FINISHED = Long.MAX_VALUE;
+
+  /** Hears of a key's sum under one of the map's numbers. The amount is only lent. */
+  public interface PartVisitor {
+    void visit(long key, int number, Decimal amount, long tally);
+  }
 
   private final Run.Reader[] readers;
 
-  /** Node i is the lower of nodes 2i and 2i + 1. The second half holds the entrants. */
+  /** Node i is the lower of nodes 2i and 2i + 1. The second half holds each run's next key. */
   private final long[] tournament;
 
-  private final int sizeBound;
+  /** The run that each node's key is from. */
+  private final int[] places;
+
+  private final int mostKeysInARun;
   private final Decimal amount = new Decimal();
   private long key;
-  private long count;
+  private long tally;
 
-  public Sums(List<byte[]> runs) {
-    readers = fewEnough(runs).stream().map(Run.Reader::new).toArray(Run.Reader[]::new);
-    sizeBound = Arrays.stream(readers).mapToInt(reader -> reader.remaining).sum();
+  public Sums(List<byte[]> runs, BinMap map) {
+    readers = runs.stream().map(run -> new Run.Reader(run, map)).toArray(Run.Reader[]::new);
+    mostKeysInARun = runs.stream().mapToInt(Run::keys).max().orElse(0);
     tournament = new long[2 * Integer.highestOneBit(Math.max(1, 2 * readers.length - 1))];
+    places = new int[tournament.length];
     Arrays.fill(tournament, FINISHED);
     for (int place = 0; place < readers.length; place++) {
       advance(place);
     }
   }
 
-  /** A long window has runs for every day, which may be more than the places. */
-  private static List<byte[]> fewEnough(List<byte[]> runs) {
-    List<byte[]> left = new ArrayList<>(runs);
-    while (left.size() > MOST_RUNS) {
-      List<byte[]> first = left.subList(0, MOST_RUNS);
-      byte[] folded = new Sums(first).toRun();
-      first.clear();
-      left.add(folded);
-    }
-    return left;
-  }
-
-  /** The number of keys if no two runs share one. */
-  public int sizeBound() {
-    return sizeBound;
+  /** A first guess at the number of keys, which does not grow with their repeats. */
+  public int mostKeysInARun() {
+    return mostKeysInARun;
   }
 
   public boolean next() {
-    if (tournament[1] == FINISHED) {
+    key = tournament[1];
+    if (key == FINISHED) {
       return false;
     }
-    int place = (int) tournament[1] & MOST_RUNS;
-    key = readers[place].key;
+    int place = places[1];
     amount.set(readers[place].amount);
-    count = readers[place].count;
-    advance(place);
-    while (tournament[1] >>> PLACE_BITS == key && tournament[1] != FINISHED) {
-      place = (int) tournament[1] & MOST_RUNS;
+    tally = readers[place].tally;
+    while (advance(place) == key) {
+      place = places[1];
       amount.add(readers[place].amount);
-      count += readers[place].count;
-      advance(place);
+      tally += readers[place].tally;
     }
     return true;
   }
@@ -82,37 +72,57 @@ public final class Sums {
     return amount;
   }
 
-  /** Positive rows less negative ones. */
+  /** Payments less reversals. */
   public long count() {
-    return Run.net(count);
+    return Tally.net(tally);
   }
 
-  /** Positive rows, less the negative ones that a release before 0.4 stored. */
   public long payments() {
-    return Run.positives(count);
+    return Tally.payments(tally);
   }
 
-  /** As a {@link Run} stores it. */
-  long tally() {
-    return count;
+  /** Visits all that is left, in order of key and then of the map's numbers. */
+  public void forEachPart(PartVisitor visitor) {
+    for (Run.Reader part = new Run.Reader(toRun(), BinMap.NONE); part.next(); ) {
+      visitor.visit(part.key, part.number, part.amount, part.tally);
+    }
   }
 
-  /** All that is left, as one run. */
+  /** All that is left, as one run whose bins are the map's numbers. */
   byte[] toRun() {
-    Run.Writer run = new Run.Writer(sizeBound);
-    while (next()) {
-      run.add(key, amount, count);
+    Run.Writer run = new Run.Writer(mostKeysInARun);
+    while (tournament[1] != FINISHED) {
+      Run.Reader reader = readers[places[1]];
+      run.add(reader.key, reader.number, reader.amount, reader.tally);
+      advance(places[1]);
     }
     return run.finish();
   }
 
-  private void advance(int place) {
-    Run.Reader reader = readers[place];
-    long winner = reader.next() ? reader.key << PLACE_BITS | place : FINISHED;
-    for (int node = tournament.length / 2 + place; node > 1; node >>>= 1) {
+  /** All that is left, as one run that has each key's total in bin 0. */
+  public byte[] toTotals() {
+    Run.Writer run = new Run.Writer(mostKeysInARun);
+    while (next()) {
+      run.add(key, 0, amount, tally);
+    }
+    return run.finish();
+  }
+
+  /** Moves a run on, and returns the lowest key of all. */
+  private long advance(int run) {
+    Run.Reader reader = readers[run];
+    long winner = reader.next() ? reader.key : FINISHED;
+    int place = run;
+    for (int node = tournament.length / 2 + run; node > 1; node >>>= 1) {
       tournament[node] = winner;
-      winner = Math.min(winner, tournament[node ^ 1]);
+      places[node] = place;
+      long lead = tournament[node ^ 1] - winner;
+      long beaten = lead >> (Long.SIZE - 1);
+      winner += lead & beaten;
+      place ^= (place ^ places[node ^ 1]) & (int) beaten;
     }
     tournament[1] = winner;
+    places[1] = place;
+    return winner;
   }
 }

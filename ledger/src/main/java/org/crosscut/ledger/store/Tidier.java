@@ -2,15 +2,18 @@ package org.crosscut.ledger.store;
 
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.crosscut.base.Background;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a store's merges and deletions on a background thread, once more after each wake-up. */
+/**
+ * Runs a store's writes, merges or deletions on a background thread, once more after each wake-up.
+ */
 final class Tidier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Tidier.class);
 
@@ -19,13 +22,22 @@ final class Tidier implements AutoCloseable {
   }
 
   private final Chore chore;
-  private final ExecutorService thread;
+  private final ThreadPoolExecutor thread;
   private final AtomicBoolean due = new AtomicBoolean();
   private final AtomicInteger unfinished = new AtomicInteger();
 
   Tidier(String name, Chore chore) {
     this.chore = chore;
-    thread = Executors.newSingleThreadExecutor(task -> Background.unstarted(name, task));
+    thread =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            task -> Background.unstarted(name, task));
+    // The host may have no thread to give when the first chore comes, in the middle of a batch.
+    thread.prestartCoreThread();
   }
 
   /** A failed chore leaves its inputs in use, for the next merge or checkpoint to try again. */
@@ -44,8 +56,11 @@ final class Tidier implements AutoCloseable {
       unfinished.incrementAndGet();
       thread.execute(() -> {
         due.set(false);
-        attempt("merge or delete files", chore);
-        unfinished.decrementAndGet();
+        try {
+          attempt("write or delete files", chore);
+        } finally {
+          unfinished.decrementAndGet();
+        }
       });
     }
   }

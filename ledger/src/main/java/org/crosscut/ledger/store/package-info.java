@@ -2,19 +2,23 @@
  * Flat storage for a ledger. Nothing here knows about banks, batches or rounds.
  *
  * <p>{@link org.crosscut.ledger.store.PairStore} keeps an exact {@link
- * org.crosscut.ledger.store.Decimal} sum for each key. New rows go to a {@code Memtable}, which
- * becomes an immutable {@code Segment} of sorted {@link org.crosscut.ledger.store.Run}s; {@code
- * MergePolicy} says which segments to fold together, and {@link org.crosscut.ledger.store.Sums}
- * reads any number of runs as one. A {@link org.crosscut.ledger.store.RunIndex} finds a few keys in
- * one. {@link org.crosscut.ledger.store.Dictionary} numbers byte strings in {@code Page}s, finds
- * them by its {@code Index} and shows them to a {@code Visitor}. A {@code HeapWatch} hears how it
- * grows. {@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
+ * org.crosscut.ledger.store.Decimal} sum, with its {@link org.crosscut.ledger.store.Tally}, for
+ * each key and bin. New rows go to a {@code Memtable}, which becomes an immutable {@code Segment}
+ * of sorted {@link org.crosscut.ledger.store.Run}s, and {@code MergePolicy} says which segments to
+ * merge. {@link org.crosscut.ledger.store.Sums} reads any number of runs as one, in the bins that a
+ * {@link org.crosscut.ledger.store.BinMap} keeps. A {@link org.crosscut.ledger.store.RunIndex}
+ * finds a few keys among them.
  *
- * <p>{@link org.crosscut.ledger.store.DigestTable} finds a {@link
- * org.crosscut.ledger.store.DigestRecord} among billions, in {@code DigestFile}s. Each of the two
- * stores has a {@code Tidier} to merge its files. A {@link org.crosscut.ledger.store.LongLog} is
- * only appended to, and read whole. A {@link org.crosscut.ledger.store.RowTable} is read a block of
- * digests at a time.
+ * <p>{@link org.crosscut.ledger.store.Dictionary} numbers byte strings in {@code Page}s: an {@code
+ * OpenPage} in the heap, and then a {@code PageFile}. A {@code Lookup} finds them through the
+ * {@code HashIndex}, whose {@code HashRun}s are a {@code HashTable} in the heap and a few {@code
+ * HashFile}s. A {@link org.crosscut.ledger.store.PageImage} shows a page to a {@code Visitor}.
+ *
+ * <p>{@link org.crosscut.ledger.store.NameTable} finds a name among billions, in {@code NameFile}s.
+ *
+ * <p>{@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files, and
+ * {@code MappedFile} writes and maps one. A {@code Tidier} does a store's work in the background,
+ * and unmaps no file under its {@code Readers}.
  *
  * <p>A reader that keeps runs knows each by its {@link org.crosscut.ledger.store.SegmentRun}.
  *

@@ -3,78 +3,186 @@ package org.crosscut.ledger.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.Disk;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DictionaryTest {
   private static final List<String> STEMS =
       List.of("", "0", "AC", "/", ":", "\0", "ÿ9", "x".repeat(110));
+  private static final int RECENT = 3000;
 
   @TempDir Path folder;
+  private final List<Throwable> reported = new CopyOnWriteArrayList<>();
+  private Dictionary dictionary;
+
+  @BeforeEach
+  void open() throws IOException {
+    Scratch scratch = new Scratch(folder.resolve("scratch")).reportingTo(reported::add);
+    dictionary = new Dictionary(scratch, RECENT);
+  }
+
+  @AfterEach
+  void close() {
+    dictionary.close();
+  }
 
   @Test
-  void recordsOfEveryShapeAreNumberedAsAMapWouldAndSurviveACheckpoint() throws IOException {
+  void recordsOfEveryShapeAreNumberedAsAMapWouldThroughRestores() throws IOException {
     Random random = new Random(1);
-    Dictionary dictionary = new Dictionary(Integer.MAX_VALUE);
     Map<String, Integer> expected = new LinkedHashMap<>();
-    while (expected.size() < 2 * Page.RECORDS + 100) {
-      List<String> batch = Stream.generate(() -> record(random)).limit(9000).toList();
-      int[] ranges = new int[2 * batch.size()];
-      int[] ids = new int[batch.size()];
-      for (int i = 0, end = 0; i < ids.length; i++) {
-        ranges[2 * i] = end;
-        end += batch.get(i).length();
-        ranges[2 * i + 1] = end;
-        ids[i] = expected.computeIfAbsent(batch.get(i), _ -> expected.size());
-      }
+    while (expected.size() < 3 * Page.RECORDS + 100) {
+      List<String> batch =
+          Stream.generate(() -> record(random)).limit(random.nextInt(9000)).toList();
       assertArrayEquals(
-          ids, dictionary.internAll(bytes(String.join("", batch)), ranges, ids.length));
+          batch.stream()
+              .mapToInt(one -> expected.computeIfAbsent(one, _ -> expected.size()))
+              .toArray(),
+          intern(batch));
+      if (random.nextInt(8) == 0) restore();
     }
-    assertHolds(expected, dictionary);
-    assertHolds(expected, restored(dictionary));
+    assertHolds(List.copyOf(expected.keySet()));
+    restore();
+    assertHolds(List.copyOf(expected.keySet()));
   }
 
   @Test
   void aPageOfTheLongestRecordsWithNothingInCommonIsReadBack() throws IOException {
-    Dictionary dictionary = new Dictionary(Integer.MAX_VALUE);
-    Map<String, Integer> expected = new LinkedHashMap<>();
-    for (int id = 0; id < Page.RECORDS; id++) {
-      String record = (id + "x".repeat(254)).substring(0, 254);
-      expected.put(record, dictionary.intern(bytes(record), 0, 254));
+    List<String> records =
+        IntStream.range(0, Page.RECORDS)
+            .mapToObj(id -> (id + "x".repeat(254)).substring(0, 254))
+            .toList();
+    intern(records);
+    restore();
+    intern(List.of("next"));
+    restore();
+    assertHolds(Stream.concat(records.stream(), Stream.of("next")).toList());
+  }
+
+  @Test
+  void aReaderIsUndisturbedByMergesAndIsToldOfTheEnd() {
+    List<String> first = numbered(0, 10_000);
+    int[] numbers = intern(first);
+    CompletableFuture<Void> adding =
+        CompletableFuture.runAsync(() ->
+            IntStream.range(10, 300).forEach(i -> intern(numbered(1000 * i, 1000 * i + 1000))));
+    while (!adding.isDone()) {
+      assertArrayEquals(numbers, find(first, numbers.length));
     }
-    assertEquals(Page.RECORDS, dictionary.size());
-    assertHolds(expected, dictionary);
+    adding.join();
+    dictionary.close();
+    assertThrows(Aborted.class, () -> dictionary.get(0));
   }
 
-  private static void assertHolds(Map<String, Integer> expected, Dictionary dictionary) {
-    assertEquals(expected.size(), dictionary.size());
-    expected.forEach((record, id) -> {
-      assertEquals(record, new String(dictionary.get(id, 0), ISO_8859_1));
-      assertEquals(record.charAt(0), dictionary.firstByte(id));
-      assertEquals(id, dictionary.find(bytes(record), id + 1));
-      assertEquals(-1, dictionary.find(bytes(record), id));
-    });
+  /** Above all, an account that is known must never be numbered again. */
+  @ParameterizedTest
+  @ValueSource(strings = {PageFile.EXTENSION, HashFile.EXTENSION})
+  void damageInUseIsReportedAndGivesNoWrongAnswer(String kind) throws IOException {
+    List<String> records = numbered(0, Page.RECORDS + 1);
+    int[] numbers = intern(records);
+    Path file =
+        Disk.list(restore()).stream()
+            .filter(one -> one.toString().endsWith(kind) && one.toFile().length() > 100_000)
+            .findFirst()
+            .orElseThrow();
+    Random random = new Random(2);
+    int noticed = 0;
+    try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
+      for (int trial = 0; trial < 20; trial++) {
+        long at = random.nextLong(inPlace.length());
+        int bit = 1 << random.nextInt(8);
+        flip(inPlace, at, bit);
+        assertThrows(FormatException.class, () -> Scratch.verify(file));
+        reported.clear();
+        try {
+          assertArrayEquals(numbers, intern(records));
+          assertHolds(records);
+        } catch (Unavailable damaged) {
+          assertFalse(reported.isEmpty());
+          noticed++;
+        }
+        flip(inPlace, at, bit);
+      }
+    }
+    assertTrue(noticed >= 10, noticed + " of 20");
+    assertHolds(records);
   }
 
-  private Dictionary restored(Dictionary dictionary) throws IOException {
-    Path checkpoint = Files.createDirectory(folder.resolve("checkpoint"));
+  private static void flip(RandomAccessFile file, long at, int bit) throws IOException {
+    file.seek(at);
+    int before = file.read();
+    file.seek(at);
+    file.write(before ^ bit);
+  }
+
+  private void assertHolds(List<String> records) {
+    assertEquals(records.size(), dictionary.size());
+    int half = records.size() / 2;
+    assertArrayEquals(
+        IntStream.range(0, records.size()).map(id -> id < half ? id : -1).toArray(),
+        find(records, half));
+    assertArrayEquals(IntStream.range(0, records.size()).toArray(), find(records, records.size()));
+    for (int id = 0; id < records.size(); id++) {
+      assertEquals(records.get(id), new String(dictionary.get(id), ISO_8859_1));
+    }
+    List<String> paged = new ArrayList<>();
+    for (int page = 0; paged.size() < records.size(); page++) {
+      dictionary
+          .image(page, records.size())
+          .forEach(
+              (_, bytes, from, to) -> paged.add(new String(bytes, from, to - from, ISO_8859_1)));
+    }
+    assertEquals(records, paged);
+  }
+
+  private Path restore() throws IOException {
+    while (!dictionary.isTidy()) LockSupport.parkNanos(1_000_000);
+    Path checkpoint = Files.createTempDirectory(folder, "checkpoint");
     ByteWriter manifest = new ByteWriter();
-    dictionary.checkpoint(new Scratch(folder.resolve("before")), checkpoint, manifest);
-    Dictionary restored = new Dictionary(Integer.MAX_VALUE);
-    restored.restore(
-        new Scratch(folder.resolve("after")), checkpoint, new ByteReader(manifest.toArray()));
-    return restored;
+    dictionary.checkpoint(checkpoint, manifest);
+    dictionary.close();
+    open();
+    dictionary.restore(checkpoint, new ByteReader(manifest.toArray()));
+    return checkpoint;
+  }
+
+  private int[] intern(List<String> records) {
+    return dictionary.intern(bytes(records), ranges(records), records.size());
+  }
+
+  private int[] find(List<String> records, int limit) {
+    return dictionary.find(bytes(records), ranges(records), records.size(), limit);
+  }
+
+  private static List<String> numbered(int from, int to) {
+    return IntStream.range(from, to).mapToObj(id -> id % 7 == 0 ? id + "x" : "AC" + id).toList();
   }
 
   /** Short ones repeat often, and many differ only in their leading zeros. */
@@ -87,7 +195,17 @@ class DictionaryTest {
     return record.toString();
   }
 
-  private static byte[] bytes(String text) {
-    return text.getBytes(ISO_8859_1);
+  private static byte[] bytes(List<String> records) {
+    return String.join("", records).getBytes(ISO_8859_1);
+  }
+
+  private static int[] ranges(List<String> records) {
+    int[] ranges = new int[2 * records.size()];
+    for (int i = 0, end = 0; i < records.size(); i++) {
+      ranges[2 * i] = end;
+      end += records.get(i).length();
+      ranges[2 * i + 1] = end;
+    }
+    return ranges;
   }
 }

@@ -20,17 +20,17 @@ class MergePolicyTest {
     List<Segment> segments =
         new ArrayList<>(List.of(segment(0, 600, scratch), segment(600, 1200, scratch)));
     segments.add(segment(0, 114, scratch));
-    assertEquals(List.of(), MergePolicy.choose(segments));
+    assertEquals(List.of(), MergePolicy.choose(segments, BinMap.NONE));
     for (int small = 0; small < 3; small++) {
       segments.add(segment(0, 10, scratch));
     }
-    assertEquals(segments, MergePolicy.choose(segments));
-    assertEquals(segments, MergePolicy.choose(segments));
+    assertEquals(segments, MergePolicy.choose(segments, BinMap.NONE));
+    assertEquals(segments, MergePolicy.choose(segments, BinMap.NONE));
   }
 
   private static Segment segment(int from, int to, Scratch scratch) {
     Memtable rows = new Memtable();
-    IntStream.range(from, to).forEach(key -> rows.add(0, key, new Decimal().set(1, 0)));
+    IntStream.range(from, to).forEach(key -> rows.add(0, key, 0, new Decimal().set(1, 0), 1));
     return Segment.of(rows, scratch);
   }
 }

@@ -16,7 +16,6 @@ class MergeRoomTest {
   void aMergeWaitsForRoom(@TempDir Path folder) throws IOException {
     AtomicLong freeBytes = new AtomicLong(20 << 20);
     try (PairStore store = new PairStore(new Scratch(folder.resolve("s"), freeBytes::get), 1)) {
-      store.startEpoch(0);
       assertEquals(3, segmentsAfterAdding(3, store));
       freeBytes.set(1 << 30);
       assertEquals(1, segmentsAfterAdding(1, store));
@@ -25,10 +24,10 @@ class MergeRoomTest {
 
   /** Each row is a segment of its own, and all have one key. */
   private static int segmentsAfterAdding(int rows, PairStore store) {
-    for (int row = 0; row < rows; row++) store.add(0, 7, new Decimal().set(1, 0));
+    for (int row = 0; row < rows; row++) store.add(0, 0, 7, 0, new Decimal().set(1, 0), 1);
     while (!store.compact() && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(1_000_000);
     }
-    return store.runs(0).size();
+    return store.currentRuns(0, _ -> true).size();
   }
 }

@@ -90,12 +90,12 @@ class NameTableTest {
         }
         if (bin >= 8) table.forget(bin - 8);
         settle(table);
-        assertTrue(Disk.list(folder.resolve("scratch")).size() < 20);
+        assertTrue(Disk.list(Disk.list(folder.resolve("scratch")).getFirst()).size() < 20);
         assertTrue(Disk.bytesUnder(folder) < 2 * 25 * 8 * aBin);
       }
       IntStream.range(0, 30).forEach(table::forget);
       settle(table);
-      assertTrue(Disk.list(folder.resolve("scratch")).isEmpty());
+      assertTrue(Disk.list(Disk.list(folder.resolve("scratch")).getFirst()).isEmpty());
     }
   }
 
@@ -105,7 +105,7 @@ class NameTableTest {
     try (NameTable table = new NameTable(scratch(), keys.length)) {
       for (int key : keys) put(table, key, false, key % 5, new byte[] {(byte) key});
       Map<Integer, Value> sound = find(table, keys);
-      Path path = Disk.list(folder.resolve("scratch")).getFirst();
+      Path path = Disk.list(Disk.list(folder.resolve("scratch")).getFirst()).getFirst();
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         for (long at = 0; at < file.length(); at += 7) {
           flip(file, at);

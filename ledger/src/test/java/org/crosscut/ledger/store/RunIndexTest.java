@@ -3,6 +3,7 @@ package org.crosscut.ledger.store;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -25,11 +26,13 @@ class RunIndexTest {
     Arrays.sort(keys);
     for (long key : keys) {
       Decimal amount = new Decimal().set(random.nextLong(-99, 99_999), 2);
-      all.add(key, amount, amount.signum());
+      all.add(key, 0, amount, amount.signum());
       if (Arrays.binarySearch(wanted, Run.major(key)) >= 0) {
-        expected.add(key, amount, amount.signum());
+        expected.add(key, 0, amount, amount.signum());
       }
     }
-    assertArrayEquals(expected.finish(), new RunIndex(all.finish()).select(wanted));
+    assertArrayEquals(
+        expected.finish(),
+        new RunIndex(new Sums(List.of(all.finish()), BinMap.NONE)).select(wanted));
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class SumsTest {
   @Test
   void anyNumberOfRunsAddUpKeyByKey() {
-    long highestKey = (1L << Run.KEY_BITS) - 1;
+    long highestKey = Long.MAX_VALUE - 1;
     for (int count : new int[] {0, 1, 2, 3, 511, 512, 1200}) {
       Random random = new Random(count);
       Map<Long, Long> expected = new TreeMap<>();
@@ -21,13 +21,13 @@ class SumsTest {
         Run.Writer run = new Run.Writer(0);
         for (long key : random.longs(random.nextInt(9), -99, 1).sorted().toArray()) {
           long units = 1L + random.nextInt(1000);
-          run.add(highestKey + key, new Decimal().set(units, 0), 1);
+          run.add(highestKey + key, random.nextInt(3), new Decimal().set(units, 0), 1);
           expected.merge(highestKey + key, units, Long::sum);
         }
         runs.add(run.finish());
       }
       List<Map.Entry<Long, Long>> found = new ArrayList<>();
-      for (Sums sums = new Sums(runs); sums.next(); ) {
+      for (Sums sums = new Sums(runs, BinMap.NONE); sums.next(); ) {
         found.add(Map.entry(sums.key(), sums.amount().units()));
       }
       assertEquals(List.copyOf(expected.entrySet()), found, count + " runs");

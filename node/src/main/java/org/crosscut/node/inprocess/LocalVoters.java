@@ -23,6 +23,11 @@ record LocalVoters(Snapshot snapshot, @Nullable LabelTable earlier, Map<String, 
   }
 
   @Override
+  public byte[] outside(int shard) {
+    return snapshot.outside(shard);
+  }
+
+  @Override
   public byte[] namePage(int page) {
     return snapshot.namePage(page);
   }

@@ -85,7 +85,8 @@ final class RingEvidence implements AutoCloseable {
   }
 
   private Shard fetch(int number) {
-    return new Shard(number, new Shards.Index(voters.shard(number)), voters.mirrors(number));
+    return new Shard(
+        number, new Shards.Index(voters.shard(number)), Shards.totals(voters.mirrors(number)));
   }
 
   /** This rank's shards of the bank's own pairs. */

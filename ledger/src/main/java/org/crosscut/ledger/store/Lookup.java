@@ -1,0 +1,111 @@
+package org.crosscut.ledger.store;
+
+import java.util.Arrays;
+
+/**
+ * One thread's search for records among the first {@code limit} of a dictionary.
+ *
+ * <p>A look-up is two or three cache misses, each waiting for the one before. So it goes in
+ * <em>stages</em>: taking each step for all of a stage's records before the next lets the processor
+ * overlap their misses. A record that is found is its own proof, so that path checks no checksum.
+ * One is said to be absent only on the word of checked bytes.
+ */
+final class Lookup {
+  /** Few enough that what one step fetches is still in the nearest cache for the next. */
+  private static final int STAGE = 256;
+
+  private final HashRun[] runs;
+  private final Page[] pages;
+  private final int limit;
+  private final byte[] source;
+  private final int[] ranges;
+
+  /** Java has no prefetch, so loads stand in for it, and storing their sum keeps them alive. */
+  @SuppressWarnings("UnusedVariable")
+  private static long prefetched;
+
+  Lookup(HashRun[] runs, Page[] pages, int limit, byte[] source, int[] ranges) {
+    this.runs = runs;
+    this.pages = pages;
+    this.limit = limit;
+    this.source = source;
+    this.ranges = ranges;
+  }
+
+  /** Sets each record's number, or -1, for a range of the records. */
+  void find(long[] hashes, int from, int to, int[] numbers) {
+    int[] open = new int[Math.min(STAGE, to - from)];
+    long[] cells = new long[open.length];
+    long[] heads = new long[open.length];
+    long touched = 0;
+    for (int first = from; first < to; first += STAGE) {
+      int end = Math.min(to, first + STAGE);
+      touched += guess(hashes, first, end, numbers, open);
+      for (int i = first; i < end; i++) {
+        cells[i - first] = numbers[i] < 0 ? 0 : pageOf(numbers[i]).cell(place(numbers[i]));
+      }
+      for (int i = first; i < end; i++) {
+        heads[i - first] = numbers[i] < 0 ? 0 : pageOf(numbers[i]).stemWord(cells[i - first], 0);
+      }
+      confirm(hashes, first, end, numbers, cells, heads);
+    }
+    prefetched = touched;
+  }
+
+  /** The oldest run comes first, as it is the largest and has the busiest accounts. */
+  private long guess(long[] hashes, int first, int end, int[] numbers, int[] open) {
+    int left = end - first;
+    for (int i = 0; i < left; i++) {
+      open[i] = first + i;
+    }
+    long touched = 0;
+    for (HashRun run : runs) {
+      for (int i = 0; i < left; i++) {
+        touched += run.touch(hashes[open[i]]);
+      }
+      int asked = left;
+      left = 0;
+      for (int i = 0; i < asked; i++) {
+        int record = open[i];
+        int number = run.guess(hashes[record]);
+        numbers[record] = number < limit ? number : -1;
+        open[left] = record;
+        left += number >>> 31;
+      }
+    }
+    return touched;
+  }
+
+  private void confirm(
+      long[] hashes, int first, int end, int[] numbers, long[] cells, long[] heads) {
+    for (int i = first; i < end; i++) {
+      int from = ranges[2 * i];
+      int to = ranges[2 * i + 1];
+      if (numbers[i] < 0
+          || !pageOf(numbers[i]).is(cells[i - first], heads[i - first], source, from, to)) {
+        numbers[i] = search(hashes[i], from, to);
+      }
+    }
+  }
+
+  private int search(long hash, int from, int to) {
+    int found = -1;
+    for (int run = 0; run < runs.length && found < 0; run++) {
+      found = runs[run].find(hash, number -> number < limit && is(number, from, to));
+    }
+    return found;
+  }
+
+  private boolean is(int number, int from, int to) {
+    byte[] record = pageOf(number).get(place(number));
+    return Arrays.equals(record, 0, record.length, source, from, to);
+  }
+
+  private Page pageOf(int number) {
+    return pages[number >>> Page.RECORD_BITS];
+  }
+
+  static int place(int number) {
+    return number & (Page.RECORDS - 1);
+  }
+}
