@@ -6,7 +6,10 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
+import org.crosscut.client.ingest.Sources;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.ledger.rows.Profile;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +23,7 @@ import picocli.CommandLine.Parameters;
     },
     footer = {
       "  crosscut ingest demo-cluster transfers/",
+      "  crosscut ingest demo-cluster north.csv --source core --correct",
       "  crosscut ingest demo-cluster all-banks.csv.gz --rates EUR=1,USD=0.92",
       "  crosscut ingest demo-cluster export.csv --bank north --decimal comma \\",
       "      --columns from_account=IBAN,to_bank=BIC,to_account=Payee"
@@ -32,24 +36,30 @@ final class IngestCommand extends FolderAction {
   @Option(
       names = "--load-id",
       paramLabel = "ID",
-      description = "Makes this a new load, even of transfers that were sent before.")
+      description = "Makes rows with no id a new load, even if equal ones were sent before.")
   private String loadId = "";
 
   @Option(
       names = "--resume",
       description =
-          "Takes rows that may or may not be an earlier load's to be so, and adds only the rest.")
+          "Where a bank cannot tell whether it has some rows: it has, so add only the rest.")
   private boolean resume;
 
   @Option(
       names = "--as-new",
-      description = "Takes such rows to be new transfers. Rows that are surely saved are left out.")
+      description = "They are further transfers. Rows that are surely saved are still left out.")
   private boolean asNew;
 
   @Option(
       names = "--all-banks",
       description = "The file is for all banks, though it looks like one bank's own.")
   private boolean allBanks;
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "The source of these rows, whose profile 'declare' may have stored.")
+  private @Nullable String source;
 
   @Mixin private InputFlags flags;
 
@@ -59,7 +69,13 @@ final class IngestCommand extends FolderAction {
       throw new Failure("--resume and --as-new say opposite things of the same rows. Give one.");
     }
     try (ClusterClient cluster = client()) {
-      TransferInput transfers = TransferInput.open(input, flags.options(), cluster.banks());
+      Sources stored = new Sources(cluster, source == null ? Ingest.DEFAULT_SOURCE : source);
+      TransferInput transfers =
+          TransferInput.open(
+              input,
+              flags.options(),
+              cluster.banks(),
+              file -> source == null ? Profile.NONE : stored.forFile(file, terminal));
       if (allBanks) {
         transfers.requireForAllBanks();
       }
@@ -77,8 +93,8 @@ final class IngestCommand extends FolderAction {
         if (!allBanks) {
           checked.refuseIfOneBanks();
         }
-        Steps.ingest(
-            cluster, checked, resume ? Doubts.SAVED : asNew ? Doubts.NEW : Doubts.REFUSE, terminal);
+        Doubts doubts = resume ? Doubts.SAVED : asNew ? Doubts.NEW : Doubts.REFUSE;
+        Steps.ingest(cluster, checked, doubts, stored.source(), terminal);
       }
     }
   }

@@ -19,7 +19,8 @@ import picocli.CommandLine.Parameters;
     description = "Reads INPUT as 'ingest' would, and shows each bank's totals. Sends nothing.",
     footer = {
       "  crosscut inspect transfers/",
-      "  crosscut inspect export.csv --bank north --decimal comma --rows 5"
+      "  crosscut inspect export.csv --bank north --decimal comma --rows 5",
+      "  crosscut inspect export.csv --draft > core.json"
     })
 final class InspectCommand extends Action {
   @Parameters(index = "0", paramLabel = "INPUT", description = InputFlags.INPUT)
@@ -38,17 +39,28 @@ final class InspectCommand extends Action {
       description = "Also show how the first N rows of each file are read.")
   private int rowsShown;
 
+  @Option(
+      names = "--draft",
+      description =
+          "Only print a profile for INPUT's source, with a question for each thing to declare.")
+  private boolean draft;
+
   @Mixin private InputFlags flags;
 
   /** One bank's rows. A folder's files are read at once, but each adds only to its own bank. */
   private static final class Tally {
     long owned;
     long mirrored;
+    long outside;
     BigDecimal amount = BigDecimal.ZERO;
   }
 
   @Override
   void run(Terminal terminal) {
+    if (draft) {
+      terminal.print("%s", TransferInput.draft(path, flags.options()));
+      return;
+    }
     TransferInput input =
         banks == null
             ? TransferInput.open(path, flags.options())
@@ -67,6 +79,10 @@ final class InspectCommand extends Action {
       table.add(input.banks().get(bank), tally.owned, Columns.plain(tally.amount), tally.mirrored);
     }
     table.print(terminal);
+    long outside = tallies.stream().mapToLong(tally -> tally.outside).sum();
+    if (outside > 0) {
+      terminal.note("%,d payments with non-members count only in their accounts' totals.".formatted(outside));
+    }
   }
 
   private InputFile.Summary read(
@@ -78,24 +94,35 @@ final class InspectCommand extends Action {
           if (toShow[0] > 0) {
             toShow[0]--;
             sample.add(
-                names.get(row.fromBank()),
+                nameOf(row.fromBank(), names),
                 row.fromAccount(),
-                names.get(row.toBank()),
+                nameOf(row.toBank(), names),
                 row.toAccount(),
                 Columns.plain(new BigDecimal(row.amount())));
           }
         });
     summary.noteSkipped(file.path(), terminal);
+    if (summary.loneMinus() != null) {
+      terminal.note("Unless its bank has that payment, this is refused. " + summary.loneMinus());
+    }
     return summary;
   }
 
+  private static String nameOf(int bank, List<String> names) {
+    return bank == Transfer.OUTSIDER ? "(no member)" : names.get(bank);
+  }
+
   private static void count(InputFile file, Transfer row, List<Tally> tallies) {
+    if (row.isOutside()) {
+      tallies.get(Math.max(row.fromBank(), row.toBank())).outside++;
+      return;
+    }
     if (file.owns(row)) {
       Tally payer = tallies.get(row.fromBank());
       payer.owned++;
       payer.amount = payer.amount.add(new BigDecimal(row.amount()));
     }
-    if (file.mirrors(row)) {
+    if (file.mirrors(row.fromBank(), row.toBank())) {
       tallies.get(row.toBank()).mirrored++;
     }
   }

@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DownCommand.class,
       StatusCommand.class,
       InspectCommand.class,
+      DeclareCommand.class,
       IngestCommand.class,
       RoundCommand.class,
       CancelCommand.class,

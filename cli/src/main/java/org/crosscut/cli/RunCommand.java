@@ -59,6 +59,7 @@ final class RunCommand extends Action {
     }
     ClusterSpec spec = shape.applyTo(ClusterSpec.of(transfers.banks(), 1));
     Ingest checked = Ingest.check(transfers, loadId, terminal);
+    checked.requireSomethingToReverse();
     // An OUT that cannot be made should show before the work, not after it.
     Files.createDirectories(export.out);
     try (TemporaryCluster temporary = new TemporaryCluster()) {
@@ -79,7 +80,7 @@ final class RunCommand extends Action {
     }
     if (banks > Topology.MOST_BANKS) {
       throw new Failure(
-          "%s names %,d banks, but a cluster has at most %d. Choose the members with --banks, and add --skip outsiders."
+          "%s names %,d banks, but a cluster has at most %d. Choose the members with --banks, and add --outsiders."
               .formatted(input, banks, Topology.MOST_BANKS));
     }
     return transfers;

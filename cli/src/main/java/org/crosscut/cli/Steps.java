@@ -24,20 +24,21 @@ final class Steps {
 
   /** Sends the input, and closes it. */
   static void ingest(ClusterClient cluster, Ingest checked, Terminal terminal) {
-    ingest(cluster, checked, Doubts.REFUSE, terminal);
+    ingest(cluster, checked, Doubts.REFUSE, Ingest.DEFAULT_SOURCE, terminal);
   }
 
-  static void ingest(ClusterClient cluster, Ingest checked, Doubts doubts, Terminal terminal) {
+  static void ingest(ClusterClient cluster, Ingest checked, Doubts doubts, String source, Terminal terminal) {
     long start = System.nanoTime();
     Ingest.Totals totals;
     try (checked) {
-      totals = checked.send(cluster, doubts);
+      totals = checked.send(cluster, doubts, source);
     }
-    long rows = totals.owned() + totals.mirrored();
-    if (rows > 0 && totals.savedBefore() == rows) {
+    long rows = totals.owned() + totals.mirrored() + totals.outside();
+    if (rows > 0 && totals.savedBefore() == rows && totals.corrected() == 0) {
       terminal.print(
-          "All %,d transfers are already saved. To add them once more, give a new --load-id.",
-          totals.owned());
+          "All %,d transfers are already saved.%s",
+          totals.owned(),
+          totals.named() ? "" : " To add them once more, give a new --load-id and --as-new.");
       return;
     }
     terminal.print(
@@ -45,9 +46,16 @@ final class Steps {
         totals.owned(),
         totals.mirrored(),
         secondsSince(start),
-        totals.savedBefore() == 0
-            ? ""
-            : " Of these rows, %,d were already saved.".formatted(totals.savedBefore()));
+        ifAny(" Another %,d rows are payments with non-members.", totals.outside())
+            + ifAny(" Of these rows, %,d were already saved.", totals.savedBefore())
+            + ifAny(" %,d saved rows were corrected or taken back.", totals.corrected())
+            + ifAny(
+                " %,d rows were left out: no payments, older versions, mirrors that disagree or days too early.",
+                totals.skipped()));
+  }
+
+  private static String ifAny(String sentence, long rows) {
+    return rows == 0 ? "" : sentence.formatted(rows);
   }
 
   static Manifest round(ClusterClient cluster, RoundRequest request, Terminal terminal) {

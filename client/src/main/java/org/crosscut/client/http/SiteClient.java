@@ -221,7 +221,7 @@ public final class SiteClient implements AutoCloseable {
             .header("Authorization", "Bearer " + token);
     request.headers().forEach(builder::header);
     if (request.body() != null) {
-      builder.POST(HttpRequest.BodyPublishers.ofByteArray(request.body()));
+      builder.method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     }
     CompletableFuture<HttpResponse<byte[]>> pending =
         http.sendAsync(builder.build(), head -> bodyOf(head.statusCode(), file));

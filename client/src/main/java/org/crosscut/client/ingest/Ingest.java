@@ -1,15 +1,13 @@
 package org.crosscut.client.ingest;
 
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -18,52 +16,73 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
+import org.crosscut.client.ingest.Spool.Kind;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.client.input.Transfer;
 import org.crosscut.ledger.Holdings;
+import org.crosscut.ledger.Terms;
+import org.jspecify.annotations.Nullable;
 
 /** An INPUT whose every row has been checked, and which can now be sent. */
 public final class Ingest implements AutoCloseable {
+  /** The source of rows that name none. */
+  public static final String DEFAULT_SOURCE = Terms.DEFAULT_SOURCE;
+
   /** Each time that a run is overtaken, another has saved rows. */
   private static final int MOST_ATTEMPTS = 50;
 
   private final List<String> banks;
-  private final List<Spool> spools;
+  private final String loadId;
   private final Reporter reporter;
-  private final AtomicLong rows = new AtomicLong();
-  private final Queue<Filling> fillings = new ConcurrentLinkedQueue<>();
-  private List<Checked> files = List.of();
+  private final AtomicLong checked = new AtomicLong();
+  private final Queue<CheckedFile> open = new ConcurrentLinkedQueue<>();
+  private List<CheckedFile> files = List.of();
   private String currency = "";
 
   /**
-   * What the banks now have of the input.
+   * What became of the input.
    *
-   * @param owned the transfers, each counted at its payer's bank
+   * @param owned its transfers, each counted at its payer's bank
    * @param mirrored the payees' copies
-   * @param savedBefore the rows of either kind that a bank already had
+   * @param outside its payments with non-members
+   * @param savedBefore the rows of these kinds that a bank already had
+   * @param corrected the saved rows that it has changed or taken back
+   * @param added the rows that were new to a bank
+   * @param skipped the rows that banks left out for another reason than having them
+   * @param named whether all its rows have ids
    */
-  public record Totals(long owned, long mirrored, long savedBefore) {}
+  public record Totals(
+      long owned,
+      long mirrored,
+      long outside,
+      long savedBefore,
+      long corrected,
+      long added,
+      long skipped,
+      boolean named) {}
 
-  private record Checked(Filling filling, InputFile.Summary summary) {}
+  /** What the user has said about the whole load. */
+  record Order(String loadId, Doubts doubts, String source, String currency) {}
 
-  private Ingest(List<String> banks, Reporter reporter) {
+  private Ingest(List<String> banks, String loadId, Reporter reporter) {
     this.banks = banks;
+    this.loadId = loadId;
     this.reporter = reporter;
-    spools = banks.stream().map(_ -> new Spool()).toList();
   }
 
   /**
    * Reads all of the input, and sends none of it.
    *
-   * @param loadId loads with the same transfers and the same id are one load; usually empty
+   * @param loadId makes rows with no id a load of their own, beside equal ones; usually empty
    * @throws Failure naming the first bad line
    */
   public static Ingest check(TransferInput input, String loadId, Reporter reporter) {
-    Ingest ingest = new Ingest(input.banks(), reporter);
+    Ingest ingest = new Ingest(input.banks(), loadId, reporter);
     try {
-      ingest.files = Tasks.map(input.files(), file -> ingest.spool(file, loadId));
+      ingest.files = Tasks.map(input.files(), ingest::check);
       ingest.currency =
-          input.requireOneCurrency(ingest.files.stream().map(Checked::summary).toList());
+          input.requireOneCurrency(ingest.files.stream().map(CheckedFile::summary).toList());
     } catch (RuntimeException failure) {
       ingest.close();
       throw failure;
@@ -71,149 +90,155 @@ public final class Ingest implements AutoCloseable {
     return ingest;
   }
 
-  private Checked spool(InputFile file, String loadId) {
-    Filling filling = filling(file, loadId);
-    Optional<InputFile.Summary> plain = filling.readIfPlain(gone -> rows.addAndGet(-gone));
-    if (plain.isPresent()) {
-      return new Checked(filling, plain.get());
-    }
-    filling = filling(file, loadId);
-    InputFile.Summary summary = filling.read();
-    summary.noteSkipped(file.path(), reporter);
-    return new Checked(filling, summary);
+  private CheckedFile check(InputFile input) {
+    CheckedFile file =
+        CheckedFile.check(
+            input,
+            banks,
+            more -> reporter.progress("Checked %,d rows".formatted(checked.addAndGet(more))));
+    open.add(file);
+    file.summary().noteSkipped(input.path(), reporter);
+    return file;
   }
 
-  private Filling filling(InputFile file, String loadId) {
-    Filling filling = new Filling(file, loadId, banks, spools, this::checked);
-    fillings.add(filling);
-    return filling;
-  }
-
-  private void checked(int more) {
-    reporter.progress("Checked %,d rows".formatted(rows.addAndGet(more)));
-  }
-
-  Spool spoolOf(int bank) {
-    return spools.get(bank);
-  }
-
-  /** The input's rows, mirrors included. */
+  /** The rows that there are to send, mirrors included. */
   public long rows() {
-    return rows.get();
+    return rows(Kind.OWNED) + rows(Kind.MIRROR) + rows(Kind.OUTSIDE) + rows(Kind.NO_PAYMENT);
+  }
+
+  private long rows(Kind kind) {
+    return files.stream()
+        .flatMap(file -> file.contents().stream())
+        .mapToLong(content -> content.rows(kind))
+        .sum();
   }
 
   /** Refuses a single file that is taken to be for all banks, but looks like one bank's export. */
   public void refuseIfOneBanks() {
-    files.forEach(file -> file.filling.refuseIfOneBanks());
+    files.forEach(CheckedFile::refuseIfOneBanks);
   }
 
-  /** Sends all banks the rows that they lack, at once, and returns when each is acknowledged. */
+  /** For banks that are yet to be started: refuses what they would. */
+  public void requireSomethingToReverse() {
+    files.forEach(file -> file.summary().requireSomethingToReverse());
+  }
+
+  /** Sends all banks their rows at once, and returns when each is acknowledged. */
   public Totals send(ClusterClient cluster) {
-    return send(cluster, Doubts.REFUSE);
+    return send(cluster, Doubts.REFUSE, DEFAULT_SOURCE);
   }
 
   /**
    * The same.
    *
-   * @throws Failure before anything is saved, if rows stay in doubt or the currency is wrong
+   * @throws Failure before anything is saved at any bank, if one would refuse a row
    */
-  public Totals send(ClusterClient cluster, Doubts doubts) {
+  public Totals send(ClusterClient cluster, Doubts doubts, String source) {
     Map<Integer, Bank> sites = new ConcurrentHashMap<>();
     return send(
         bank -> sites.computeIfAbsent(bank, _ -> new HttpBank(cluster.site(banks.get(bank)))),
         () -> Tasks.map(cluster.ownBanks(), bank -> currencyIfUp(cluster, bank)),
-        doubts);
+        doubts,
+        source);
   }
 
   /** {@code currencies} gives those of all banks that can be asked. */
-  Totals send(IntFunction<Bank> sites, Supplier<List<String>> currencies, Doubts doubts) {
-    List<Share> shares = shares(sites);
-    if (!currency.isEmpty()) {
-      checkCurrency(shares, currencies);
-    }
-    if (shares.stream().anyMatch(share -> share.holdings().oldKeys() != null)) {
-      refuseIfLoadedAsHex((bank, keys) -> Spool.hasAny(sites.apply(bank), keys));
-    }
-    long added = 0;
+  Totals send(
+      IntFunction<Bank> sites, Supplier<List<String>> currencies, Doubts doubts, String source) {
+    Order order = new Order(loadId, doubts, source, currency);
+    Tally done = new Tally();
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
-      List<String> remarks = compare(shares, doubts, added);
-      remarks.stream().limit(attempt == 0 ? remarks.size() : 0).forEach(reporter::note);
-      List<Sender> senders =
-          shares.stream()
-              .filter(share -> !share.isLoaded())
-              .map(share -> new Sender(share, currency))
-              .toList();
-      List<Sender> overtaken =
-          sendAll(senders, rows() - shares.stream().mapToLong(Share::unsavedRows).sum());
-      added += senders.stream().mapToLong(Sender::added).sum();
-      if (overtaken.isEmpty()) {
-        long owned = files.stream().mapToLong(file -> file.filling.owned()).sum();
-        return new Totals(owned, rows() - owned, rows() - added);
+      List<Share> shares = shares(sites, order);
+      checkCurrency(shares, currencies);
+      plan(shares, done);
+      if (shares.stream().noneMatch(Share::isOvertaken)) {
+        save(shares, done);
+      }
+      if (shares.stream().noneMatch(Share::isOvertaken)) {
+        return totals(shares, done);
       }
       reporter.progress("Waiting for another load to end");
-      overtaken.forEach(sender -> sender.bank().awaitTurn());
-      shares = shares(sites);
+      shares.stream().filter(Share::isOvertaken).forEach(share -> share.bank.awaitTurn());
     }
     throw new Failure(
         "other loads keep coming between. The same command resumes, and doubles nothing.");
   }
 
-  private List<Share> shares(IntFunction<Bank> sites) {
-    List<Supplier<Share>> asks = new ArrayList<>();
-    for (Checked file : files) {
-      file.filling
-          .banks()
-          .forEach(bank -> asks.add(() -> new Share(file.filling, bank, sites.apply(bank))));
-    }
+  private List<Share> shares(IntFunction<Bank> sites, Order order) {
+    List<Supplier<Share>> asks =
+        files.stream()
+            .flatMap(file ->
+                file.contents().stream()
+                    .<Supplier<Share>>map(
+                        content -> () -> new Share(file, content, sites.apply(content.bank()), order)))
+            .toList();
     return Tasks.map(asks, Supplier::get);
   }
 
-  /** {@code added} are the rows that this run saved before another load came between. */
-  private List<String> compare(List<Share> shares, Doubts doubts, long added) {
+  private void plan(List<Share> shares, Tally done) {
     AtomicLong compared = new AtomicLong();
     IntConsumer onCompared =
         more -> reporter.progress("Compared %,d rows".formatted(compared.addAndGet(more)));
-    List<Comparison> comparisons =
-        files.stream()
-            .map(file ->
-                new Comparison(
-                    file.filling.source(),
-                    shares.stream().filter(share -> share.file() == file.filling).toList(),
-                    doubts))
-            .toList();
     try {
-      return Tasks.map(comparisons, each -> each.run(onCompared)).stream()
-          .flatMap(List::stream)
-          .toList();
+      Tasks.map(shares, share -> share.plan(onCompared));
     } catch (Failure refused) {
-      String sofar = "%s%nThis run had saved %,d rows when another load came between.";
-      throw added == 0
-          ? refused
-          : new Failure(sofar.formatted(refused.getMessage(), added), refused);
+      String saved =
+          done.changes() == 0
+              ? "Nothing was saved."
+              : "This run had saved %,d rows when another load came between.".formatted(done.changes());
+      throw new Failure(refused.getMessage() + " " + saved, refused);
     }
   }
 
-  /** Returns those that another load has overtaken. */
-  private List<Sender> sendAll(List<Sender> senders, long savedBefore) {
-    AtomicLong saved = new AtomicLong(savedBefore);
+  private void save(List<Share> shares, Tally done) {
+    long rows = rows();
+    AtomicLong saved = new AtomicLong();
+    IntConsumer onSaved =
+        more -> {
+          long sofar = saved.addAndGet(more);
+          reporter.progress("Saved %,d of %,d rows (%d%%)".formatted(sofar, rows, 100 * sofar / rows));
+        };
     try {
-      Tasks.map(senders, sender -> sender.sendAll(more -> report(saved.addAndGet(more))));
-      return senders.stream().filter(Sender::isOvertaken).toList();
+      Tasks.map(shares, share -> share.save(again(share, shares), done, onSaved));
     } catch (Failure failure) {
       throw new Failure(
           "%s%nAt least %,d of %,d rows are saved. The same command resumes, and doubles nothing."
-              .formatted(failure.getMessage(), saved.get(), rows()),
+              .formatted(failure.getMessage(), saved.get(), rows),
           failure);
     }
   }
 
-  void refuseIfLoadedAsHex(BiPredicate<Integer, List<String>> hasAnyKey) {
-    files.forEach(file -> file.filling.refuseIfLoadedAsHex(hasAnyKey));
+  /** A mirror follows the row that it mirrors, if that is in the input too. */
+  private Spool.@Nullable Again again(Share share, List<Share> shares) {
+    if (shares.stream().noneMatch(Share::addsAnyAgain)) {
+      return null;
+    }
+    Share[] byPayer = new Share[banks.size()];
+    Arrays.fill(byPayer, share);
+    shares.forEach(each -> byPayer[each.content.bank()] = each);
+    return (payer, day) -> (payer == Transfer.OUTSIDER ? share : byPayer[payer]).addsAgain(day);
+  }
+
+  private Totals totals(List<Share> shares, Tally done) {
+    long payments = rows() - rows(Kind.NO_PAYMENT);
+    long repeated = shares.stream().mapToLong(share -> share.outcome.repeated()).sum();
+    return new Totals(
+        rows(Kind.OWNED),
+        rows(Kind.MIRROR),
+        rows(Kind.OUTSIDE),
+        Math.min(repeated, payments - done.added()),
+        done.corrected(),
+        done.added(),
+        shares.stream().mapToLong(share -> share.outcome.skipped()).sum(),
+        files.stream().allMatch(CheckedFile::hasIds));
   }
 
   /** Banks tell each other their currency within seconds. Until then, ask those that we can. */
   private void checkCurrency(List<Share> shares, Supplier<List<String>> others) {
-    List<String> kept = shares.stream().map(share -> share.holdings().currency()).toList();
+    if (currency.isEmpty()) {
+      return;
+    }
+    List<String> kept = shares.stream().map(share -> share.holdings.currency()).toList();
     if (kept.stream().allMatch(String::isEmpty)) {
       kept = others.get();
     }
@@ -236,15 +261,9 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private void report(long saved) {
-    reporter.progress(
-        "Saved %,d of %,d rows (%d%%)".formatted(saved, rows(), 100 * saved / rows()));
-  }
-
   /** Frees the temporary copy of the input. */
   @Override
   public void close() {
-    spools.forEach(Spool::close);
-    fillings.forEach(Filling::close);
+    open.forEach(CheckedFile::close);
   }
 }

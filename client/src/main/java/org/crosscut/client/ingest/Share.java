@@ -1,117 +1,269 @@
 package org.crosscut.client.ingest;
 
-import java.util.BitSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.crosscut.ledger.Feed;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.crosscut.base.codec.Sha256;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.ingest.Spool.Batch;
+import org.crosscut.ledger.DayCount;
+import org.crosscut.ledger.FileLoad;
 import org.crosscut.ledger.Holdings;
-import org.crosscut.ledger.Load;
+import org.crosscut.ledger.Preview;
+import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Refusal;
+import org.crosscut.ledger.Refused;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.Profile;
+import org.jspecify.annotations.Nullable;
 
-/** A file's rows for one bank, and which of them the bank is found to have. */
+/**
+ * One attempt to load one file's rows at one bank: dry runs, and then the batches themselves. Both
+ * hold only while the bank's basis does, so another file's load makes the attempt {@linkplain
+ * #isOvertaken overtaken}.
+ */
 final class Share {
-  private final Filling file;
-  private final Source source;
-  private final int index;
-  private final Bank bank;
-  private final Holdings holdings;
-  private final BitSet unsaved = new BitSet();
-  private final boolean underOldKeys;
-  private long reliesOn;
+  /** Enough for one batch each to be crossing, parsed, replicated and applied, and some spare. */
+  private static final int BATCHES_IN_FLIGHT = 12;
 
-  /** Asks the bank for its loads. */
-  Share(Filling file, int index, Bank bank) {
+  private static final int ID_DIGITS = 32;
+
+  final Bank bank;
+  final Holdings holdings;
+  final CheckedFile.Content content;
+
+  /** The sum of the receipts, with a dry run's for a batch that need not be sent. */
+  final Tally outcome = new Tally();
+
+  private final CheckedFile file;
+  private final Spool spool;
+  private final Ingest.Order order;
+  private final boolean isNewLoad;
+  private final LoadNote note;
+  private final Map<String, String> headers;
+  private final @Nullable Receipt[] previews;
+  private final Map<String, DayCount> days = new ConcurrentSkipListMap<>();
+  private final Set<Integer> daysAgain = new HashSet<>();
+  private volatile boolean overtaken;
+
+  /** Asks the bank for its basis. */
+  Share(CheckedFile file, CheckedFile.Content content, Bank bank, Ingest.Order order) {
     this.file = file;
-    source = file.source();
-    this.index = index;
+    this.content = content;
     this.bank = bank;
-    holdings = bank.holdings(List.of());
-    unsaved.set(0, isLoaded() ? 0 : prints().rows());
-    underOldKeys = !unsaved.isEmpty() && !keysAreOfAKnownLoad() && spool().wasBegunAt(bank);
+    this.order = order;
+    spool = file.spool(content.bank());
+    isNewLoad = !order.loadId().isEmpty() && order.doubts() != Doubts.SAVED && !file.hasIds();
+    note = LoadNote.of(file, content, !order.loadId().isEmpty());
+    previews = new Receipt[spool.batches()];
+    holdings = bank.holdings();
+    headers = headers();
   }
 
-  Filling file() {
-    return file;
+  /** Ids and amounts have been judged here already, so the bank needs little of the profile. */
+  private Map<String, String> headers() {
+    String id =
+        isNewLoad
+            ? new Sha256().add(order.loadId()).hex().substring(0, ID_DIGITS)
+            : "%x-%x".formatted(content.digest(), content.rows(Spool.Kind.OWNED));
+    Map<String, String> all = new HashMap<>();
+    all.put("File", new FileLoad(id, holdings.basis(), note.encode()).toString());
+    all.put("Source", order.source());
+    all.put("Literal-Ids", "true");
+    Profile naming = file.input.profile().naming();
+    if (!naming.equals(Profile.NONE)) {
+      all.put("Profile", URLEncoder.encode(naming.toJson(), UTF_8));
+    }
+    if (!order.currency().isEmpty()) {
+      all.put("Currency", URLEncoder.encode(order.currency(), UTF_8));
+    }
+    if (file.input.corrects()) {
+      all.put("Correct", "true");
+    }
+    if (order.doubts() != Doubts.REFUSE) {
+      all.put("Unchecked", order.doubts() == Doubts.NEW ? "add" : "skip");
+    }
+    return all;
   }
 
-  Source source() {
-    return source;
+  boolean isOvertaken() {
+    return overtaken;
   }
 
-  int index() {
-    return index;
+  /** Whether the rows of this day that the bank pays are added beside equal ones. */
+  boolean addsAgain(int day) {
+    return isNewLoad || daysAgain.contains(day);
   }
 
-  String name() {
-    return file.bankNames().get(index);
+  boolean addsAnyAgain() {
+    return isNewLoad || !daysAgain.isEmpty();
   }
 
-  Bank bank() {
-    return bank;
+  /**
+   * Finds out what the bank would do with every row, and saves nothing.
+   *
+   * @return whether another load has come between
+   * @throws Failure if the rows cannot all be saved as they are meant
+   */
+  boolean plan(IntConsumer onCompared) {
+    if (holdings.rows() > 0) {
+      forEachBatch(index -> {
+        Batch batch = spool.batch(index, file, _ -> true, (_, _) -> isNewLoad);
+        Preview preview = ask(batch, () -> bank.preview(batch.csv(), headers, false));
+        previews[index] = preview.receipt();
+        preview.days().forEach(day -> days.merge(day.day(), day, DayCount::plus));
+        onCompared.accept(batch.lines().size());
+      });
+    }
+    if (!overtaken) {
+      days.values().forEach(this::judge);
+      unlessOvertaken(this::requireSomethingToReverse);
+    }
+    return overtaken;
   }
 
-  Holdings holdings() {
-    return holdings;
+  private void judge(DayCount day) {
+    boolean undated = day.day().equals(DayCount.UNDATED);
+    DayCount.Finding finding = day.verdict();
+    if (isNewLoad) {
+      if (!undated && !day.again() && day.common() > 0 && mayOverlapAnotherNamedLoad()) {
+        throw new Failure(Advice.overlapUnderLoadId(file, bankName(), day));
+      }
+    } else if (finding == DayCount.Finding.AGAIN) {
+      daysAgain.add(number(day));
+    } else if (finding == DayCount.Finding.DOUBT
+        && order.doubts() != Doubts.SAVED
+        && !(undated && hasAnEarlierLoadAtOneEnd(day))) {
+      // Rows that it has added already would be added again too.
+      if (order.doubts() == Doubts.REFUSE || day.own() > 0) {
+        throw new Failure(Advice.doubt(file, bankName(), day));
+      }
+      daysAgain.add(number(day));
+    }
   }
 
-  List<Feed> feeds() {
-    return Objects.requireNonNullElse(holdings.feeds(), List.of());
+  private static int number(DayCount day) {
+    return day.day().equals(DayCount.UNDATED)
+        ? Facts.UNDATED
+        : (int) LocalDate.parse(day.day()).toEpochDay();
   }
 
-  Spool spool() {
-    return file.spool(index);
+  /** A job may give each night's load an id of its own, although its exports overlap. */
+  private boolean mayOverlapAnotherNamedLoad() {
+    List<LoadNote> loads = LoadNote.all(holdings);
+    return order.doubts() == Doubts.REFUSE
+        && loads.stream().anyMatch(LoadNote::named)
+        && loads.stream().noneMatch(load -> load.digest() == note.digest());
   }
 
-  Prints prints() {
-    return file.prints(index);
-  }
-
-  /** The rows that are to be sent, for all that is known so far. */
-  BitSet unsaved() {
-    return (BitSet) unsaved.clone();
-  }
-
-  int unsavedRows() {
-    return unsaved.cardinality();
-  }
-
-  /** Leaves out rows, from one up to another, for the sake of the load at that position. */
-  void leaveOut(int from, int to, long position) {
-    unsaved.clear(from, to);
-    reliesOn = reliesOn == 0 ? position : Math.min(reliesOn, position);
-  }
-
-  /** See {@link org.crosscut.ledger.Marks#reliesOn}. */
-  long reliesOn() {
-    return reliesOn;
-  }
-
-  /** Whether release 0.2 began to load these very batches, so that only its keys tell. */
-  boolean isUnderOldKeys() {
-    return underOldKeys;
-  }
-
-  /** Whether this job has been run to its end here. */
-  boolean isLoaded() {
-    return ownLoads()
-        .anyMatch(load -> Note.leftOut(load) + Note.savedRows(load) == prints().rows());
-  }
-
-  /** The loads that this job has made here. */
-  Stream<Load> ownLoads() {
-    return holdings.loads().stream()
-        .filter(load -> Note.of(load).filter(note -> note.source().isSameJob(source)).isPresent());
-  }
-
-  private boolean keysAreOfAKnownLoad() {
-    return holdings.loads().stream()
+  /** Whether the rows in common are just those of one load, and the file's first or last. */
+  private boolean hasAnEarlierLoadAtOneEnd(DayCount day) {
+    int at = content.bank();
+    long rows = note.owned();
+    // An interrupted run may have saved any of the other rows.
+    return LoadNote.all(holdings).stream()
+        .filter(load -> load.owned() == day.common() - day.own() && load.owned() < rows)
         .anyMatch(load ->
-            OldNote.of(load).filter(old -> old.spelling() == file.keysDigest()).isPresent()
-                || Note.of(load)
-                    .map(Note::source)
-                    .filter(other ->
-                        other.content() == source.content() && other.loadId() == source.loadId())
-                    .filter(other -> !other.isSameJob(source))
-                    .isPresent());
+            load.digest() == file.digestOfOwned(at, 0, load.owned())
+                || load.digest() == file.digestOfOwned(at, rows - load.owned(), rows));
+  }
+
+  /** The bank reads its sums for each question, so the rows of many batches are asked as one. */
+  private void requireSomethingToReverse() {
+    if (file.summary().loneMinus() == null) {
+      return;
+    }
+    Batch question = null;
+    for (int index = 0; index < spool.batches(); index++) {
+      Batch more = spool.batch(index, file, file.notes()::isLoneMinus, (_, day) -> addsAgain(day));
+      question = question == null ? more : question.plus(more);
+      if (question.isHalfFull() || index == spool.batches() - 1) {
+        refuseIfUnmatched(question);
+        question = null;
+      }
+    }
+  }
+
+  private void refuseIfUnmatched(Batch rows) {
+    if (!rows.lines().isEmpty()) {
+      List<Long> unmatched = ask(rows, () -> bank.preview(rows.csv(), headers, true)).unmatched();
+      if (!unmatched.isEmpty()) {
+        throw new Failure(file.input.loneMinus(rows.lineInFile(unmatched.getFirst())));
+      }
+    }
+  }
+
+  /**
+   * Sends the batches that change something, and returns whether another load has come between.
+   *
+   * @param again null if no row of the input is added beside an equal one
+   * @param run takes the receipts of all attempts
+   */
+  boolean save(Spool.@Nullable Again again, Tally run, IntConsumer onSaved) {
+    String keys = UUID.randomUUID() + "-";
+    forEachBatch(index -> {
+      Receipt receipt = previews[index];
+      // A higher version is recorded even where it changes nothing else.
+      if (receipt == null || receipt.changes() > 0 || again != null || file.hasVersions()) {
+        Batch batch = spool.batch(index, file, _ -> true, again == null ? (_, _) -> false : again);
+        receipt = ask(batch, () -> bank.save(keys + index, batch.csv(), headers));
+        run.add(receipt);
+      }
+      outcome.add(receipt);
+      onSaved.accept((int) receipt.changes() + receipt.repeated() + receipt.skipped());
+    });
+    return overtaken;
+  }
+
+  private void forEachBatch(IntConsumer work) {
+    AtomicInteger next = new AtomicInteger();
+    Tasks.map(
+        Collections.nCopies(Math.min(BATCHES_IN_FLIGHT, spool.batches()), next),
+        _ -> {
+          for (int at; !overtaken && (at = next.getAndIncrement()) < spool.batches(); ) {
+            int index = at;
+            unlessOvertaken(() -> work.accept(index));
+          }
+          return next;
+        });
+  }
+
+  private void unlessOvertaken(Runnable work) {
+    try {
+      work.run();
+    } catch (Refused stale) {
+      overtaken = true;
+    }
+  }
+
+  /** Only the refusal of a stale basis passes as it is. */
+  private <R> R ask(Batch batch, Supplier<R> request) {
+    try {
+      return request.get();
+    } catch (Refused refused) {
+      Refusal refusal = refused.refusal();
+      if (refusal.cause().equals(Refusal.STALE_BASIS)) {
+        throw refused;
+      }
+      String place = file.input.at(batch.lineInFile(refusal.line()));
+      throw new Failure(place + ": " + Advice.of(refusal, bankName()), refused);
+    }
+  }
+
+  private String bankName() {
+    return file.bankName(content.bank());
   }
 }

@@ -2,178 +2,192 @@ package org.crosscut.client.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
-import java.util.function.ObjIntConsumer;
-import org.crosscut.client.Failure;
-import org.crosscut.client.ingest.Batcher.Batch;
-import org.crosscut.client.input.Transfer;
-import org.crosscut.ledger.Load.Rows;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.client.Scratch;
+import org.crosscut.ledger.Intake;
+import org.crosscut.client.input.Notes;
+import org.crosscut.client.input.Settlement;
 
 /**
- * The batches that one load sends to one bank. They wait in a temporary file that has no name, so
- * nobody else can open it and no crash leaves it behind. One thread fills a spool; once it is
+ * One file's rows for one bank, cut into batches that wait on disk. One thread fills it; once it is
  * sealed, any may read it.
+ *
+ * <pre>
+ * Batch = Row*
+ * Row   = length:i32 line:i32 day:i32 payer:i16 kind:u8 digest:i64 text{length}
+ * </pre>
  */
-final class Spool implements AutoCloseable {
-  private final List<Place> places = new ArrayList<>();
-  private final FileChannel file = namelessFile();
-  private String prefix = "";
+final class Spool {
+  /** With the columns that are added as it is sent, this fits the largest batch that a bank takes. */
+  private static final int BATCH_BYTES = 1_500_000;
 
-  private record Place(long firstRow, int rows, long offset, int bytes) {}
+  private static final int FIRST_BYTES = 4096;
+  private static final int HEAD_BYTES = 3 * Integer.BYTES + Short.BYTES + 1 + Long.BYTES;
+  private static final Kind[] KINDS = Kind.values();
 
-  static FileChannel namelessFile() {
-    try {
-      return FileChannel.open(
-          Files.createTempFile("crosscut-", ".spool"),
-          StandardOpenOption.READ,
-          StandardOpenOption.WRITE,
-          StandardOpenOption.DELETE_ON_CLOSE);
-    } catch (IOException e) {
-      throw noRoom(e);
-    }
+  /** What a row is to its bank. */
+  enum Kind {
+    OWNED,
+    MIRROR,
+    OUTSIDE,
+    NO_PAYMENT
   }
 
-  /** Returns the offset at which the bytes begin. */
-  static long append(FileChannel file, ByteBuffer bytes) {
-    try {
-      long offset = file.position();
-      while (bytes.hasRemaining()) {
-        file.write(bytes);
+  /** Which rows with no id are added beside equal ones. */
+  interface Again {
+    boolean test(int payerBank, int day);
+  }
+
+  private record Place(long offset, int bytes) {}
+
+  /** A batch's text, and the line in the file of each of its rows. */
+  record Batch(byte[] csv, IntArrayList lines) {
+    /** For a line of the batch, whose header is 1; 0 if it has no such row. */
+    int lineInFile(long line) {
+      return line < 2 || line - 2 >= lines.size() ? 0 : lines.getInt((int) line - 2);
+    }
+
+    /** Another batch still fits until this holds. */
+    boolean isHalfFull() {
+      return csv.length > Intake.MAX_BATCH_BYTES - 2 * BATCH_BYTES;
+    }
+
+    /** With the rows of another batch of the same file. */
+    Batch plus(Batch more) {
+      int header = 0;
+      while (more.csv[header] != '\n') {
+        header++;
       }
-      return offset;
-    } catch (IOException e) {
-      throw noRoom(e);
+      IntArrayList all = new IntArrayList(lines);
+      all.addAll(more.lines);
+      return new Batch(
+          Packed.join(csv, Arrays.copyOfRange(more.csv, header + 1, more.csv.length)), all);
     }
   }
 
-  void add(Batch batch) {
-    long offset = append(file, ByteBuffer.wrap(batch.csv()));
-    places.add(new Place(batch.firstRow(), batch.rows(), offset, batch.csv().length));
+  private final Scratch scratch;
+  private final IntConsumer onRows;
+  private final List<Place> places = new ArrayList<>();
+  private ByteBuffer filling = ByteBuffer.allocate(0);
+  private int fillingRows;
+
+  /**
+   * @param onRows hears of the rows in each batch that is written
+   */
+  Spool(Scratch scratch, IntConsumer onRows) {
+    this.scratch = scratch;
+    this.onRows = onRows;
   }
 
-  /** Empties the spool, and tells {@code onDiscarded} how many rows it had. */
-  void clear(LongConsumer onDiscarded) {
-    onDiscarded.accept(rows());
-    try {
-      places.clear();
-      file.truncate(0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  void add(Settlement.Line row, Kind kind) {
+    int bytes = HEAD_BYTES + row.to - row.from;
+    if (filling.position() + bytes > BATCH_BYTES) {
+      flush();
+    }
+    if (filling.remaining() < bytes) {
+      int wanted = Math.min(BATCH_BYTES, Math.max(FIRST_BYTES, 2 * (filling.position() + bytes)));
+      filling = ByteBuffer.allocate(wanted).put(filling.flip());
+    }
+    filling.putInt(row.to - row.from).putInt(row.line).putInt(row.day).putShort((short) row.fromBank);
+    filling.put((byte) kind.ordinal()).putLong(row.digest).put(row.text, row.from, row.to - row.from);
+    fillingRows++;
+  }
+
+  private void flush() {
+    if (fillingRows > 0) {
+      int bytes = filling.position();
+      places.add(new Place(scratch.append(filling.flip()), bytes));
+      filling.clear();
+      onRows.accept(fillingRows);
+      fillingRows = 0;
     }
   }
 
-  void seal(String keyPrefix) {
-    prefix = keyPrefix;
+  void seal() {
+    flush();
+    filling = ByteBuffer.allocate(0);
   }
 
   int batches() {
     return places.size();
   }
 
-  long rows() {
-    return places.isEmpty() ? 0 : places.getLast().firstRow + places.getLast().rows - 1;
+  /** Goes through the rows of one batch that are not left out. */
+  static final class Cursor {
+    private final ByteBuffer bytes;
+    private final Notes notes;
+    private int length;
+    int line;
+    int day;
+    int payerBank;
+    Kind kind = Kind.OWNED;
+    long digest;
+
+    private Cursor(ByteBuffer bytes, Notes notes) {
+      this.bytes = bytes;
+      this.notes = notes;
+    }
+
+    boolean next() {
+      do {
+        if (!bytes.position(bytes.position() + length).hasRemaining()) {
+          return false;
+        }
+        length = bytes.getInt();
+        line = bytes.getInt();
+        day = bytes.getInt();
+        payerBank = bytes.getShort();
+        kind = KINDS[bytes.get()];
+        digest = bytes.getLong();
+      } while (notes.isLeftOut(line));
+      return true;
+    }
   }
 
-  /** Counted from 1. */
-  Rows rowsOf(int batch) {
+  Cursor rows(int batch, Notes notes) {
     Place place = places.get(batch);
-    return new Rows(place.firstRow, place.firstRow + place.rows - 1);
+    return new Cursor(scratch.read(place.offset, ByteBuffer.allocate(place.bytes)), notes);
   }
 
-  int bytesOf(int batch) {
-    return places.get(batch).bytes;
-  }
-
-  /** Gives some rows, in order and with their numbers, which count from 0. */
-  void forEach(BitSet rows, List<String> banks, ObjIntConsumer<Transfer> sink) {
-    for (int batch = 0; batch < places.size(); batch++) {
-      int row = rows.nextSetBit((int) rowsOf(batch).first() - 1);
-      if (row >= 0 && row < rowsOf(batch).last()) {
-        for (CsvRecord record : records(batch, rows::get)) {
-          List<String> fields = record.getFields();
-          int payer = banks.indexOf(fields.get(0));
-          int payee = banks.indexOf(fields.get(2));
-          sink.accept(new Transfer(payer, fields.get(1), payee, fields.get(3), fields.get(4)), row);
-          row = rows.nextSetBit(row + 1);
+  /**
+   * A batch as it is sent, with the columns that only the whole file could fill.
+   *
+   * @param wanted which lines of the file
+   */
+  Batch batch(int index, CheckedFile file, IntPredicate wanted, Again again) {
+    Notes notes = file.notes();
+    Cursor row = rows(index, notes);
+    var csv = new FastByteArrayOutputStream(row.bytes.limit() + FIRST_BYTES);
+    write(file.header() + (file.hasIds() ? ",op\n" : ",copy,again\n"), csv);
+    IntArrayList lines = new IntArrayList();
+    while (row.next()) {
+      if (wanted.test(row.line)) {
+        lines.add(row.line);
+        csv.write(row.bytes.array(), row.bytes.position(), row.length);
+        csv.write(',');
+        if (file.hasIds()) {
+          write(notes.corrects(row.line) ? "update\n" : "insert\n", csv);
+        } else {
+          if (notes.equalBefore(row.line) > 0) {
+            write(Integer.toString(notes.equalBefore(row.line) + 1), csv);
+          }
+          write(again.test(row.payerBank, row.day) ? ",true\n" : ",\n", csv);
         }
       }
     }
+    return new Batch(csv.toByteArray(), lines);
   }
 
-  /** One row, for a message. */
-  String show(int row) {
-    int batch = (int) places.stream().filter(place -> place.firstRow <= row + 1).count() - 1;
-    return String.join(",", records(batch, each -> each == row).getFirst().getFields());
-  }
-
-  private List<CsvRecord> records(int batch, IntPredicate wanted) {
-    try (var reader =
-        CsvReader.builder().ofCsvRecord(new String(batch(batch).select(wanted), UTF_8))) {
-      return reader.stream().skip(1).toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Whether the bank has a batch under one of the keys that release 0.2 first sent at once. */
-  boolean wasBegunAt(Bank bank) {
-    return hasAny(bank, firstKeys(Sender.BATCHES_IN_FLIGHT));
-  }
-
-  static boolean hasAny(Bank bank, List<String> keys) {
-    List<String> found = bank.holdings(keys).oldKeys();
-    return found != null && !found.isEmpty();
-  }
-
-  Batch batch(int index) throws IOException {
-    Place place = places.get(index);
-    ByteBuffer bytes = ByteBuffer.allocate(place.bytes);
-    while (bytes.hasRemaining()) {
-      if (file.read(bytes, place.offset + bytes.position()) < 0) {
-        throw new EOFException("the temporary copy of the input ends too early");
-      }
-    }
-    return new Batch(place.firstRow, place.rows, bytes.array());
-  }
-
-  String key(Batch batch) {
-    return key(batch.firstRow(), batch.rows());
-  }
-
-  List<String> firstKeys(int count) {
-    return places.stream().limit(count).map(place -> key(place.firstRow, place.rows)).toList();
-  }
-
-  private String key(long firstRow, int rows) {
-    return prefix + "-" + firstRow + "-" + (firstRow + rows - 1);
-  }
-
-  @Override
-  public void close() {
-    try {
-      file.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static Failure noRoom(IOException cause) {
-    return new Failure(
-        "cannot keep a copy of the input in %s (%s). Nothing was sent. TMPDIR names another folder."
-            .formatted(System.getProperty("java.io.tmpdir"), cause.getMessage()),
-        cause);
+  private static void write(String text, FastByteArrayOutputStream csv) {
+    byte[] bytes = text.getBytes(UTF_8);
+    csv.write(bytes, 0, bytes.length);
   }
 }

@@ -4,7 +4,7 @@ import static org.crosscut.ledger.rows.Misread.show;
 
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.crosscut.client.input.InputOptions.DecimalMark;
+import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.WrittenAmount;
 import org.jspecify.annotations.Nullable;
 

@@ -25,15 +25,9 @@ final class BadInput extends RuntimeException {
           case NO_CURRENCY ->
               " Give its worth with --rates NAME=RATE, or say with --columns currency= that no column names the currency.";
           case ENCODING -> " Name the file's encoding, as in --encoding windows-1252.";
-          case SIGN ->
-              " Use --credits signed if, and only if, debits have a minus and credits are incoming. If the amounts mean just what they say, add --columns direction=.";
           case CURRENCIES ->
               " Give each currency's worth, as in --rates EUR=1,USD=0.92, and its column, if that"
                   + " has another name, with --columns currency=NAME.";
-          case CREDIT ->
-              " Say what credits are with --credits incoming, reversals or payments, or leave them"
-                  + " out with --skip credits. If that is already said, name the column with"
-                  + " --columns direction=NAME. If it marks something else, add --columns direction=.";
         };
     return misread.getMessage() + "." + remedy;
   }

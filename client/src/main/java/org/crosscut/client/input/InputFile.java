@@ -8,49 +8,53 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
-import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
-import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.client.Tasks;
+import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 
 /** One file of an INPUT. It can be read any number of times, from any thread. */
 public final class InputFile {
+  /** Rows are known by their lines, as ints. */
+  static final int MOST_LINES = 2_000_000_000;
+
   private final Path path;
   private final InputOptions options;
   private final @Nullable String holderName;
   private final Map<String, Integer> members = new HashMap<>();
   private final List<String> banks;
   private final int holder;
-  private boolean asRelease02;
-  private boolean topLevelOnly;
 
   /**
    * What a file held.
    *
-   * @param skipped the rows left out at the user's request
+   * @param rows that are transfers, or speak of one by its id
+   * @param skipped how many rows are left out, by the reason
    * @param currency the one currency of its amounts; empty if it is not named
-   * @param otherColumns a digest that tells apart files which differ only in columns that are
-   *     ignored
+   * @param loneMinus the refusal that is due unless a bank has the payments that it reverses
    */
   public record Summary(
-      long transfers, Map<Skip, Long> skipped, String currency, String otherColumns) {
+      long rows, Map<String, Long> skipped, String currency, @Nullable String loneMinus) {
     /** Says how many rows were left out, so that none goes silently. */
     public void noteSkipped(Path file, Reporter reporter) {
-      skipped.forEach((kind, rows) ->
-          reporter.note(
-              "%s: skipped %,d of its rows (%s)."
-                  .formatted(file, rows, kind.name().toLowerCase(Locale.ROOT))));
+      skipped.forEach((why, count) ->
+          reporter.note("%s: skipped %,d of its rows (%s).".formatted(file, count, why)));
+    }
+
+    /** For a file that is all there is. */
+    public Summary requireSomethingToReverse() {
+      if (loneMinus != null) {
+        throw new Failure(loneMinus);
+      }
+      return this;
     }
   }
 
@@ -63,19 +67,34 @@ public final class InputFile {
     holder = holderName == null ? -1 : banks.indexOf(holderName);
   }
 
+  /** The same file, under what a bank has stored for its source too. */
+  InputFile under(Profile stored) {
+    try {
+      return new InputFile(path, options.over(stored), holderName, banks);
+    } catch (IllegalArgumentException contradiction) {
+      throw new Failure("with the stored profile, " + contradiction.getMessage() + ".");
+    }
+  }
+
   public Path path() {
     return path;
   }
 
-  /** Whether its amounts are converted. */
-  public boolean hasRates() {
-    return !options.rates().isEmpty();
+  public Profile profile() {
+    return options.profile();
   }
 
-  /** Whether the user has said what credits are, or that amounts mean just what they say. */
-  public boolean hasExplainedSigns() {
-    return (options.actsOnCredits() && marksCredits())
-        || "".equals(options.columns().get(Column.DIRECTION));
+  /** Whether a row replaces one with its id that says something else. */
+  public boolean corrects() {
+    return options.correct();
+  }
+
+  List<String> banks() {
+    return banks;
+  }
+
+  boolean hasRates() {
+    return !options.rates().isEmpty();
   }
 
   /** The bank whose own file this is; empty if it is one file for all banks. */
@@ -90,122 +109,94 @@ public final class InputFile {
         || (folder != null && folder.endsWith(banks.get(bank)));
   }
 
-  /** Whether a row of this file adds weight, as opposed to being a payee's mirror. */
+  /** Whether a row of this file adds weight, as opposed to being a mirror or with a non-member. */
   public boolean owns(Transfer transfer) {
-    return owns(transfer.fromBank());
+    return !transfer.isOutside() && owns(transfer.fromBank());
   }
 
-  /** The same, for a row whose payer is at this bank. */
+  /** Whether a row whose payer is at this bank goes to it. */
   public boolean owns(int fromBank) {
-    return holderName == null || fromBank == holder;
+    return fromBank != Transfer.OUTSIDER && (holderName == null || fromBank == holder);
   }
 
-  /** Whether a row of this file goes to its payee's bank as a mirror. */
-  public boolean mirrors(Transfer transfer) {
-    return mirrors(transfer.fromBank(), transfer.toBank());
-  }
-
-  /** The same, for a row between these banks. */
+  /** Whether a row between these banks goes to its payee's. */
   public boolean mirrors(int fromBank, int toBank) {
-    return toBank != fromBank && (holderName == null || !owns(fromBank));
+    return toBank != Transfer.OUTSIDER
+        && toBank != fromBank
+        && (holderName == null || !owns(fromBank));
   }
 
   /**
-   * Gives the lines of a {@linkplain PlainLines plain} file to {@code sink}, several times faster
-   * than {@link #read} would give their transfers.
-   *
-   * @return empty if the file is not plain, and then what the sink has had must be discarded
-   */
-  public Optional<Summary> readIfPlain(PlainLines.Sink sink) {
-    if (!options.leavesPlainLines()) {
-      return Optional.empty();
-    }
-    try (InputStream bytes = TextTable.bytesOf(path)) {
-      long transfers = new PlainLines(banks, holder, sink).read(bytes);
-      return transfers == PlainLines.NOT_PLAIN
-          ? Optional.empty()
-          : Optional.of(new Summary(transfers, Map.of(), "", new Sha256().hex()));
-    } catch (IOException failure) {
-      throw unreadable(failure);
-    }
-  }
-
-  /**
-   * Gives every transfer, mirrors included, to {@code sink} in the file's order.
+   * Gives {@code sink} the transfers that empty banks would save of it, mirrors included, in the
+   * file's order: each name once, as its last correction has it, and only payments.
    *
    * @throws Failure naming the file, the line and the cause. Some causes show only in later rows,
    *     so do nothing lasting with the transfers until one reading has returned.
    */
   public Summary read(Consumer<Transfer> sink) {
-    return readAsWritten((transfer, _) -> sink.accept(transfer.canonical()));
+    try (Settlement settlement = new Settlement(this, null)) {
+      if (!settlement.hasIds() && !profile().skip().contains(Profile.Skip.LEGS)) {
+        return settlement.read(row -> sink.accept(row.transfer()));
+      }
+      Summary summary = settlement.read();
+      readPostings(row -> {
+        if (row.facts().payment() && !settlement.notes().isLeftOut(row.line())) {
+          sink.accept(row.transfer());
+        }
+      });
+      return summary;
+    }
   }
 
-  /**
-   * The same, with IBANs as the file spells them, and with the values of each row's other fields.
-   */
-  public Summary readAsWritten(BiConsumer<Transfer, String[]> sink) {
-    return read(bank -> members.getOrDefault(bank, RowReader.OUTSIDER), sink);
-  }
-
-  /** The names of the other fields whose values {@link #readAsWritten} gives, in that order. */
-  public List<String> otherColumns() {
-    try (Table table = Table.open(path, options, holderName != null)) {
-      return IntStream.of(otherFields(table)).mapToObj(table.layout().header()::get).toList();
-    } catch (BadInput bad) {
-      throw new Failure(path + ": " + bad.getMessage());
+  /** Null if the file is not plain, and then what the sink has had must be discarded. */
+  @Nullable Summary readIfPlain(PlainLines.Sink sink) {
+    if (!options.leavesPlainLines()) {
+      return null;
+    }
+    try (InputStream bytes = TextTable.bytesOf(path)) {
+      long rows = new PlainLines(banks, holder, sink).read(bytes);
+      return rows == PlainLines.NOT_PLAIN ? null : new Summary(rows, Map.of(), "", null);
     } catch (IOException failure) {
       throw unreadable(failure);
     }
   }
 
-  /** Whether a column of it is known to mark debits and credits. */
-  boolean marksCredits() {
-    try (Table table = Table.open(path, options, holderName != null)) {
-      return table.layout().field(Column.DIRECTION) != Layout.ABSENT;
-    } catch (BadInput | IOException | UncheckedIOException _) {
-      // Reading it will say what is wrong.
-      return true;
-    }
+  Summary readPostings(Consumer<Posting> sink) {
+    return readPostings(bank -> members.getOrDefault(bank, Transfer.OUTSIDER), sink);
   }
 
-  private int[] otherFields(Table table) {
-    return topLevelOnly ? table.layout().topLevelOtherFields() : table.layout().otherFields();
-  }
-
-  /** The file with the other fields that release 0.3 digested: none from inside nested columns. */
-  public InputFile asRelease03() {
-    InputFile old = new InputFile(path, options, holderName, banks);
-    old.topLevelOnly = true;
-    return old;
-  }
-
-  /** The file as release 0.2 read it, if that gave other ids: unmarked bytes were hexadecimal. */
-  public Optional<InputFile> asRelease02() {
-    try (Table table = Table.open(path, options, holderName != null)) {
-      InputFile old = new InputFile(path, options, holderName, banks);
-      old.asRelease02 = true;
-      old.topLevelOnly = true;
-      return table.readAsRelease02() ? Optional.of(old) : Optional.empty();
-    } catch (IOException failure) {
-      throw unreadable(failure);
-    }
-  }
-
-  Summary read(ToIntFunction<String> bankIndex, BiConsumer<Transfer, String[]> sink) {
-    try (Table table = Table.open(path, options, holderName != null)) {
-      if (topLevelOnly) {
-        table.readAsRelease03();
-      }
-      if (asRelease02) {
-        table.readAsRelease02();
-      }
+  Summary readPostings(ToIntFunction<String> bankIndex, Consumer<Posting> sink) {
+    return withTable(table -> {
+      RowReader reader = new RowReader(table, options, holderName, bankIndex);
+      long rows = 0;
       try {
-        RowReader rows = new RowReader(table, options, holderName, bankIndex);
-        long transfers = readRows(table, rows, sink);
-        return rows.finish(transfers, table.digestOfOtherColumns());
-      } catch (Misread misread) {
-        throw new BadInput(table.place(misread.line()) + ": " + BadInput.explain(misread));
+        for (TableRow row = table.next(); row != null; row = table.next()) {
+          if (row.line() > MOST_LINES) {
+            throw new BadInput("a file has at most %,d lines. Split it.".formatted(MOST_LINES));
+          }
+          Posting posting = reader.read(row);
+          if (posting != null) {
+            sink.accept(posting);
+            rows++;
+          }
+        }
+      } catch (BadInput bad) {
+        throw new BadInput(table.place(table.line()) + ": " + bad.getMessage());
       }
+      return reader.finish(rows);
+    });
+  }
+
+  Layout layout() {
+    return withTable(Table::layout);
+  }
+
+  /** Opens the file for some work, and names it in what goes wrong. */
+  <R> R withTable(Tasks.Task<Table, R> work) {
+    try (Table table = Table.open(path, options, holderName != null)) {
+      return work.run(table);
+    } catch (Misread misread) {
+      throw new Failure(at(misread.line()) + ": " + BadInput.explain(misread));
     } catch (BadInput bad) {
       throw new Failure(path + ": " + bad.getMessage());
     } catch (IOException failure) {
@@ -215,22 +206,28 @@ public final class InputFile {
     }
   }
 
-  private long readRows(Table table, RowReader rows, BiConsumer<Transfer, String[]> sink)
-      throws IOException {
-    int[] otherFields = otherFields(table);
-    long transfers = 0;
-    try {
-      for (TableRow row = table.next(); row != null; row = table.next()) {
-        Transfer transfer = rows.read(row);
-        if (transfer != null) {
-          sink.accept(transfer, row.select(otherFields));
-          transfers++;
-        }
-      }
-      return transfers;
-    } catch (BadInput bad) {
-      throw new BadInput(table.place(table.line()) + ": " + bad.getMessage());
-    }
+  /** For a message: the file, and the line in it unless that is 0. */
+  public String at(long line) {
+    return line == 0 ? path.toString() : path + ": " + place(line);
+  }
+
+  String place(long line) {
+    return (Table.isParquet(path) ? "row " : "line ") + line;
+  }
+
+  /** The refusal of a minus that has nothing to reverse. */
+  public String loneMinus(int line) {
+    String advice =
+        profile().actsOnCredits()
+            ? " If debits have a minus, use --credits signed; if credits have one, --credits"
+                + " negative; if neither has, --credits incoming."
+            : " If a minus only marks money out, and from_account is the payer in every row, add"
+                + " --minus out. If rows without one are money that came in to from_account, add"
+                + " --minus debit.";
+    return at(line)
+        + ": this would be saved as a reversal, but there is no payment between its accounts to"
+        + " reverse. If it is one, add --minus reversal."
+        + advice;
   }
 
   private Failure unreadable(IOException failure) {

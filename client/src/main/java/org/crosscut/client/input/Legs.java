@@ -1,53 +1,65 @@
 package org.crosscut.client.input;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import org.crosscut.ledger.marks.Ends;
-import org.crosscut.ledger.marks.RowDigest;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Finds credits whose debit is in the file too, as a statement has both for a transfer between two
  * of its accounts. Read as a payment, each would be that transfer once more.
  */
-final class Legs {
-  /** Under one credit in so many may equal a debit by chance. */
-  private static final int RARE = 100;
+final class Legs implements AutoCloseable {
+  private static final long DEBIT = 0;
 
-  private final RowDigest digest = new RowDigest();
-  private final LongArrayList debits = new LongArrayList();
-  private final LongArrayList credits = new LongArrayList();
+  /** A row's digest, and {@link #DEBIT} or a credit's line. */
+  private final Piles piles = new Piles(3);
 
-  /** Takes in a row that would add weight, with its payer first. */
-  void add(Ends ends, String amount, boolean isCredit) {
-    (isCredit ? credits : debits).add(digest.of(ends, amount));
+  private final AtomicInteger firstLine = new AtomicInteger(Integer.MAX_VALUE);
+  final LongAdder doubled = new LongAdder();
+
+  /** Takes in a row that would add weight, by its day, payer, payee and amount. */
+  void add(long[] digest, boolean isCredit, int line) {
+    LongArrayList record = piles.add(digest[0]);
+    record.add(digest[1]);
+    record.add(isCredit ? line : -line);
   }
 
-  void finish() {
-    long doubled = pairs();
-    if (RARE * doubled > credits.size()) {
-      throw new BadInput(
-          ("%,d of the %,d credits from accounts that it may list have their debit in the file too, and would"
-                  + " count twice. %s")
-              .formatted(
-                  doubled,
-                  credits.size(),
-                  doubled == credits.size()
-                      ? "Add --skip credits."
-                      : "Leave those out. If they are further transfers, load them apart."));
-    }
+  /**
+   * A debit is the other leg of only one credit. Legs that share an id are one row by now.
+   *
+   * @param leaveOut whether such credits are left out, and not only counted
+   * @return the first such credit's line, or 0
+   */
+  int settle(Notes notes, boolean leaveOut) {
+    piles.forEach(pile -> {
+      Piles.Numbers rows = new Piles.Numbers();
+      IntArrayList debits = new IntArrayList();
+      pile.forEach((row, at) -> {
+        int number = rows.of(row[at], row[at + 1]);
+        debits.size(Math.max(debits.size(), number + 1));
+        if (row[at + 2] < DEBIT && !notes.isLeftOut((int) -row[at + 2])) {
+          debits.elements()[number]++;
+        }
+      });
+      pile.forEach((row, at) -> {
+        int line = (int) row[at + 2];
+        if (line > DEBIT
+            && !notes.isLeftOut(line)
+            && debits.elements()[rows.of(row[at], row[at + 1])]-- > 0) {
+          doubled.increment();
+          firstLine.accumulateAndGet(line, Math::min);
+          if (leaveOut) {
+            notes.leaveOut(line);
+          }
+        }
+      });
+    });
+    return doubled.sum() == 0 ? 0 : firstLine.get();
   }
 
-  /** A debit is the other leg of only one credit. */
-  private long pairs() {
-    LongArrays.radixSort(debits.elements(), 0, debits.size());
-    LongArrays.radixSort(credits.elements(), 0, credits.size());
-    long pairs = 0;
-    for (int debit = 0, credit = 0; debit < debits.size() && credit < credits.size(); ) {
-      int order = Long.compare(debits.getLong(debit), credits.getLong(credit));
-      pairs += order == 0 ? 1 : 0;
-      debit += order <= 0 ? 1 : 0;
-      credit += order >= 0 ? 1 : 0;
-    }
-    return pairs;
+  @Override
+  public void close() {
+    piles.close();
   }
 }

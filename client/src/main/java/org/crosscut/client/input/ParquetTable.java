@@ -15,7 +15,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReadStore;
@@ -31,9 +30,9 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotat
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.crosscut.base.codec.Sha256;
-import org.crosscut.base.files.ContentName;
-import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Column;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Medium;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +45,12 @@ final class ParquetTable implements Table {
       Pattern.compile("0x(?:(?:[2-7]\\p{XDigit})+(?:00){2,}|(?:[2-7]\\p{XDigit}){7,}00)")
           .asMatchPredicate();
 
-  private final Path file;
   private final ParquetFileReader reader;
   private final MessageType schema;
   private final Layout layout;
   private final List<Leaf> leaves = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
   private final boolean literalIds;
-  private boolean unmarkedAsHex;
-  private boolean timesAsHex;
   private List<ColumnReader> columns = List.of();
   private long leftInGroup;
   private long row;
@@ -63,8 +59,7 @@ final class ParquetTable implements Table {
   private record Leaf(int field, ColumnDescriptor column) {}
 
   private ParquetTable(
-      Path file, ParquetFileReader reader, InputOptions options, boolean hasHolder) {
-    this.file = file;
+      ParquetFileReader reader, InputOptions options, boolean hasHolder) {
     this.reader = reader;
     schema = reader.getFileMetaData().getSchema();
     schema.getFields().forEach(field -> names.add(field.getName()));
@@ -78,8 +73,8 @@ final class ParquetTable implements Table {
         names.add(String.join(".", path) + (repeated ? " (list)" : ""));
       }
     }
-    literalIds = options.literalIds();
-    layout = new Layout(names, schema.getFieldCount(), options, hasHolder);
+    literalIds = options.profile().literalIds();
+    layout = new Layout(names, 0, options.profile(), Medium.FILE, hasHolder);
     for (Column column : Column.values()) {
       if (layout.field(column) != Layout.ABSENT) {
         checkType(column, options);
@@ -101,10 +96,10 @@ final class ParquetTable implements Table {
       throw new BadInput("this is not a whole Parquet file.");
     }
     try {
-      return new ParquetTable(file, reader, options, hasHolder);
+      return new ParquetTable(reader, options, hasHolder);
     } catch (RuntimeException refused) {
       reader.close();
-      throw refused instanceof Misread misread ? new BadInput(BadInput.explain(misread)) : refused;
+      throw refused;
     }
   }
 
@@ -130,8 +125,15 @@ final class ParquetTable implements Table {
     boolean floating =
         List.of(PrimitiveTypeName.FLOAT, PrimitiveTypeName.DOUBLE)
             .contains(type.getPrimitiveTypeName());
+    if (column == Column.AMOUNT && type.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT) {
+      throw new BadInput(
+          "column "
+              + nameOf(column)
+              + " holds 32-bit floating-point numbers, whose seven digits lose cents. Export it"
+              + " again from its source, as decimals, doubles or text.");
+    }
     // Pandas gives this type to a column with no values, and to flags with gaps.
-    if (floating && !List.of(Column.AMOUNT, Column.CURRENCY, Column.DIRECTION).contains(column)) {
+    if (floating && !List.of(Column.AMOUNT, Column.CURRENCY, Column.DIRECTION, Column.STATUS).contains(column)) {
       throw new BadInput(
           "column "
               + nameOf(column)
@@ -140,7 +142,7 @@ final class ParquetTable implements Table {
     if ((column == Column.FROM_ACCOUNT || column == Column.TO_ACCOUNT)
         && type.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
         && decimal.getScale() > 0
-        && !options.literalIds()) {
+        && !options.profile().literalIds()) {
       throw new BadInput(
           ("column %s holds numbers with %d decimal places, which are no ids. Save it as text or as"
                   + " integers, or take ids with all those places with --literal-ids.")
@@ -153,21 +155,6 @@ final class ParquetTable implements Table {
     PrimitiveType type = typeOf(Column.AMOUNT);
     return type.getPrimitiveTypeName().javaType != Binary.class
         || type.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation;
-  }
-
-  @Override
-  public void readAsRelease03() {
-    timesAsHex = true;
-  }
-
-  @Override
-  public boolean readAsRelease02() {
-    unmarkedAsHex = true;
-    return Stream.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT)
-        .map(this::typeOf)
-        .anyMatch(type ->
-            type.getPrimitiveTypeName().javaType == Binary.class
-                && type.getLogicalTypeAnnotation() == null);
   }
 
   @Override
@@ -264,9 +251,9 @@ final class ParquetTable implements Table {
               ? BigDecimal.valueOf(value.getDouble()).toString()
               : String.valueOf(value.getDouble());
       case INT96 ->
-          timesAsHex ? type.stringifier().stringify(value.getBinary()) : timeOf(value.getBinary());
+          timeOf(value.getBinary());
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
-          type.getLogicalTypeAnnotation() == null && !unmarkedAsHex
+          type.getLogicalTypeAnnotation() == null
               ? textOf(value.getBinary().getBytes())
               : type.stringifier().stringify(value.getBinary());
     };
@@ -290,12 +277,6 @@ final class ParquetTable implements Table {
     return text.chars().anyMatch(each -> each == '\uFFFD' || each < ' ')
         ? "0x" + HexFormat.of().withUpperCase().formatHex(bytes)
         : text;
-  }
-
-  /** Other columns may be of types that cannot be decoded here, so the bytes stand in for them. */
-  @Override
-  public String digestOfOtherColumns() throws IOException {
-    return layout.topLevelOtherFields().length == 0 ? new Sha256().hex() : ContentName.of(file);
   }
 
   @Override

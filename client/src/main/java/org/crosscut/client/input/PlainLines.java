@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.Ids;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A short cut through a file that is already in the form that banks take: the five columns in their
@@ -33,13 +32,9 @@ public final class PlainLines {
   /** Far inside the limits of an amount. */
   private static final int MAX_AMOUNT_CHARS = 24;
 
-  /** Takes a line, without its end, as a range of an array that will be used again. */
-  public interface Sink {
-    /**
-     * @param canonical the line with each IBAN in its one spelling, or null if it is so already
-     */
-    void accept(
-        int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical);
+  /** Takes a line, without its end and with each IBAN in its one spelling, as a range of an array that will be used again. */
+  interface Sink {
+    void accept(int fromBank, int toBank, byte[] text, int from, int to, int line);
   }
 
   private final byte[][] banks;
@@ -82,7 +77,7 @@ public final class PlainLines {
         return NOT_PLAIN;
       }
       for (at = 0; at < whole; lines++) {
-        if (!(lines == 0 ? readHeader() : readTransfer())) {
+        if (!(lines == 0 ? readHeader() : readTransfer(lines + 1))) {
           return NOT_PLAIN;
         }
       }
@@ -96,19 +91,25 @@ public final class PlainLines {
     return new String(text, 0, at, UTF_8).equals(HEADER) && skipLineEnd();
   }
 
-  private boolean readTransfer() {
+  private boolean readTransfer(long line) {
     int start = at;
     copiedTo = start;
     int fromBank = readBank();
     int toBank = fromBank >= 0 && skipAccount() ? readBank() : -1;
-    if (toBank < 0 || !skipAccount() || !skipAmount()) {
+    if (toBank < 0 || line > InputFile.MOST_LINES || !skipAccount() || !skipAmount()) {
       return false;
     }
     int end = at;
     if (!skipLineEnd() || (holder >= 0 && fromBank != holder && toBank != holder)) {
       return false;
     }
-    sink.accept(fromBank, toBank, text, start, end, canonical(start, end));
+    if (copiedTo == start) {
+      sink.accept(fromBank, toBank, text, start, end, (int) line);
+    } else {
+      respelled.write(text, copiedTo, end - copiedTo);
+      sink.accept(fromBank, toBank, respelled.toByteArray(), 0, respelled.size(), (int) line);
+      respelled.reset();
+    }
     return true;
   }
 
@@ -131,25 +132,11 @@ public final class PlainLines {
     }
     byte[] iban = Ids.CANONICAL.respelled(text, start, at - 1);
     if (iban != null) {
-      if (Ids.AS_RELEASE_03.respelled(text, start, at - 1) == null) {
-        // The line would have two canonical forms: today's, and that in earlier loads.
-        return false;
-      }
       respelled.write(text, copiedTo, start - copiedTo);
       respelled.writeBytes(iban);
       copiedTo = at - 1;
     }
     return true;
-  }
-
-  private byte @Nullable [] canonical(int start, int end) {
-    if (copiedTo == start) {
-      return null;
-    }
-    respelled.write(text, copiedTo, end - copiedTo);
-    byte[] line = respelled.toByteArray();
-    respelled.reset();
-    return line;
   }
 
   /** Skips the comma after it too. */
@@ -165,12 +152,22 @@ public final class PlainLines {
 
   private boolean skipAmount() {
     int start = at;
-    skip('-');
+    boolean negative = skip('-');
     boolean leadingZero = text[at] == '0' && text[at + 1] >= '0';
     return !leadingZero
         && skipBetween('0', '9') > 0
         && (!skip('.') || skipBetween('0', '9') > 0)
-        && at - start <= MAX_AMOUNT_CHARS;
+        && at - start <= MAX_AMOUNT_CHARS
+        && !(negative && isZero(start + 1));
+  }
+
+  private boolean isZero(int from) {
+    for (int digit = from; digit < at; digit++) {
+      if (text[digit] > '0') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean skipLineEnd() {

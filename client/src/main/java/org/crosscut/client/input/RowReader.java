@@ -1,114 +1,78 @@
 package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.client.input.Transfer.OUTSIDER;
 import static org.crosscut.ledger.rows.Misread.show;
 
 import java.math.BigDecimal;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.client.input.InputOptions.Credits;
-import org.crosscut.client.input.InputOptions.DecimalMark;
-import org.crosscut.client.input.InputOptions.Skip;
 import org.crosscut.ledger.Intake;
-import org.crosscut.ledger.marks.Ends;
+import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
-import org.crosscut.ledger.rows.Direction;
+import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Meaning;
 import org.crosscut.ledger.rows.Misread.Doubt;
-import org.crosscut.ledger.rows.OtherColumns;
-import org.crosscut.ledger.rows.OtherColumns.Meaning;
+import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.Profile.DecimalMark;
+import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.WrittenAmount;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the rows of one table into transfers, or says what is wrong with them. */
+/** Turns the rows of one table into postings, or says what is wrong with them. */
 final class RowReader {
-  static final int OUTSIDER = -1;
-
   private final Layout layout;
+  private final Meaning meaning;
   private final InputOptions options;
+  private final Profile profile;
   private final @Nullable String holder;
   private final ToIntFunction<String> bankIndex;
   private final AmountReader amounts;
   private final Map<String, BigDecimal> rates = new HashMap<>();
-  private final Map<Skip, Long> skipped = new EnumMap<>(Skip.class);
+  private final Map<String, Long> skipped = new TreeMap<>();
   private final Currencies currencies = new Currencies();
-  private final Legs legs = new Legs();
-  private final OtherColumns others;
   private final String heading;
-  private final int currencyField;
-  private final Direction meaningOfYes;
   private final boolean oneByteEncoding;
 
-  /** Whether the user has said what to do with credits, and there is a column that marks them. */
-  private final boolean knowsCredits;
-
-  /** The last row's {@link Transfer#foreign}. */
+  /** The last row's {@link Posting#foreign}. */
   private String foreign = "";
 
   /**
-   * @param bankIndex a member's index, or {@link #OUTSIDER}
+   * @param bankIndex a member's index, or {@link Transfer#OUTSIDER}
    */
   RowReader(
       Table table, InputOptions options, @Nullable String holder, ToIntFunction<String> bankIndex) {
-    this.layout = table.layout();
     this.options = options;
     this.holder = holder;
     this.bankIndex = bankIndex;
+    layout = table.layout();
+    profile = options.profile();
+    meaning = new Meaning(layout, holder);
     amounts =
         new AmountReader(
-            table.hasTypedAmounts() ? DecimalMark.POINT : options.decimalMark(),
+            table.hasTypedAmounts() ? DecimalMark.POINT : profile.decimal(),
             table.suggestsDecimalComma(),
             () -> table.place(table.line()));
     options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
-    currencyField = layout.currencyColumns().taken();
     heading = layout.currencyOfHeading();
     oneByteEncoding =
         table instanceof TextTable
             && options.encoding().canEncode()
             && options.encoding().newEncoder().maxBytesPerChar() == 1;
-    int direction = layout.field(Column.DIRECTION);
-    meaningOfYes =
-        direction == Layout.ABSENT
-            ? Direction.NEITHER
-            : Direction.flaggedBy(layout.header().get(direction));
-    knowsCredits = direction != Layout.ABSENT && options.actsOnCredits();
-    boolean chosen = options.columns().containsKey(Column.DIRECTION);
-    others =
-        new OtherColumns(
-            layout.header(),
-            layout.currencyColumns(),
-            chosen || knowsCredits
-                ? IntStream.of(direction).filter(field -> field != Layout.ABSENT).toArray()
-                : layout.otherFields(),
-            new OtherColumns.Told(direction, chosen, meaningOfCredits()));
   }
 
-  private Meaning meaningOfCredits() {
-    if (options.credits() == Credits.SIGNED) {
-      return Meaning.SIGNED;
-    }
-    if (options.credits() == Credits.NEGATIVE) {
-      return Meaning.NEGATIVE;
-    }
-    if (options.credits() == Credits.INCOMING) {
-      return Meaning.INCOMING;
-    }
-    return options.actsOnCredits()
-        ? Meaning.OTHERWISE
-        : options.credits() == null ? Meaning.UNKNOWN : Meaning.PAYMENTS;
-  }
-
-  /** The row's transfer, or null if the row is blank or to be skipped. */
-  @Nullable Transfer read(TableRow row) {
-    String fromBank = bankName(row, Column.FROM_BANK);
-    String toBank = bankName(row, Column.TO_BANK);
+  /** Null if the row is blank or to be skipped. */
+  @Nullable Posting read(TableRow row) {
+    String fromBank = meaning.bank(row, Column.FROM_BANK);
+    String toBank = meaning.bank(row, Column.TO_BANK);
     String fromAccount = field(row, Column.FROM_ACCOUNT);
     String toAccount = field(row, Column.TO_ACCOUNT);
     String amount = field(row, Column.AMOUNT);
@@ -117,16 +81,16 @@ final class RowReader {
         || fromAccount.isBlank()
         || toAccount.isBlank()
         || amount.isBlank()) {
-      return incomplete(row);
+      return incomplete(row, fromBank);
     }
     int from = bankIndex.applyAsInt(fromBank);
     int to = bankIndex.applyAsInt(toBank);
-    if (from == OUTSIDER || to == OUTSIDER) {
-      // The header of a second table, in other words, names no member either.
-      if (!WrittenAmount.isAmount(amount)) {
-        throw AmountReader.notANumber(amount);
+    String outsider = from == OUTSIDER ? fromBank : to == OUTSIDER ? toBank : "";
+    if (!outsider.isEmpty()) {
+      requireOutsiders(outsider, amount);
+      if (from == to) {
+        return skipped("no member at either end");
       }
-      return outsider(from == OUTSIDER ? fromBank : toBank);
     }
     if (holder != null && !holder.equals(fromBank) && !holder.equals(toBank)) {
       throw new BadInput(
@@ -137,47 +101,59 @@ final class RowReader {
     String payer = account(fromAccount, row.line());
     String payee = account(toAccount, row.line());
     if (payer == null || payee == null) {
-      return skipped(Skip.PLACEHOLDERS);
-    }
-    boolean credit = knowsCredits && isCredit(row);
-    if (credit && options.skip().contains(Skip.CREDITS)) {
-      return skipped(Skip.CREDITS);
+      return skipped("placeholders");
     }
     String written = amounts.read(amount);
     int sign = signOf(written);
-    others.see(row, sign);
-    Meaning meaning = meaningOfCredits();
-    boolean turns =
-        credit
-            ? meaning == Meaning.NEGATIVE
-                || (options.credits() == Credits.REVERSALS && !written.startsWith("-"))
-            : knowsCredits && meaning == Meaning.SIGNED;
+    Facts facts = meaning.read(row, sign, pays(from, fromBank), pays(to, toBank));
+    if (facts == null) {
+      return skipped(meaning.leftOut().toString());
+    }
     String value = convert(written, row);
     require("amount", amount, Intake.amountProblem(value));
-    if (turns) {
+    if (facts.negated() && sign != 0) {
       written = negated(written);
       value = negated(value);
     }
-    boolean swaps = credit && meaning.swapsCredits();
     Transfer transfer =
-        swaps
-            ? new Transfer(to, payee, from, payer, value, written, foreign)
-            : new Transfer(from, payer, to, payee, value, written, foreign);
-    boolean mayHaveBothLegs = holder == null || fromBank.equals(toBank);
-    boolean weighs = sign != 0 && !(fromBank.equals(toBank) && payer.equals(payee));
-    boolean creditsPay = meaning.swapsCredits() || meaning == Meaning.PAYMENTS;
-    if (layout.field(Column.DIRECTION) != Layout.ABSENT
-        && creditsPay
-        && mayHaveBothLegs
-        && weighs) {
-      legs.add(
-          swaps
-              ? new Ends(toBank, Ids.canonical(payee), fromBank, Ids.canonical(payer))
-              : new Ends(fromBank, Ids.canonical(payer), toBank, Ids.canonical(payee)),
-          written,
-          credit || Direction.of(field(row, Column.DIRECTION), meaningOfYes) == Direction.CREDIT);
+        facts.swapped()
+            ? new Transfer(to, payee, from, payer, value)
+            : new Transfer(from, payer, to, payee, value);
+    String compared = shortest(foreign.isEmpty() ? value : written);
+    return new Posting(transfer, outsider, compared, foreign, facts, (int) row.line());
+  }
+
+  /** Whether the file speaks for this bank, so that what the bank pays in it is no mirror. */
+  private boolean pays(int bank, String name) {
+    return bank != OUTSIDER && (holder == null || holder.equals(name));
+  }
+
+  private void requireOutsiders(String bank, String amount) {
+    // The header of a second table, in other words, names no member either.
+    if (!WrittenAmount.isAmount(amount)) {
+      throw AmountReader.notANumber(amount);
     }
-    return transfer;
+    if (!profile.outsiders()) {
+      throw new BadInput(
+          ("the bank %s is not a member. If it is another name for one, use --bank-names '%s=MEMBER'."
+                  + " Otherwise add --outsiders, which keeps such payments as their account's totals.")
+              .formatted(show(bank), bank));
+    }
+  }
+
+  /** One text for all spellings of a number. */
+  private static String shortest(String amount) {
+    int first = amount.startsWith("-") ? 1 : 0;
+    if (amount.charAt(first) == '0' || !WrittenAmount.isPlain(amount, true)) {
+      return new BigDecimal(amount).stripTrailingZeros().toPlainString();
+    }
+    int end = amount.length();
+    if (amount.indexOf('.') >= 0) {
+      while (amount.charAt(end - 1) == '0') {
+        end--;
+      }
+    }
+    return amount.substring(0, amount.charAt(end - 1) == '.' ? end - 1 : end);
   }
 
   private static String negated(String amount) {
@@ -193,76 +169,48 @@ final class RowReader {
     return 0;
   }
 
-  private boolean isCredit(TableRow row) {
-    String mark = field(row, Column.DIRECTION);
-    Direction direction = Direction.of(mark, meaningOfYes);
-    if (direction == Direction.NEITHER) {
-      throw new BadInput("the direction " + show(mark) + " is neither a debit nor a credit.");
-    }
-    return direction == Direction.CREDIT;
-  }
-
   private static void require(String what, String value, Optional<String> problem) {
     if (problem.isPresent()) {
       throw new BadInput("the " + what + " " + show(value) + " " + problem.get() + ".");
     }
   }
 
-  InputFile.Summary finish(long transfers, String otherColumns) {
+  InputFile.Summary finish(long transfers) {
     amounts.finish();
-    others.finish(currencies);
-    legs.finish();
+    meaning.finish(currencies);
     String currency = rates.isEmpty() ? currencies.one() : unitOfRates();
-    return new InputFile.Summary(transfers, skipped, currency, otherColumns);
+    return new InputFile.Summary(transfers, skipped, currency, null);
   }
 
   private String field(TableRow row, Column column) {
     return row.text(layout.field(column));
   }
 
-  /** Only a file that has no such column leaves out its own bank: an empty cell may be any. */
-  private String bankName(TableRow row, Column column) {
-    String name = field(row, column).strip();
-    return layout.field(column) == Layout.ABSENT && holder != null
-        ? holder
-        : options.bankNames().getOrDefault(name, name);
-  }
-
-  private @Nullable Transfer incomplete(TableRow row) {
+  private @Nullable Posting incomplete(TableRow row, String fromBank) {
     if (row.isBlank()) {
       return null;
+    }
+    if (profile.skip().contains(Skip.INCOMPLETE)) {
+      return skipped(Skip.INCOMPLETE.name().toLowerCase(Locale.ROOT));
     }
     Column empty =
         Stream.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT, Column.AMOUNT)
             .filter(column -> field(row, column).isBlank())
             .findFirst()
-            .orElse(bankName(row, Column.FROM_BANK).isEmpty() ? Column.FROM_BANK : Column.TO_BANK);
+            .orElse(fromBank.isEmpty() ? Column.FROM_BANK : Column.TO_BANK);
     String ownBank =
         holder != null && (empty == Column.FROM_BANK || empty == Column.TO_BANK)
             ? " If that always means %s, use --bank-names =%1$s.".formatted(holder)
             : "";
-    return skip(
-        Skip.INCOMPLETE,
-        empty + " is empty." + ownBank + " Fill it in, or leave such rows out with --skip ");
+    throw new BadInput(
+        empty
+            + " is empty."
+            + ownBank
+            + " Fill it in, or leave such rows out with --skip incomplete.");
   }
 
-  private @Nullable Transfer outsider(String bank) {
-    return skip(
-        Skip.OUTSIDERS,
-        "the bank %s is not a member. If it is another name for one, use --bank-names '%s=MEMBER';"
-                .formatted(show(bank), bank)
-            + " otherwise leave such rows out with --skip ");
-  }
-
-  private @Nullable Transfer skip(Skip kind, String reasonBeforeKind) {
-    if (!options.skip().contains(kind)) {
-      throw new BadInput(reasonBeforeKind + kind.name().toLowerCase(Locale.ROOT) + ".");
-    }
-    return skipped(kind);
-  }
-
-  private @Nullable Transfer skipped(Skip kind) {
-    skipped.merge(kind, 1L, Long::sum);
+  private @Nullable Posting skipped(String why) {
+    skipped.merge(why, 1L, Long::sum);
     return null;
   }
 
@@ -273,22 +221,23 @@ final class RowReader {
           "the account %s is not %s text. Name the file's encoding, as in --encoding windows-1252."
               .formatted(show(written), options.encoding()));
     }
-    if (oneByteEncoding && !options.literalIds()) {
+    if (oneByteEncoding && !profile.literalIds()) {
       refuseIfUtf8(written);
     }
-    String id = options.literalIds() ? written : Ids.unguarded(written);
+    String id = profile.literalIds() ? written : Ids.unguarded(written);
     id = id.isBlank() ? "" : id;
     // What a bank would refuse must show now, while nothing has been sent.
     require("account", id, Intake.accountProblem(id));
     byte[] bytes = id.getBytes(UTF_8);
     Doubt doubt = Ids.doubt(bytes, 0, bytes.length);
-    if (doubt == Doubt.PLACEHOLDER && options.skip().contains(Skip.PLACEHOLDERS)) {
+    if (doubt == Doubt.PLACEHOLDER && profile.skip().contains(Skip.PLACEHOLDERS)) {
       return null;
     }
-    if (doubt != null && !options.literalIds()) {
+    if (doubt != null && !profile.literalIds()) {
       throw Ids.misread(doubt, id, line);
     }
-    return id;
+    byte[] respelled = Ids.CANONICAL.respelled(bytes, 0, bytes.length);
+    return respelled == null ? id : new String(respelled, UTF_8);
   }
 
   /** One --encoding serves a whole folder, and any bytes are text in such an encoding. */
@@ -305,7 +254,7 @@ final class RowReader {
   }
 
   private String convert(String amount, TableRow row) {
-    String column = row.text(currencyField).strip();
+    String column = row.text(layout.currencyField()).strip();
     String unit = Currencies.ofRow(heading, amounts.unit(), row.line());
     String named = Currencies.ofRow(column, unit, row.line());
     if (rates.isEmpty()) {

@@ -4,31 +4,25 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.crosscut.ledger.rows.Layout;
 import org.jspecify.annotations.Nullable;
 
 /** The rows below a file's header, as text. */
 interface Table extends Closeable {
   static Table open(Path file, InputOptions options, boolean hasHolder) throws IOException {
-    return file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet")
+    return isParquet(file)
         ? ParquetTable.open(file, options, hasHolder)
         : TextTable.open(file, options, hasHolder);
   }
 
-  Layout layout();
-
-  /** Gives other fields from now on as that release and earlier ones digested them. */
-  default void readAsRelease03() {}
-
-  /** Reads on as release 0.2 would, and says whether that may give other account ids. */
-  default boolean readAsRelease02() {
-    return false;
+  static boolean isParquet(Path file) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
   }
+
+  Layout layout();
 
   /** The next row, or null at the end. */
   @Nullable TableRow next() throws IOException;
-
-  /** A digest of what the columns that are not in use held. Ask after the last row. */
-  String digestOfOtherColumns() throws IOException;
 
   /** The last row's {@link TableRow#line}. */
   long line();

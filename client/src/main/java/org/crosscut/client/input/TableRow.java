@@ -1,6 +1,6 @@
 package org.crosscut.client.input;
 
-import java.util.Arrays;
+import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Row;
 
 /** A row of a {@link Table}, with its fields in the header's order. */
@@ -14,12 +14,6 @@ record TableRow(String[] values, long line, boolean spansLines) implements Row {
   @Override
   public String text(int field) {
     return field == Layout.ABSENT || field >= values.length ? "" : values[field];
-  }
-
-  String[] select(int[] fields) {
-    String[] chosen = new String[fields.length];
-    Arrays.setAll(chosen, at -> text(fields[at]));
-    return chosen;
   }
 
   boolean isBlank() {

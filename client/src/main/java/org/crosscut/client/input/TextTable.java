@@ -16,12 +16,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.rows.RowShape;
+import org.crosscut.ledger.rows.Column;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Medium;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values, perhaps gzipped, with any title lines above the header skipped. */
@@ -44,8 +46,6 @@ final class TextTable implements Table {
   private final Layout layout;
   private final RowShape shape;
   private final InputOptions options;
-  private final int[] otherFields;
-  private final Sha256 otherColumns = new Sha256();
   private boolean lastWasChecked;
   private final Decimals decimals = new Decimals();
 
@@ -65,7 +65,6 @@ final class TextTable implements Table {
     this.layout = layout;
     this.options = options;
     shape = layout.shape(header.separator);
-    otherFields = layout.otherFields();
     bytes = new LastByte(bytesOf(file));
     reader = reader(bytes, options, header.separator, fields);
     rows = reader.iterator();
@@ -87,7 +86,7 @@ final class TextTable implements Table {
           "there is no header. The first line should be"
               + " from_bank,from_account,to_bank,to_account,amount");
     }
-    Layout layout = layoutOf(best, options, hasHolder);
+    Layout layout = new Layout(best.names, best.line, options.profile(), Medium.FILE, hasHolder);
     for (TableRow title : best.above) {
       if (isHeader(title, options)
           || layout.shape(best.separator).readsAsTransfer(List.of(title.values()))) {
@@ -99,18 +98,8 @@ final class TextTable implements Table {
     return new TextTable(file, options, best, layout);
   }
 
-  private static Layout layoutOf(Header header, InputOptions options, boolean hasHolder) {
-    try {
-      return new Layout(header.names, options, hasHolder);
-    } catch (BadInput refused) {
-      throw new BadInput("line " + header.line + ": " + refused.getMessage());
-    } catch (Misread misread) {
-      throw new BadInput("line " + header.line + ": " + BadInput.explain(misread));
-    }
-  }
-
   private static boolean isHeader(TableRow row, InputOptions options) {
-    return Layout.score(List.of(row.values()), options) >= HEADER_SCORE;
+    return Layout.score(List.of(row.values()), options.profile()) >= HEADER_SCORE;
   }
 
   private static @Nullable Header findHeader(Path file, InputOptions options, char separator)
@@ -125,7 +114,7 @@ final class TextTable implements Table {
         List<String> names = List.of(row.values());
         var candidate =
             new Header(
-                separator, List.copyOf(above), row.line(), names, Layout.score(names, options));
+                separator, List.copyOf(above), row.line(), names, Layout.score(names, options.profile()));
         if (candidate.beats(best)) {
           best = candidate;
         }
@@ -178,11 +167,6 @@ final class TextTable implements Table {
     try {
       while (rows.hasNext()) {
         TableRow row = rows.next();
-        for (int field : otherFields) {
-          if (!row.text(field).isEmpty()) {
-            otherColumns.add(row.text(field));
-          }
-        }
         lastWasChecked = !row.isBlank() && !repeatsTheTop(row);
         if (lastWasChecked) {
           shape.check(row);
@@ -235,11 +219,6 @@ final class TextTable implements Table {
           "the last amount has fewer decimals than all others, and no line end, so the file may be"
               + " cut short. If it is whole, end the line.");
     }
-  }
-
-  @Override
-  public String digestOfOtherColumns() {
-    return otherColumns.hex();
   }
 
   @Override

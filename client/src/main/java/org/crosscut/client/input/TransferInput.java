@@ -12,10 +12,18 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
+import org.crosscut.ledger.rows.Column;
+import org.crosscut.ledger.rows.Draft;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Row;
+import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +39,10 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   private static final Pattern NO_DATA =
       Pattern.compile("(?i)^(\\.|~\\$)|\\.(sha\\d*(sum)?|md5|crc|sig|asc|done|ok)$");
 
+  /** As dataframe libraries and warehouses name the pieces of one table. */
+  private static final Predicate<String> PART =
+      Pattern.compile("(?i)^((part|chunk|data)[-_.]?)?\\d").asPredicate();
+
   /** Anywhere but inside a run of digits, of capitals or of small letters, or after an initial. */
   private static final String WORD_EDGE = "(?!(?<=\\d)\\d|(?<=\\p{L})\\p{Ll}|(?<=\\p{Lu})\\p{Lu})";
 
@@ -40,7 +52,9 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
    */
   public static TransferInput open(Path input, InputOptions options) {
     if (Files.isDirectory(input)) {
-      return open(input, options, List.copyOf(bankFiles(input, options).keySet()));
+      TransferInput found = open(input, options, List.copyOf(bankFiles(input, options).keySet()));
+      found.refuseParts();
+      return found;
     }
     requireExists(input);
     SortedSet<String> banks = new TreeSet<>();
@@ -48,14 +62,35 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       banks.add(options.bank());
     }
     new InputFile(input, options, options.bank(), List.copyOf(banks))
-        .read(
+        .readPostings(
             bank -> {
               banks.add(bank);
               return 0;
             },
-            (_, _) -> {});
+            _ -> {});
     refuseLookalikes(input, banks);
     return open(input, options, List.copyOf(banks));
+  }
+
+  /** Files become banks by their names, so one bank's parts would split each of its accounts. */
+  private void refuseParts() {
+    for (InputFile file : files.size() > 1 ? files : List.<InputFile>of()) {
+      Layout layout = file.layout();
+      Profile profile = file.profile();
+      List<Column> assumed =
+          Stream.of(Column.FROM_BANK, Column.TO_BANK)
+              .filter(end -> !layout.has(end) && !profile.rulesOut(end))
+              .toList();
+      boolean isPart = PART.test(String.valueOf(file.path().getFileName()));
+      if (assumed.size() == 2 || (isPart && !assumed.isEmpty())) {
+        throw new Failure(
+            ("%s does not name its own bank, and may be one part of an export. Join a bank's parts"
+                    + " into one BANK.csv. If each file is a bank of its own, add --columns %s.")
+                .formatted(
+                    file.path(),
+                    String.join(",", assumed.stream().map(end -> end + "=").toList())));
+      }
+    }
   }
 
   /** With no members to compare with, each spelling of a bank would become a bank of its own. */
@@ -78,14 +113,28 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
    * own: sending its mirrors to their payers too would count them twice.
    */
   public static TransferInput open(Path input, InputOptions options, List<String> banks) {
-    TransferInput found = find(input, options, banks);
-    if (options.actsOnCredits() && found.files.stream().noneMatch(InputFile::marksCredits)) {
+    return open(input, options, banks, _ -> Profile.NONE);
+  }
+
+  /**
+   * The same, for a source whose profile the banks keep.
+   *
+   * @param stored gives the profile for a file, which {@code options} add to
+   */
+  public static TransferInput open(
+      Path input, InputOptions options, List<String> banks, Function<InputFile, Profile> stored) {
+    List<InputFile> files =
+        find(input, options, banks).files.stream()
+            .map(file -> file.under(stored.apply(file)))
+            .toList();
+    if (files.stream()
+        .allMatch(file -> file.profile().actsOnCredits() && !file.layout().has(Column.DIRECTION))) {
       throw new Failure(
           input
               + ": no column is known to mark credits, so --credits and --skip credits cannot be"
               + " applied. Name it with --columns direction=NAME.");
     }
-    return found;
+    return new TransferInput(banks, files);
   }
 
   private static TransferInput find(Path input, InputOptions options, List<String> banks) {
@@ -104,6 +153,24 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     bankFiles(input, options)
         .forEach((bank, file) -> files.addAll(single(file, options, bank, banks).files));
     return new TransferInput(banks, files);
+  }
+
+  /** A profile for its source, with a question for each thing that is not declared yet. */
+  public static String draft(Path input, InputOptions options) {
+    requireExists(input);
+    Draft draft = new Draft(options.profile());
+    for (Path file : Files.isDirectory(input) ? bankFiles(input, options).values() : List.of(input)) {
+      // Whose file it is may not be known yet, so it may leave out its bank.
+      new InputFile(file, options, "", List.of())
+          .withTable(table -> {
+            Consumer<Row> rows = draft.begin(table.layout());
+            for (TableRow row = table.next(); row != null; row = table.next()) {
+              rows.accept(row);
+            }
+            return draft;
+          });
+    }
+    return draft.toJson();
   }
 
   /** Refuses an INPUT that its user has called one file for all banks, and that is not read so. */
@@ -187,8 +254,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   /** Whether a file's name has, as a word of its own, this member's name or another for it. */
   static boolean isNamedAfter(String fileName, String bank, InputOptions options) {
     Stream<String> others =
-        options.bankNames().keySet().stream()
-            .filter(other -> !other.isEmpty() && bank.equals(options.bankNames().get(other)));
+        options.profile().bankNames().keySet().stream()
+            .filter(other -> !other.isEmpty() && bank.equals(options.profile().bankNames().get(other)));
     return Stream.concat(Stream.of(bank), others)
         .map(name -> WORD_EDGE + "(?i:" + Pattern.quote(name) + ")" + WORD_EDGE)
         .anyMatch(word -> Pattern.compile(word).matcher(fileName).find());
@@ -208,6 +275,6 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     if (NO_DATA.matcher(name).find() || !parts.matches() || !Files.isRegularFile(file)) {
       return null;
     }
-    return options.bankNames().getOrDefault(parts.group(1), parts.group(1));
+    return options.profile().bankNames().getOrDefault(parts.group(1), parts.group(1));
   }
 }

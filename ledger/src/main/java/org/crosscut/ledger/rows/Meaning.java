@@ -28,7 +28,7 @@ public final class Meaning {
   /** The most bytes that a transaction id may have. */
   public static final int MAX_ID_BYTES = 256;
 
-  private static final Predicate<String> MAY_BE_AN_ID =
+  static final Predicate<String> MAY_BE_AN_ID =
       Pattern.compile(
               "id|uuid|guid|fitid|(.*reference|.*referen(z|tie|cia)|référence|(.*(bank|tx|txn|trx|transaction|payment|entry|ntry|svcr|our|your))?ref)(no|nr|num|number|id|code)?"
                   + "|(trans(action|fer)?|txn?|trx|payment|pmt|entry|booking|endtoend|e2e|instr(uction)?)(id|no|nr|num|number|uuid|key)")
@@ -38,10 +38,22 @@ public final class Meaning {
 
   /** Why a row is no transfer, and is only counted. */
   public enum LeftOut {
-    CREDIT,
-    NO_PAYMENT,
-    OLD_IMAGE,
-    BEFORE_CHANGEOVER
+    CREDIT("credits"),
+    NO_PAYMENT("no payments"),
+    OLD_IMAGE("to be ignored, by their operation or status"),
+    BEFORE_CHANGEOVER("before the changeover"),
+    NAMELESS_MIRROR("mirrors with no id");
+
+    private final String words;
+
+    LeftOut(String words) {
+      this.words = words;
+    }
+
+    @Override
+    public String toString() {
+      return words;
+    }
   }
 
   private final Layout layout;
@@ -50,7 +62,7 @@ public final class Meaning {
   private final BankNames banks;
   private final Times times;
   private final OtherColumns currencyColumns;
-  private final List<Standing> standings = new ArrayList<>();
+  private final List<Standing> standings;
   private final List<CreditWatch> creditWatches = new ArrayList<>();
   private final Map<String, Integer> days = new HashMap<>();
   private final Direction meaningOfYes;
@@ -76,23 +88,9 @@ public final class Meaning {
     meaningOfYes =
         direction == Layout.ABSENT ? Direction.NEITHER : Direction.flaggedBy(name(direction));
     readsMarks = direction != Layout.ABSENT && profile.actsOnCredits();
-    findStandings(Column.STATUS, Standing::isStatus);
-    findStandings(Column.OPERATION, Standing::isOperation);
+    standings = Standing.of(layout);
     watchForCredits();
     requireWhatIsDeclared();
-  }
-
-  private void findStandings(Column column, Predicate<String> byName) {
-    boolean declared = profile.columns().containsKey(column);
-    if (layout.has(column)) {
-      int field = layout.field(column);
-      standings.add(new Standing(name(field), field, column, profile, medium));
-    }
-    Predicate<String> flags =
-        column == Column.STATUS && !profile.rulesOut(column) ? Standing::isFlag : _ -> false;
-    for (int field : layout.unusedNamed(declared ? flags : flags.or(byName))) {
-      standings.add(new Standing(name(field), field, column, profile, medium));
-    }
   }
 
   private void watchForCredits() {
@@ -157,6 +155,16 @@ public final class Meaning {
    * @return null if the row is to be counted as {@link #leftOut}, and no more
    */
   public @Nullable Facts read(Row row, int sign) {
+    return read(row, sign, true, true);
+  }
+
+  /**
+   * The same, where a mirror with no id is left out, since it must not stop the owned rows.
+   *
+   * @param ownsFrom whether the row is owned if {@code from_account} is its payer
+   * @param ownsTo and if {@code to_account} is
+   */
+  public @Nullable Facts read(Row row, int sign, boolean ownsFrom, boolean ownsTo) {
     boolean payment = true;
     boolean corrects = false;
     for (Standing standing : standings) {
@@ -178,8 +186,12 @@ public final class Meaning {
           "this updates or deletes a row, but no column says which. Name the one with its id: "
               + medium.declare("columns", Column.TRANSACTION_ID, "NAME"));
     }
-    if (!payment && !corrects && row.bare(layout.field(Column.TRANSACTION_ID)).isBlank()) {
+    if (!payment && !corrects && lacksId(row)) {
       return leave(LeftOut.NO_PAYMENT);
+    }
+    boolean swapped = credit && swapsCredits();
+    if (named && !(swapped ? ownsTo : ownsFrom) && lacksId(row)) {
+      return leave(LeftOut.NAMELESS_MIRROR);
     }
     int day = day(row);
     LocalDate changeover = profile.changeover();
@@ -208,7 +220,7 @@ public final class Meaning {
         version(row),
         payment,
         corrects,
-        credit && swapsCredits(),
+        swapped,
         isNegated(row, sign, credit),
         credit
             || (profile.credits() == Credits.PAYMENTS
@@ -280,6 +292,11 @@ public final class Meaning {
       return sign > 0;
     }
     return sign < 0 && (profile.minus() == Minus.OUT || profile.minus() == Minus.DEBIT);
+  }
+
+  private boolean lacksId(Row row) {
+    String id = row.bare(layout.field(Column.TRANSACTION_ID)).strip();
+    return id.isEmpty() || (!profile.literalIds() && Ids.isPlaceholder(id));
   }
 
   private String id(Row row) {

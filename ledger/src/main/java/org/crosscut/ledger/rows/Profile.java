@@ -12,7 +12,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -129,7 +131,9 @@ public record Profile(
     /** A row with an account such as NULL or N/A. */
     PLACEHOLDERS,
     /** A row marked as a credit, as where the file has each transfer's debit too. */
-    CREDITS
+    CREDITS,
+    /** In a file, only those credits that have an equal debit in it. */
+    LEGS
   }
 
   /** The mark before the fraction; the other one may group thousands. */
@@ -173,6 +177,7 @@ public record Profile(
    */
   public static Profile parse(String json) {
     try {
+      refuseQuestions("", JSON.readTree(json));
       Profile profile = JSON.readValue(json, Profile.class);
       if (profile == null) {
         throw new IllegalArgumentException("a profile is a JSON object");
@@ -192,6 +197,19 @@ public record Profile(
           "the profile cannot be read: " + String.valueOf(cause).replaceAll(" ?of type `.*?`", ""),
           bad);
     }
+  }
+
+  private static void refuseQuestions(String name, JsonNode value) {
+    if (value.isString() && value.asString().startsWith("? ")) {
+      throw new IllegalArgumentException(
+          "the draft's question about %s is still open: %s"
+              .formatted(Misread.show(name), value.asString().substring(2)));
+    }
+    value.properties().forEach(entry -> refuseQuestions(entry.getKey(), entry.getValue()));
+  }
+
+  ObjectNode toTree() {
+    return JSON.valueToTree(this);
   }
 
   public String toJson() {
@@ -228,6 +246,13 @@ public record Profile(
     Set<T> all = new TreeSet<>(first);
     all.addAll(second);
     return all;
+  }
+
+  /** Only what a bank still needs once the rows have Crosscut's own columns and values. */
+  public Profile naming() {
+    return new Profile(
+        Map.of(), idScope, null, Map.of(), null, null, Map.of(), Map.of(), outsiders, disjointFrom,
+        changeover, Set.of(), false, null, null);
   }
 
   /** Whether something is to be done with the rows that a column marks as credits. */

@@ -1,11 +1,14 @@
 package org.crosscut.ledger.rows;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile.Says;
 
@@ -41,7 +44,7 @@ final class Standing {
   private final Medium medium;
   private final Map<String, Says> words = new HashMap<>();
 
-  Standing(String name, int field, Column column, Profile profile, Medium medium) {
+  private Standing(String name, int field, Column column, Profile profile, Medium medium) {
     this.name = name;
     this.field = field;
     this.column = column;
@@ -67,12 +70,25 @@ final class Standing {
         });
   }
 
-  static boolean isStatus(String simpleName) {
-    return STATUS.test(simpleName);
-  }
-
-  static boolean isFlag(String simpleName) {
-    return FLAG.matcher(simpleName).matches();
+  /** Those of a header. Flags count beside a declared status, unless that is declared absent. */
+  static List<Standing> of(Layout layout) {
+    Profile profile = layout.profile();
+    List<Standing> found = new ArrayList<>();
+    for (Column column : List.of(Column.STATUS, Column.OPERATION)) {
+      boolean isStatus = column == Column.STATUS;
+      boolean declared = profile.columns().containsKey(column);
+      int[] byName =
+          layout.unusedNamed(name ->
+              (!declared && (isStatus ? STATUS : OPERATION).test(name))
+                  || (isStatus && !profile.rulesOut(column) && FLAG.matcher(name).matches()));
+      IntStream.concat(IntStream.of(layout.field(column)), IntStream.of(byName))
+          .filter(field -> field != Layout.ABSENT)
+          .forEach(field ->
+              found.add(
+                  new Standing(
+                      layout.header().get(field), field, column, profile, layout.medium())));
+    }
+    return found;
   }
 
   static boolean isOperation(String simpleName) {
@@ -116,12 +132,27 @@ final class Standing {
     return value.strip().toLowerCase(Locale.ROOT);
   }
 
+  boolean knows(Row row) {
+    return words.containsKey(word(row.bare(field)));
+  }
+
+  /** What to declare this row's value under. "true" and "" mean something else in each column. */
+  String keyOf(Row row) {
+    String value = row.bare(field).strip();
+    return FLAG.matcher(Row.simplify(name)).matches() || value.isEmpty()
+        ? name + ":" + value
+        : value;
+  }
+
+  String choices() {
+    return column == Column.OPERATION ? "payment, update, delete or ignore" : "payment or none";
+  }
+
   Says of(Row row) {
     String value = row.bare(field);
     Says says = words.get(word(value));
     if (says == null) {
-      String key =
-          (Standing.isFlag(Row.simplify(name)) || value.isBlank() ? name + ":" : "") + value;
+      String key = keyOf(row);
       throw new Misread(
           Doubt.SHAPE,
           row.line(),

@@ -1,4 +1,4 @@
-package org.crosscut.client.ingest;
+package org.crosscut.client.input;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,0 +1,81 @@
+package org.crosscut.client.ingest;
+
+import org.crosscut.ledger.DayCount;
+import org.crosscut.ledger.Refusal;
+
+/** Words why a bank would not take a file, with the options that settle it. */
+final class Advice {
+  private Advice() {}
+
+  static String of(Refusal refusal, String bank) {
+    return switch (refusal.cause()) {
+      case Refusal.CONFLICT ->
+          ("%s has saved this id with other accounts, or another amount, day or status. If this row"
+                  + " corrects that one, add --correct. If it is another transfer, because this"
+                  + " source's ids are its own or are used again, name their scope with --id-scope"
+                  + " day, account or source, and add --as-new.")
+              .formatted(bank);
+      case Refusal.HORIZON ->
+          ("%s has forgotten the names of its oldest transfers%s, so it cannot tell whether it has"
+                  + " this row. Add such rows with --as-new, or leave them out with --resume.")
+              .formatted(bank, isDated(refusal.day()) ? ", up to " + refusal.day() + " at least" : "");
+      case Refusal.OTHER_WAY -> otherWay(refusal, bank);
+      default -> bank + " refused it: " + refusal.detail().replaceFirst("^line \\d+: ", "") + ".";
+    };
+  }
+
+  private static String otherWay(Refusal refusal, String bank) {
+    String changeover =
+        isDated(refusal.day())
+            ? " If those end before some booking day, give it as --changeover YYYY-MM-DD, and this"
+                + " file's earlier rows are left out."
+            : "";
+    String disjoint =
+        " If this file's source never has a transfer that %s has, add --source NAME --disjoint-from %1$s."
+                .formatted(refusal.source());
+    return ("%s may have this transfer already, among rows that %s. Those cannot be compared with"
+            + " this file's.%s%s If you know that it has none of this file's transfers, add --as-new.")
+        .formatted(bank, describe(refusal.way()), changeover, disjoint);
+  }
+
+  private static String describe(String way) {
+    return switch (way) {
+      case "keys" -> "were posted with no ids";
+      case "dated_rows" -> "came in a file with booking dates and no ids";
+      case "undated_rows" -> "came in a file with no booking dates or ids";
+      case "earlier_release" -> "an earlier release saved";
+      default -> "came with " + way.replace("_by_", " by ").replace("_", " and ");
+    };
+  }
+
+  static String doubt(CheckedFile file, String bank, DayCount day) {
+    String asNew =
+        day.own() > 0
+            ? " An interrupted run has saved some of them, so --as-new cannot add them apart."
+            : " If they are further transfers, add --as-new.";
+    return common(file, bank, day)
+        + " If they are those same transfers, add --resume, which adds only the rest."
+        + asNew
+        + " A transaction_id in every export would settle this for good.";
+  }
+
+  static String overlapUnderLoadId(CheckedFile file, String bank, DayCount day) {
+    return common(file, bank, day)
+        + " Under a new --load-id they would be added again. If they are further transfers, add"
+        + " --as-new too. If they are those same ones, add --resume.";
+  }
+
+  private static String common(CheckedFile file, String bank, DayCount day) {
+    return "%s: %,d of the %,d rows that %s pays%s equal rows that it has saved, and have no ids."
+        .formatted(
+            file.input.path(),
+            day.common(),
+            day.rows(),
+            bank,
+            isDated(day.day()) ? " on " + day.day() : "");
+  }
+
+  private static boolean isDated(String day) {
+    return !day.isEmpty() && !day.equals(DayCount.UNDATED);
+  }
+}

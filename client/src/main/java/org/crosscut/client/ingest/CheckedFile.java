@@ -1,0 +1,200 @@
+package org.crosscut.client.ingest;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Scratch;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.ingest.Spool.Kind;
+import org.crosscut.client.input.InputFile;
+import org.crosscut.client.input.Notes;
+import org.crosscut.client.input.Settlement;
+import org.crosscut.client.input.Transfer;
+import org.jspecify.annotations.Nullable;
+
+/** A file whose every row has been checked, and put into the spool of each bank that it goes to. */
+final class CheckedFile implements AutoCloseable {
+  /** In fewer rows, one bank is often at an end of each by chance. This only raises a question. */
+  private static final int ROWS_THAT_SHOW_AN_OWNER = 10;
+
+  final InputFile input;
+  private final List<String> banks;
+  private final Scratch scratch = new Scratch();
+  private final Settlement settlement;
+  private final Spool[] spools;
+  private final List<Content> contents = new ArrayList<>();
+  private final long[] rowsWithBank;
+  private final boolean[] paidByOthers;
+  private InputFile.@Nullable Summary summary;
+  private long rows;
+  private long spooled;
+
+  /**
+   * The rows that stand in one bank's spool.
+   *
+   * @param rows how many of each {@link Kind}
+   * @param digest of all, in any order
+   * @param ownedDigest of the owned ones
+   */
+  record Content(int bank, List<Long> rows, long digest, long ownedDigest) {
+    long rows(Kind kind) {
+      return rows.get(kind.ordinal());
+    }
+  }
+
+  private CheckedFile(InputFile input, List<String> banks, LongConsumer onRows) {
+    this.input = input;
+    this.banks = banks;
+    settlement = new Settlement(input, this::add);
+    spools = new Spool[banks.size()];
+    for (int bank = 0; bank < spools.length; bank++) {
+      spools[bank] =
+          new Spool(
+              scratch,
+              more -> {
+                spooled += more;
+                onRows.accept(more);
+              });
+    }
+    rowsWithBank = new long[banks.size()];
+    paidByOthers = new boolean[banks.size()];
+  }
+
+  /**
+   * @param onRows hears how many more rows are spooled, or how many fewer if it begins again
+   */
+  static CheckedFile check(InputFile input, List<String> banks, LongConsumer onRows) {
+    CheckedFile file = new CheckedFile(input, banks, onRows);
+    try {
+      file.summary = file.settlement.readIfPlain();
+      if (file.summary == null) {
+        onRows.accept(-file.spooled);
+        file.close();
+        file = new CheckedFile(input, banks, onRows);
+        file.summary = file.settlement.read();
+      }
+      file.seal();
+      return file;
+    } catch (RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  private void add(Settlement.Line row) {
+    int payer = row.fromBank;
+    int payee = row.toBank;
+    Kind kind = payer == Transfer.OUTSIDER || payee == Transfer.OUTSIDER ? Kind.OUTSIDE : null;
+    kind = row.payment ? kind : Kind.NO_PAYMENT;
+    if (input.owns(payer)) {
+      spool(payer, row, kind == null ? Kind.OWNED : kind);
+    }
+    if (input.mirrors(payer, payee)) {
+      spool(payee, row, kind == null ? Kind.MIRROR : kind);
+      paidByOthers[payee] |= payer != Transfer.OUTSIDER;
+    }
+    rows++;
+  }
+
+  private void spool(int bank, Settlement.Line row, Kind kind) {
+    spools[bank].add(row, kind);
+    rowsWithBank[bank]++;
+  }
+
+  private void seal() {
+    List.of(spools).forEach(Spool::seal);
+    List<Integer> concerned =
+        IntStream.range(0, spools.length).filter(bank -> rowsWithBank[bank] > 0).boxed().toList();
+    contents.addAll(Tasks.map(concerned, this::contentOf));
+  }
+
+  private Content contentOf(int bank) {
+    long[] counts = new long[Kind.values().length];
+    long digest = 0;
+    long ownedDigest = 0;
+    for (int batch = 0; batch < spools[bank].batches(); batch++) {
+      for (Spool.Cursor row = spools[bank].rows(batch, notes()); row.next(); ) {
+        counts[row.kind.ordinal()]++;
+        digest += row.digest;
+        ownedDigest += row.kind == Kind.OWNED ? row.digest : 0;
+      }
+    }
+    return new Content(bank, Arrays.stream(counts).boxed().toList(), digest, ownedDigest);
+  }
+
+  /** The digest of some of a bank's owned rows, which are numbered from 0 in the file's order. */
+  long digestOfOwned(int bank, long from, long to) {
+    long digest = 0;
+    long number = 0;
+    for (int batch = 0; batch < spools[bank].batches() && number < to; batch++) {
+      for (Spool.Cursor row = spools[bank].rows(batch, notes()); row.next(); ) {
+        if (row.kind == Kind.OWNED) {
+          digest += number >= from && number < to ? row.digest : 0;
+          number++;
+        }
+      }
+    }
+    return digest;
+  }
+
+  /** Refuses a file that is taken to be for all banks, but looks like one bank's export. */
+  void refuseIfOneBanks() {
+    int[] inEveryRow =
+        IntStream.range(0, spools.length)
+            .filter(bank -> input.holder().isEmpty() && rows > 0 && rowsWithBank[bank] == rows)
+            .toArray();
+    boolean byRows = rows >= ROWS_THAT_SHOW_AN_OWNER && inEveryRow.length == 1;
+    for (int bank : inEveryRow) {
+      if (input.isNamedAfter(bank) || (byRows && paidByOthers[bank])) {
+        throw new Failure(
+            ("whose file is %s? Every row has %s at one end. If it is that bank's own export, add"
+                    + " --bank %2$s, or what others paid it would count twice. If it is the one"
+                    + " file for all banks, add --all-banks.")
+                .formatted(input.path(), banks.get(bank)));
+      }
+    }
+  }
+
+  InputFile.Summary summary() {
+    return Objects.requireNonNull(summary);
+  }
+
+  /** One for each bank that it has rows for. */
+  List<Content> contents() {
+    return contents;
+  }
+
+  Spool spool(int bank) {
+    return spools[bank];
+  }
+
+  String bankName(int bank) {
+    return banks.get(bank);
+  }
+
+  Notes notes() {
+    return settlement.notes();
+  }
+
+  String header() {
+    return settlement.header();
+  }
+
+  boolean hasIds() {
+    return settlement.hasIds();
+  }
+
+  boolean hasVersions() {
+    return settlement.hasVersions();
+  }
+
+  @Override
+  public void close() {
+    settlement.close();
+    scratch.close();
+  }
+}

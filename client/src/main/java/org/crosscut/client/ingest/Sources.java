@@ -1,0 +1,61 @@
+package org.crosscut.client.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Optional;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.input.InputFile;
+import org.crosscut.ledger.rows.Profile;
+import org.jspecify.annotations.Nullable;
+
+/** One source's profile, as each bank keeps it. */
+public record Sources(ClusterClient cluster, String source) {
+  private static final int NOT_FOUND = 404;
+
+  public Optional<Profile> at(String bank) {
+    Reply reply = cluster.site(bank).send(Request.get(path()));
+    return reply.status() == NOT_FOUND
+        ? Optional.empty()
+        : Optional.of(Profile.parse(reply.orFail().text()));
+  }
+
+  /** Stores {@code more} on top of {@code before}, and returns the whole. */
+  public Profile store(String bank, @Nullable Profile before, Profile more) {
+    Profile whole = before == null ? more : before.with(more);
+    cluster.site(bank).send(Request.putJson(path(), whole.toJson())).orFail();
+    return whole;
+  }
+
+  /** What its own bank keeps, or for a file for all banks, what all that keep one agree on. */
+  public Profile forFile(InputFile file, Reporter reporter) {
+    List<String> banks =
+        file.holder().isPresent()
+            ? List.of(cluster.banks().get(file.holder().getAsInt()))
+            : cluster.ownBanks();
+    List<Profile> kept =
+        Tasks.map(banks, this::at).stream().flatMap(Optional::stream).distinct().toList();
+    if (kept.size() > 1) {
+      throw new Failure(
+          ("%s is for all banks, but they keep different profiles for %s. Store one at all with"
+                  + " 'crosscut declare %s %2$s --profile FILE'.")
+              .formatted(file.path(), source, cluster.folder()));
+    }
+    if (kept.isEmpty()) {
+      reporter.note(
+          "%s: no profile is stored for the source %s, so only the options count."
+              .formatted(file.path(), source));
+    }
+    return kept.isEmpty() ? Profile.NONE : kept.getFirst();
+  }
+
+  private String path() {
+    return "/v1/sources/" + URLEncoder.encode(source, UTF_8);
+  }
+}

@@ -1,0 +1,70 @@
+package org.crosscut.client.input;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.crosscut.client.Scratch;
+
+/**
+ * What the rest of its file shows about each row, by its line. Threads may write the notes of
+ * different lines at once.
+ */
+public final class Notes {
+  private static final int MOST_LINES_IN_HEAP = 1 << 20;
+  private static final int LEFT_OUT = 1;
+  private static final int CORRECTS = 2;
+  private static final int LONE_MINUS = 4;
+  private static final int FLAG_BITS = 3;
+
+  private final MemorySegment notes;
+
+  Notes(int lastLine, Scratch scratch) {
+    notes =
+        lastLine < MOST_LINES_IN_HEAP
+            ? MemorySegment.ofArray(new long[lastLine + 1])
+            : scratch.map((lastLine + 1L) * Long.BYTES);
+  }
+
+  /** Whether another row has its name, and stands in its place. */
+  public boolean isLeftOut(int line) {
+    return (get(line) & LEFT_OUT) != 0;
+  }
+
+  /** Whether it, or a row that it stands for, is an update or a delete. */
+  public boolean corrects(int line) {
+    return (get(line) & CORRECTS) != 0;
+  }
+
+  /** Whether it has a minus that nobody has explained, and no payment in the file to reverse. */
+  public boolean isLoneMinus(int line) {
+    return (get(line) & LONE_MINUS) != 0;
+  }
+
+  /** Of a row with no id: how many equal rows come before it. */
+  public int equalBefore(int line) {
+    return (int) (get(line) >>> FLAG_BITS);
+  }
+
+  void leaveOut(int line) {
+    add(line, LEFT_OUT);
+  }
+
+  void setCorrects(int line) {
+    add(line, CORRECTS);
+  }
+
+  void setLoneMinus(int line) {
+    add(line, LONE_MINUS);
+  }
+
+  void setEqualBefore(int line, int rows) {
+    add(line, (long) rows << FLAG_BITS);
+  }
+
+  private long get(int line) {
+    return notes.getAtIndex(ValueLayout.JAVA_LONG, line);
+  }
+
+  private void add(int line, long bits) {
+    notes.setAtIndex(ValueLayout.JAVA_LONG, line, get(line) | bits);
+  }
+}

@@ -1,0 +1,347 @@
+package org.crosscut.client.input;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Scratch;
+import org.crosscut.client.input.InputFile.Summary;
+import org.crosscut.ledger.rows.Column;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.Profile.Credits;
+import org.crosscut.ledger.rows.Profile.Minus;
+import org.crosscut.ledger.rows.Profile.Scope;
+import org.crosscut.ledger.rows.Profile.Skip;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reading of a file, and what its rows say of each other: which of a name's rows stands, which
+ * rows with no id are equal, which credit is a debit's other leg, and which minus has nothing to
+ * reverse. Every command reads through this, so all see one graph. Its digests wait on disk.
+ */
+public final class Settlement implements AutoCloseable {
+  /** A row in the form that banks take, under {@link #header}. One object shows each in turn. */
+  public static final class Line {
+    public int fromBank;
+    public int toBank;
+
+    /** Has the row, without a line end, from {@link #from} up to {@link #to}. */
+    public byte[] text = new byte[0];
+
+    public int from;
+    public int to;
+    public int line;
+    public int day = Facts.UNDATED;
+    public boolean payment = true;
+
+    /** The same for any spelling of the row, and at any rate. */
+    public long digest;
+  }
+
+  private final InputFile file;
+  private final Profile profile;
+  private final Layout layout;
+  private final @Nullable Consumer<Line> lines;
+  private final Scratch scratch = new Scratch();
+  private final Namesakes namesakes;
+  private final Piles equalRows = new Piles(3);
+  private final Reversals reversals = new Reversals();
+  private final Legs legs = new Legs();
+  private final boolean mayHaveLegs;
+  private final RowText text = new RowText();
+  private final Line shown = new Line();
+  private int lastLine;
+  private int lastDay = Facts.UNDATED;
+  private String lastDate = "";
+  private Notes notes = new Notes(0, scratch);
+
+  /**
+   * @param lines null if the rows are not to be sent, so that equal ones need not be counted
+   */
+  public Settlement(InputFile file, @Nullable Consumer<Line> lines) {
+    this.file = file;
+    this.lines = lines;
+    profile = file.profile();
+    layout = file.layout();
+    namesakes = new Namesakes(file.corrects());
+    mayHaveLegs =
+        profile.minus() == Minus.DEBIT
+            || (layout.has(Column.DIRECTION)
+                && profile.credits() != null
+                && profile.credits() != Credits.REVERSALS);
+  }
+
+  public boolean hasIds() {
+    return layout.has(Column.TRANSACTION_ID);
+  }
+
+  public boolean hasVersions() {
+    return hasIds() && layout.has(Column.VERSION);
+  }
+
+  /** The columns of the {@link Line}s. */
+  public String header() {
+    List<String> names = new ArrayList<>(List.of(PlainLines.HEADER));
+    names.add(layout.has(Column.BOOKING_DATE) ? "booking_date" : "");
+    names.add(file.hasRates() ? "written_amount" : "");
+    names.add(hasIds() ? "transaction_id,status" : "");
+    names.add(hasVersions() ? "version" : "");
+    names.removeIf(String::isEmpty);
+    return String.join(",", names);
+  }
+
+  /** Ask after the reading. */
+  public Notes notes() {
+    return notes;
+  }
+
+  /**
+   * Reads a {@linkplain PlainLines plain} file, several times faster than {@link #read} would.
+   *
+   * @return null if the file is not plain. This settlement and its lines must then be discarded.
+   */
+  public @Nullable Summary readIfPlain() {
+    Summary summary = file.readIfPlain(this::addPlain);
+    return summary == null ? null : settle(summary);
+  }
+
+  /**
+   * @throws Failure naming the file, the line and the cause
+   */
+  public Summary read() {
+    return read(_ -> {});
+  }
+
+  Summary read(Consumer<Posting> sink) {
+    Summary summary;
+    try (Relay<Posting> relay = new Relay<>(this::add)) {
+      summary = file.readPostings(relay.andThen(sink));
+      relay.finish();
+    }
+    return settle(summary);
+  }
+
+  private void addPlain(int fromBank, int toBank, byte[] row, int from, int to, int line) {
+    lastLine = line;
+    int amount = to;
+    boolean fraction = false;
+    while (row[amount - 1] != ',') {
+      fraction |= row[--amount] == '.';
+    }
+    int end = to;
+    while (fraction && row[end - 1] == '0') {
+      end--;
+    }
+    end -= row[end - 1] == '.' ? 1 : 0;
+    if (profile.minus() == null) {
+      long pair = RowText.digest(row, from, amount - 1, 0)[0];
+      if (row[amount] != '-') {
+        reversals.addPayment(pair);
+      } else if (file.owns(fromBank)) {
+        reversals.addMinus(pair, line, true);
+      }
+    }
+    if (lines != null) {
+      long[] digest = RowText.digest(row, from, end, Facts.UNDATED);
+      addEqual(digest, line);
+      lines.accept(show(fromBank, toBank, row, from, to, digest[0]));
+    }
+  }
+
+  private void add(Posting row) {
+    Transfer transfer = row.transfer();
+    Facts facts = row.facts();
+    lastLine = row.line();
+    long[] name = hasIds() ? nameOf(row) : null;
+    int ends = addEnds(transfer, "");
+    addSign(row);
+    String written = row.foreign().isEmpty() ? "" : row.written() + " " + row.foreign();
+    text.add(written.isEmpty() ? row.written() : written);
+    long[] digest = text.digest(facts.day());
+    if (mayHaveLegs && facts.payment() && weighs(row)) {
+      legs.add(digest, facts.credit(), row.line());
+    }
+    if (name != null) {
+      namesakes.add(name, text.digest(0)[0], facts, row.line(), file.owns(transfer.fromBank()));
+    } else if (lines != null) {
+      addEqual(digest, row.line());
+    }
+    if (lines != null) {
+      text.length = transfer.isOutside() ? addEnds(transfer, row.outsider()) : ends;
+      addFurtherFields(row, written);
+      shown.day = facts.day();
+      shown.payment = facts.payment();
+      long both = digest[0] + (name == null ? 0 : name[0]);
+      lines.accept(show(transfer.fromBank(), transfer.toBank(), text.bytes, 0, text.length - 1, both));
+    }
+  }
+
+  private Line show(int fromBank, int toBank, byte[] row, int from, int to, long digest) {
+    shown.fromBank = fromBank;
+    shown.toBank = toBank;
+    shown.text = row;
+    shown.from = from;
+    shown.to = to;
+    shown.line = lastLine;
+    shown.digest = digest;
+    return shown;
+  }
+
+  /** Begins {@link #text}. A bank's names for rows leave out that of a non-member, so ours do. */
+  private int addEnds(Transfer transfer, String outsider) {
+    return text.clear()
+        .add(bankName(transfer.fromBank(), outsider))
+        .add(transfer.fromAccount())
+        .add(bankName(transfer.toBank(), outsider))
+        .add(transfer.toAccount())
+        .length;
+  }
+
+  /** In the payee's statement, it is the payee's entries that are numbered by account. */
+  private long[] nameOf(Posting row) {
+    Transfer transfer = row.transfer();
+    boolean byAccount = profile.idScope().contains(Scope.ACCOUNT);
+    return text.clear()
+        .add(bankName(transfer.fromBank(), ""))
+        .add(transfer.fromBank() == Transfer.OUTSIDER ? bankName(transfer.toBank(), "") : "")
+        .add(row.isNegative() ? "-" : "")
+        .add(byAccount ? transfer.fromAccount() : "")
+        .add(byAccount && !file.owns(transfer.fromBank()) ? transfer.toAccount() : "")
+        .add(row.facts().id())
+        .digest(profile.idScope().contains(Scope.DAY) ? row.facts().day() : 0);
+  }
+
+  private String bankName(int bank, String outsider) {
+    return bank == Transfer.OUTSIDER ? outsider : file.banks().get(bank);
+  }
+
+  /** {@link #text} has the row's two ends. */
+  private void addSign(Posting row) {
+    Facts facts = row.facts();
+    if (profile.minus() != null || !facts.payment()) {
+      return;
+    }
+    boolean owned = file.owns(row.transfer().fromBank());
+    boolean declared = facts.credit() && profile.credits() == Credits.REVERSALS;
+    if (!row.isNegative()) {
+      reversals.addPayment(text.digest(0)[0]);
+    } else if (!declared && (owned || facts.credit())) {
+      reversals.addMinus(text.digest(0)[0], row.line(), owned);
+    }
+  }
+
+  /** Whether the file may list both of its accounts, and it would add weight. */
+  private boolean weighs(Posting row) {
+    Transfer transfer = row.transfer();
+    boolean within = transfer.fromBank() == transfer.toBank();
+    return (within || (file.holder().isEmpty() && !transfer.isOutside()))
+        && !(within && transfer.fromAccount().equals(transfer.toAccount()))
+        && !row.written().equals("0");
+  }
+
+  private void addEqual(long[] digest, int line) {
+    LongArrayList record = equalRows.add(digest[0]);
+    record.add(digest[1]);
+    record.add(line);
+  }
+
+  private void addFurtherFields(Posting row, String written) {
+    Facts facts = row.facts();
+    text.add(row.transfer().amount());
+    if (layout.has(Column.BOOKING_DATE)) {
+      if (facts.day() != lastDay) {
+        lastDay = facts.day();
+        lastDate = lastDay == Facts.UNDATED ? "" : LocalDate.ofEpochDay(lastDay).toString();
+      }
+      text.add(lastDate);
+    }
+    if (file.hasRates()) {
+      text.add(written);
+    }
+    if (hasIds()) {
+      text.add(facts.id()).add(facts.payment() ? "booked" : "void");
+    }
+    if (hasVersions()) {
+      text.add(facts.version() == Facts.NO_VERSION ? "" : Long.toString(facts.version()));
+    }
+  }
+
+  private Summary settle(Summary read) {
+    notes = new Notes(lastLine, scratch);
+    refuse(namesakes.settle(notes));
+    settleLegs();
+    reversals.settle(notes);
+    if (reversals.firstLine(false) > 0) {
+      throw new Failure(file.loneMinus(reversals.firstLine(false)));
+    }
+    countEqualRows();
+    Map<String, Long> skipped = new TreeMap<>(read.skipped());
+    skipped.put("repeats of another row's id", namesakes.repeated.sum());
+    skipped.put("replaced by another row with their id", namesakes.replaced.sum());
+    skipped.put("mirrors whose id an earlier one has", namesakes.conflictingMirrors.sum());
+    skipped.put("credits whose debit is there too", legs.doubled.sum());
+    skipped.values().removeIf(rows -> rows == 0);
+    int lone = reversals.firstLine(true);
+    return new Summary(
+        read.rows(), skipped, read.currency(), lone == 0 ? null : file.loneMinus(lone));
+  }
+
+  private void refuse(Namesakes.Conflict conflict) {
+    if (conflict.line() > 0) {
+      throw new Failure(
+          ("%s: it has the id of %s, but other accounts, or another amount, day or status. If a later"
+                  + " row corrects an earlier one, add --correct, or name the column that orders them"
+                  + " with --columns version=NAME. If ids are used again, add --id-scope day or"
+                  + " --id-scope account. If they are no ids, add --columns transaction_id=.")
+              .formatted(file.at(conflict.line()), file.place(conflict.earlierLine())));
+    }
+  }
+
+  private void settleLegs() {
+    boolean declared = profile.skip().contains(Skip.LEGS);
+    int line = legs.settle(notes, declared);
+    if (line > 0 && !declared) {
+      throw new Failure(
+          ("%s: this credit, and %,d in all, have an equal debit in the file, so each may be one"
+                  + " transfer twice. Leave those credits out with --skip legs. If from_account is"
+                  + " the payer in every row, and each row a transfer of its own, use --credits"
+                  + " payments --columns direction=.")
+              .formatted(file.at(line), legs.doubled.sum()));
+    }
+  }
+
+  private void countEqualRows() {
+    equalRows.forEach(pile -> {
+      Piles.Numbers rows = new Piles.Numbers();
+      IntArrayList seen = new IntArrayList();
+      pile.forEach((row, at) -> {
+        int line = (int) row[at + 2];
+        if (mayHaveLegs && notes.isLeftOut(line)) {
+          return;
+        }
+        int number = rows.of(row[at], row[at + 1]);
+        if (number == seen.size()) {
+          seen.add(1);
+        } else {
+          notes.setEqualBefore(line, seen.elements()[number]++);
+        }
+      });
+    });
+  }
+
+  @Override
+  public void close() {
+    namesakes.close();
+    equalRows.close();
+    reversals.close();
+    legs.close();
+    scratch.close();
+  }
+}
