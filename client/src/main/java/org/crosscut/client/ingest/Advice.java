@@ -11,9 +11,9 @@ final class Advice {
     return switch (refusal.cause()) {
       case Refusal.CONFLICT ->
           ("%s has saved this id with other accounts, or another amount, day or status. If this row"
-                  + " corrects that one, add --correct. If it is another transfer, because this"
-                  + " source's ids are its own or are used again, name their scope with --id-scope"
-                  + " day, account or source, and add --as-new.")
+                  + " corrects that one, add --correct. If it is another transfer, say within what ids are"
+                  + " unique: --id-scope day or --id-scope account, or, if each source has its own,"
+                  + " --source NAME --id-scope source.")
               .formatted(bank);
       case Refusal.HORIZON ->
           ("%s has forgotten the names of its oldest transfers%s, so it cannot tell whether it has"

@@ -8,7 +8,7 @@ import java.text.NumberFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import org.crosscut.client.input.InputOptions.DecimalMark;
+import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,9 @@
 package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.client.input.Options.declaring;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,8 +19,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.crosscut.client.Failure;
-import org.crosscut.client.input.InputOptions.Credits;
-import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.ledger.rows.Profile.Credits;
+import org.crosscut.ledger.rows.Profile.Skip;
+import org.crosscut.ledger.rows.Column;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 import org.crosscut.ledger.rows.Currencies;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -49,11 +54,11 @@ class AsMeantTest {
   @ValueSource(strings = {"", ",2027-01-05,R1"})
   void aFileThatIsCutAnywhereGivesNoWrongAmount(String further) throws IOException {
     String row = "a,1,b,2,1250000.00" + further + "\n";
-    String whole = HEADER + (further.isEmpty() ? "" : ",day,reference") + "\n" + row.repeat(40);
+    String whole = HEADER + (further.isEmpty() ? "" : ",day,note") + "\n" + row.repeat(40);
     for (int length = whole.length() - row.length(); length <= whole.length(); length++) {
       InputFile file = open(Files.writeString(path(), whole.substring(0, length)), NONE);
       int[] plainLength = {row.length() - 1};
-      if (file.readIfPlain((_, _, _, from, to, _) -> plainLength[0] = to - from).isPresent()) {
+      if (file.readIfPlain((_, _, _, from, to, _) -> plainLength[0] = to - from) != null) {
         assertEquals(row.length() - 1, plainLength[0]);
       }
       List<String> read = new ArrayList<>();
@@ -109,9 +114,7 @@ class AsMeantTest {
         String.valueOf(assertThrows(Failure.class, () -> read(file, NONE)).getMessage());
     assertTrue(message.contains("from_bank is empty") && message.contains("=a"), message);
     assertEquals(1, read(file, skipping(Skip.INCOMPLETE)).size());
-    var told =
-        new InputOptions(
-            Map.of(), null, Map.of("", "a"), null, Map.of(), Set.of(), UTF_8, false, null);
+    var told = declaring("'bank_names': {'': 'a'}");
     assertEquals(new Transfer(0, "7", 0, "1", "900"), read(file, told).getFirst());
   }
 
@@ -135,15 +138,15 @@ class AsMeantTest {
   @Test
   void aMinusThatOnlyRepeatsTheMarkIsNoReversal() throws IOException {
     String header = HEADER + ",Debit/Credit";
-    String[] signed = {header, "a,1,b,2,-500,D", "a,1,b,2,-70,D", "a,1,b,2,70,D", "a,1,b,5,80,C"};
+    String[] signed = {header, "a,1,b,2,-500,D", "a,1,b,3,-70,D", "a,1,b,3,70,D", "a,1,b,5,80,C"};
     assertRefused("--credits signed", credits(Credits.INCOMING, Map.of()), signed);
-    assertRefused("debits are negative", skipping(Skip.CREDITS), signed);
+    assertRefused("--credits signed", skipping(Skip.CREDITS), signed);
     InputOptions told = credits(Credits.SIGNED, Map.of());
     assertEquals(List.of("500", "70", "-70", "80"), amounts(told, signed));
     assertEquals(new Transfer(1, "5", 0, "1", "80"), read(path(), told).getLast());
-    assertRefused("debits are positive", told, header, "a,1,b,2,500,D");
+    assertRefused("--credits incoming", told, header, "a,1,b,2,500,D");
     assertRefused(
-        "credits are negative", credits(Credits.INCOMING, Map.of()), header, "a,1,b,2,-5,C");
+        "--credits negative", credits(Credits.INCOMING, Map.of()), header, "a,1,b,2,-5,C");
   }
 
   @ParameterizedTest
@@ -151,10 +154,8 @@ class AsMeantTest {
   void bothLegsOfATransferAreNotTwoTransfers(Credits meaning, String debit, String credit)
       throws IOException {
     String[] lines = {HEADER + ",dc", "a,1,a,2," + debit + ",D", "a,2,a,1," + credit + ",C"};
-    assertRefused("Add --skip credits", credits(meaning, Map.of()), lines);
-    var skipping =
-        new InputOptions(
-            Map.of(), null, Map.of(), null, Map.of(), Set.of(Skip.CREDITS), UTF_8, false, meaning);
+    assertRefused("--skip legs", credits(meaning, Map.of()), lines);
+    var skipping = declaring("'skip': ['legs'], 'credits': '" + meaning + "'");
     assertEquals(List.of(new Transfer(0, "1", 0, "2", "5")), read(path(), skipping));
     lines[2] = "a,1,a,2," + credit + ",C";
     assertEquals(2, amounts(credits(meaning, Map.of()), lines).size());
@@ -163,7 +164,7 @@ class AsMeantTest {
   @Test
   void norAreTheyInALedgerWhoseColumnsSayWhoPaid() throws IOException {
     InputOptions payments = credits(Credits.PAYMENTS, Map.of());
-    assertRefused("Add --skip credits", payments, HEADER + ",dc", "a,1,a,2,5,D", "a,1,a,2,5,C");
+    assertRefused("--skip legs", payments, HEADER + ",dc", "a,1,a,2,5,D", "a,1,a,2,5,C");
   }
 
   @Test
@@ -176,13 +177,13 @@ class AsMeantTest {
   void oneDebitIsTheOtherLegOfOneCredit() throws IOException {
     String credit = "a,2,a,1,5,C";
     String[] lines = {HEADER + ",dc", credit, credit, credit, "a,1,a,2,5,D"};
-    assertRefused("1 of the 3 credits", credits(Credits.INCOMING, Map.of()), lines);
+    assertRefused("and 1 in all", credits(Credits.INCOMING, Map.of()), lines);
   }
 
   @Test
   void incomingCreditsMayHaveTheMinus() throws IOException {
     String header = HEADER + ",Debit/Credit";
-    String[] lines = {header, "a,1,b,2,9,D", "a,1,b,5,-80,C", "a,1,b,5,-7,C", "a,1,b,5,7,C"};
+    String[] lines = {header, "a,1,b,2,9,D", "a,1,b,5,-80,C", "a,1,b,6,-7,C", "a,1,b,6,7,C"};
     assertRefused("--credits negative", credits(Credits.INCOMING, Map.of()), lines);
     InputOptions told = credits(Credits.NEGATIVE, Map.of());
     assertEquals(List.of("9", "80", "7", "-7"), amounts(told, lines));
@@ -208,7 +209,7 @@ class AsMeantTest {
     Files.writeString(input.resolve("b.csv"), HEADER + "\nb,1,b,2,-5\n");
     InputFile unmarked =
         TransferInput.open(input, credits(Credits.SIGNED, Map.of())).files().getLast();
-    assertTrue(unmarked.readIfPlain((_, _, _, _, _, _) -> {}).isEmpty());
+    assertNull(unmarked.readIfPlain((_, _, _, _, _, _) -> {}));
     Failure refusal = assertThrows(Failure.class, () -> unmarked.read(_ -> {}));
     assertTrue(String.valueOf(refusal.getMessage()).contains("no column marks its debits"));
   }
@@ -259,8 +260,7 @@ class AsMeantTest {
   @Test
   void anAmountAndAColumnMustAgreeOnTheCurrency() throws IOException {
     var rates = Map.of("EUR", BigDecimal.ONE, "JPY", new BigDecimal("0.01"));
-    var converting =
-        new InputOptions(Map.of(), null, Map.of(), null, rates, Set.of(), UTF_8, false, null);
+    var converting = Options.atRates(rates);
     for (InputOptions options : List.of(NONE, converting)) {
       assertRefused("a column says", options, HEADER + ",account_currency", "a,1,b,2,700 JPY,EUR");
     }
@@ -368,8 +368,7 @@ class AsMeantTest {
   @Test
   void anEncodingIsNotAppliedToAFileThatHasAnother() throws IOException {
     Charset windows = Charset.forName("windows-1252");
-    var told =
-        new InputOptions(Map.of(), null, Map.of(), null, Map.of(), Set.of(), windows, false, null);
+    var told = declaring("'encoding': 'windows-1252'");
     assertRefused("without --encoding", told, HEADER, "a,müller,b,2,5");
     Files.writeString(path(), HEADER + "\na,müller,b,2,5\n", windows);
     assertEquals("müller", read(path(), told).getFirst().fromAccount());
@@ -386,13 +385,16 @@ class AsMeantTest {
   }
 
   private static InputOptions skipping(Skip... kinds) {
-    return new InputOptions(
-        Map.of(), null, Map.of(), null, Map.of(), Set.of(kinds), UTF_8, false, null);
+    return declaring("'skip': " + Arrays.stream(kinds).map(kind -> "'" + kind + "'").toList());
   }
 
   private static InputOptions credits(@Nullable Credits credits, Map<Column, String> columns) {
-    return new InputOptions(
-        columns, null, Map.of(), null, Map.of(), Set.of(), UTF_8, false, credits);
+    String names =
+        columns.entrySet().stream()
+            .map(column -> "'%s': '%s'".formatted(column.getKey(), column.getValue()))
+            .collect(Collectors.joining(","));
+    return declaring(
+        "'columns': {%s}%s".formatted(names, credits == null ? "" : ", 'credits': '" + credits + "'"));
   }
 
   private Path path() {
@@ -420,7 +422,7 @@ class AsMeantTest {
   private void assertRefused(String cause, InputOptions options, String... lines)
       throws IOException {
     Path file = write(lines);
-    Failure refusal = assertThrows(Failure.class, () -> read(file, options));
+    Failure refusal = assertThrows(Failure.class, () -> open(file, options).read(_ -> {}).requireSomethingToReverse());
     assertTrue(String.valueOf(refusal.getMessage()).contains(cause), refusal.getMessage());
   }
 }

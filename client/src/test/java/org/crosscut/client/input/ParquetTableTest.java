@@ -2,6 +2,7 @@ package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.client.input.Options.declaring;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,6 @@ import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.crosscut.client.Failure;
-import org.crosscut.client.input.InputOptions.DecimalMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,9 +54,7 @@ class ParquetTableTest {
 
   @Test
   void aDecimalCommaDoesNotConcernNumbers(@TempDir Path folder) throws IOException {
-    var comma =
-        new InputOptions(
-            Map.of(), null, Map.of(), DecimalMark.COMMA, Map.of(), Set.of(), UTF_8, false, null);
+    var comma = declaring("'decimal': 'comma'");
     List<Transfer> transfers = new ArrayList<>();
     TransferInput.open(write(folder, 0, "EUR"), comma).files().getFirst().read(transfers::add);
     assertEquals(List.of(new Transfer(0, "101", 1, "x", "12.500")), transfers);
@@ -77,22 +76,36 @@ class ParquetTableTest {
   }
 
   @Test
-  void thePartsOfNestedColumnsTellRowsApart(@TempDir Path folder) throws IOException {
-    InputFile file = file(write(folder, 0, "ref-1", "ref-2"));
-    List<List<String>> others = new ArrayList<>();
-    file.readAsWritten((_, values) -> others.add(List.of(values)));
-    file.asRelease03().readAsWritten((_, values) -> others.add(List.of(values)));
-    assertEquals(
-        List.of(List.of("", "ref-1", "1,2"), List.of("", "ref-2", "1,2"), List.of(""), List.of("")),
-        others);
+  void aPartOfANestedColumnMayBeTheId(@TempDir Path folder) throws IOException {
+    var options = declaring("'columns': {'transaction_id': 'money.code'}");
+    List<Transfer> transfers = new ArrayList<>();
+    Path path = write(folder, 0, "ref-1", "ref-2", "ref-1");
+    TransferInput.open(path, options).files().getFirst().read(transfers::add);
+    assertEquals(2, transfers.size());
+  }
+
+  @Test
+  void refusesAmountsThatHaveLostTheirCents(@TempDir Path folder) throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            """
+            message row {
+              required binary from_bank; required binary from_account; required binary to_bank;
+              required binary to_account; required float amount;
+            }\
+            """);
+    Group row = new SimpleGroup(schema);
+    row.append("from_bank", "a").append("from_account", "x").append("to_bank", "b");
+    row.append("to_account", "y").append("amount", (float) 1234567.89);
+    Path path = write(folder, schema, List.of(row));
+    Failure refusal = assertThrows(Failure.class, () -> file(path).read(_ -> {}));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("lose cents"), refusal.getMessage());
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"007   ", "007\0\0", "0x3030370000"})
   void refusesIdsThatMayBePadded(String id, @TempDir Path folder) throws IOException {
-    var columns = Map.of(Column.TO_ACCOUNT, "money.code");
-    var options =
-        new InputOptions(columns, null, Map.of(), null, Map.of(), Set.of(), UTF_8, false, null);
+    var options = declaring("'columns': {'to_account': 'money.code'}");
     Path path = write(folder, 0, id);
     Failure refusal = assertThrows(Failure.class, () -> TransferInput.open(path, options));
     assertTrue(String.valueOf(refusal.getMessage()).contains("padding"), refusal.getMessage());
@@ -107,18 +120,17 @@ class ParquetTableTest {
             message row {
               required binary from_bank; required binary from_account; required binary to_bank;
               required binary to_account; required int64 amount;
-              required int96 booked; required double original_currency;
+              required int96 booked_at; required double original_currency;
             }\
             """);
     Group row = new SimpleGroup(schema);
     row.append("from_bank", "a").append("from_account", "x").append("to_bank", "b");
     row.append("to_account", "y").append("amount", 5L).append("original_currency", Double.NaN);
-    row.append("booked", new NanoTime(2_461_420, 3_723_000_000_000L));
+    row.append("booked_at", new NanoTime(2_461_420, 3_723_000_000_000L));
     InputFile file = file(write(folder, schema, List.of(row)));
-    List<String> times = new ArrayList<>();
-    assertEquals("", file.readAsWritten((_, others) -> times.add(others[0])).currency());
-    file.asRelease03().readAsWritten((_, others) -> times.add(others[0].substring(0, 2)));
-    assertEquals(List.of("2027-01-14T01:02:03", "0x"), times);
+    List<LocalDate> days = new ArrayList<>();
+    assertEquals("", file.readPostings(read -> days.add(LocalDate.ofEpochDay(read.facts().day()))).currency());
+    assertEquals(List.of(LocalDate.of(2027, 1, 14)), days);
   }
 
   /** One row for each currency, with typed numbers as its payer and amount. */

@@ -9,10 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.crosscut.client.Failure;
 import org.crosscut.ledger.BadBatch;
-import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.LocalLedger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +53,6 @@ class SameRulesTest {
           ,x       | a,1,b,2,7,D / a,1,b,2,7,F / a,1,b,2,7,K           | 4 | as a credit
           ,Type    | a,1,b,2,7,POS / a,1,b,2,7,Credit                  | 3 | as a credit
           ,Dr_Cr   | a,1,b,2,7,D / a,1,b,2,7,Z                         | 3 | is no debit
-          ,Dr_Cr   | a,1,b,2,1,D / a,1,b,2,-7,D / a,1,b,3,-7,D         | 3 | debits are negative
           ,ccy     | a,1,b,2,7,NL91ABNA0417164300                      | 2 | no ISO 4217 code
           ,x       | a,1,b,2,7,EUR / a,1,b,2,7,JPY / a,1,b,2,7,CNH     | 3 | in "JPY"
           ,x       | a,1,b,2,7,EUR / a,1,b,2,7,BTC                     | 3 | no ISO 4217 code
@@ -90,7 +87,20 @@ class SameRulesTest {
           ,x       | a,1,b,2,7,Withdrawal / a,1,b,2,7,Deposit          | 3 | as a credit
           ,flow    | a,1,b,2,7,incoming                                | 2 | as a credit
           ,x       | a,1,b,2,7,Inbound                                 | 2 | as a credit
-          ,x       | a,1,b,2,-7,Debit                                  | 2 | debits are negative
+          ,type    | a,1,b,2,7,Withdrawal / a,1,b,2,7,Transfer / a,1,b,2,7,Deposit | 4 | as a credit
+          ,status  | a,1,b,2,7,Sent / a,1,b,2,7,Received               | 3 | does not plainly say
+          ,status  | a,1,b,2,7,C                                       | 2 | does not plainly say
+          ,State   | a,1,b,2,7,COMPLETED / a,1,b,2,7,REVERTED          | 3 | does not plainly say
+          ,status  | a,1,b,2,7,booked / a,1,b,2,7,                     | 3 | does not plainly say
+          ,reversed | a,1,b,2,7,false / a,1,b,2,7,true                 | 3 | reversed:true
+          ,op      | a,1,b,2,7,c / a,1,b,2,7,u                         | 3 | no column says which
+          ,txn_id,operation | a,1,b,2,7,T1,D                           | 2 | does not plainly say
+          ,txn_id  | a,1,b,2,7,T1 / a,1,b,2,7,                         | 3 | names no transfer
+          ,uetr    | a,1,b,2,7,NOTPROVIDED                             | 2 | names no transfer
+          ,tx_id   | a,1,b,2,7,1.23457E+11                             | 2 | stored as a number
+          ,tx_id,version | a,1,b,2,7,T1,v2                             | 2 | neither a whole number
+          ,booked_at | a,1,b,2,7,03/04/2027                            | 2 | several readings
+          ,booking_date | a,1,b,2,7,2027-02-30                         | 2 | is no date
           ,flow    | a,1,b,2,7,IN / a,1,b,2,7,IN                       | 2 | as a credit
           ,in_out  | a,1,b,2,7,I                                       | 2 | as a credit
           ,payment_direction | a,1,b,2,7,in / a,1,b,2,7,internal       | 2 | as a credit
@@ -110,13 +120,14 @@ class SameRulesTest {
   void bothRefuse(String columns, String rows, int line, String cause) throws IOException {
     String text = text(columns, rows);
     InputFile file = file(text);
-    Intake intake = new Intake(BANKS, 0, _ -> CompletableFuture.failedFuture(new AssertionError()));
-    for (Exception refusal :
-        List.of(
-            assertThrows(Failure.class, () -> file.read(_ -> {})),
-            assertThrows(BadBatch.class, () -> intake.submit("key", text.getBytes(UTF_8))))) {
-      String message = String.valueOf(refusal.getMessage());
-      assertTrue(message.contains("line " + line + ": ") && message.contains(cause), message);
+    try (LocalLedger ledger = new LocalLedger(folder, BANKS, 0)) {
+      for (Exception refusal :
+          List.of(
+              assertThrows(Failure.class, () -> file.read(_ -> {})),
+              assertThrows(BadBatch.class, () -> ledger.addCsv(text.getBytes(UTF_8))))) {
+        String message = String.valueOf(refusal.getMessage());
+        assertTrue(message.contains("line " + line + ": ") && message.contains(cause), message);
+      }
     }
   }
 
@@ -134,7 +145,10 @@ class SameRulesTest {
           ,code    | a,1,b,2,7,978 / a,1,b,2,7,840
           ,ccy,fee | a,1,b,2,7,EUR,USD / a,1,b,2,7,€,GBP
           ,ccy     | a,1,b,2,7,ＪＰＹ / a,1,b,2,7,jpy / a,1,b,2,7,392
-          ,status  | a,1,b,2,7,C / a,1,b,2,7,C
+          ,status  | a,1,b,2,7,Settled / a,1,b,2,7,ACSC
+          ,pending | a,1,b,2,7,false / a,1,b,2,7,
+          ,version | a,1,b,2,7,v2
+          ,title   | a,1,b,2,7,Dr. / a,1,b,2,7,
           ,ccy     | a,1,b,2,7,36 / a,1,b,2,7,AUD
           ,dc      | a,1,b,2,7,D
           ,dc      | a,1,b,2,7,D / a,1,b,2,-7,D
@@ -147,8 +161,6 @@ class SameRulesTest {
           ,flow    | a,1,b,2,7,checkout / a,1,b,2,7,-
           ,payment_direction | a,1,b,2,7,out / a,1,b,2,7,internal
           ,workflow | a,1,b,2,7,C
-          ,status  | a,1,b,2,7,Sent / a,1,b,2,7,Received
-          ,type    | a,1,b,2,7,Withdrawal / a,1,b,2,7,Deposit / a,1,b,2,7,Transfer
           ,country_cd | a,1,b,2,7,CR
           ,recur   | a,1,b,2,7,12 / a,1,b,2,7,52
           ,original_amt,original_currency | a,1,b,2,7,8,USD / a,1,b,2,7,6,GBP / a,1,b,2,7,,
@@ -162,7 +174,6 @@ class SameRulesTest {
           ,priority | a,1,b,2,7,D / a,1,b,2,7,H
           ,payee_type | a,1,b,2,7,I / a,1,b,2,7,O
           ,type    | a,1,b,2,7,I / a,1,b,2,7,I
-          ,type    | a,1,b,2,7,deposit / a,1,b,2,7,transfer / a,1,b,2,7,withdrawal
           ,is_foreign_currency | a,1,b,2,7,true / a,1,b,2,7,false
           amount,amount_in_base_currency | a,1,b,2,7,6.50 / a,1,b,2,8,7.20
           ,credit  | a,1,b,2,7,1 / a,1,b,2,7,250.00
@@ -174,7 +185,7 @@ class SameRulesTest {
   void bothAccept(String columns, String rows) throws IOException {
     String text = text(columns, rows);
     long transfers = text.lines().filter(line -> line.startsWith("a,")).count();
-    assertEquals(transfers, file(text).read(_ -> {}).transfers());
+    assertEquals(transfers, file(text).read(_ -> {}).rows());
     try (LocalLedger ledger = new LocalLedger(folder, BANKS, 0)) {
       assertEquals(transfers, ledger.addCsv(text.getBytes(UTF_8)).owned());
     }

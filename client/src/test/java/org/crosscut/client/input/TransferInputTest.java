@@ -3,6 +3,9 @@ package org.crosscut.client.input;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.client.input.Options.atRates;
+import static org.crosscut.client.input.Options.ownedBy;
+import static org.crosscut.client.input.Options.declaring;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,8 +27,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.crosscut.client.Failure;
-import org.crosscut.client.input.InputOptions.Credits;
-import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.ledger.rows.Profile.Credits;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,7 +130,7 @@ class TransferInputTest {
           a,1,b,2,1,234.50      | 6 fields
           a,1,b,2,n/a           | not a number
           a,1,b,2,1e40          | digits before the point
-          a,1,c,2,5             | --skip outsiders
+          a,1,c,2,5             | --outsiders
           a,1,b,,5              | to_account is empty
           Total,,,,5            | --skip incomplete
           a,1.23457E+11,b,2,5   | --literal-ids
@@ -148,9 +150,7 @@ class TransferInputTest {
   void asksForTheEncodingInsteadOfMergingIds() throws IOException {
     Path file = Files.write(folder.resolve("all.csv"), CLEAN.getBytes(ISO_8859_1));
     assertRefused(file, InputOptions.DEFAULT, "line 2", "--encoding");
-    var latin =
-        new InputOptions(
-            Map.of(), null, Map.of(), null, Map.of(), Set.of(), ISO_8859_1, false, null);
+    var latin = declaring("'encoding': 'ISO-8859-1'");
     assertEquals(EXPECTED, read(file, latin));
   }
 
@@ -158,10 +158,9 @@ class TransferInputTest {
   void convertsCurrenciesExactlyAndOnlyByGivenRates() throws IOException {
     Path file = write(HEADER.strip() + ",Currency\na,1,b,2,10,EUR\na,1,b,2,0.1,USD\n");
     assertRefused(file, InputOptions.DEFAULT, "line 3", "--rates");
-    assertRefused(file, rates(Map.of("EUR", BigDecimal.ONE)), "line 3", "no rate for \"USD\"");
-    var both = rates(Map.of("eur", BigDecimal.ONE, "usd", new BigDecimal("0.92")));
+    assertRefused(file, atRates(Map.of("EUR", BigDecimal.ONE)), "line 3", "no rate for \"USD\"");
+    var both = atRates(Map.of("eur", BigDecimal.ONE, "usd", new BigDecimal("0.92")));
     assertEquals(List.of("10", "0.092"), read(file, both).stream().map(Transfer::amount).toList());
-    assertEquals("0.1", read(file, both).getLast().unconverted());
   }
 
   @Test
@@ -177,23 +176,21 @@ class TransferInputTest {
   void fillsInTheOwnBankOnlyOnceNoColumnCouldBeIt() throws IOException {
     Path file =
         write("\"account_id\";\"bank_to\";\"account_to\";\"amount\"\n1;\"b\";\"08\";24.00\n");
-    var accounts = Map.of(Column.FROM_ACCOUNT, "account_id", Column.TO_ACCOUNT, "account_to");
-    assertRefused(file, own("a", accounts, Set.of()), "to_bank=NAME");
+    String accounts = "'columns': {'from_account': 'account_id', 'to_account': 'account_to'}";
+    assertRefused(file, ownedBy("a", accounts), "to_bank=NAME");
 
-    var all = new EnumMap<>(accounts);
-    all.put(Column.TO_BANK, "bank_to");
-    assertRefused(file, own(null, all, Set.of()), "--bank NAME");
-    assertEquals(
-        List.of(new Transfer(0, "1", 1, "08", "24.00")), read(file, own("a", all, Set.of())));
+    String all = accounts.replace("}", ", 'to_bank': 'bank_to'}");
+    assertRefused(file, declaring(all), "--bank NAME");
+    assertEquals(List.of(new Transfer(0, "1", 1, "08", "24.00")), read(file, ownedBy("a", all)));
   }
 
   @Test
   void countsWhatItIsToldToSkip() throws IOException {
-    Path file = write(CLEAN + "a,1,c,2,5\nc,1,a,2,5\nTotal,,,,9\n");
-    var options = own(null, Map.of(), Set.of(Skip.OUTSIDERS, Skip.INCOMPLETE));
+    Path file = write(CLEAN + "a,1,c,2,5\nc,1,d,2,5\nTotal,,,,9\n");
+    var options = declaring("'skip': ['outsiders', 'incomplete']");
     var summary = TransferInput.open(file, options, BANKS).files().getFirst().read(_ -> {});
-    assertEquals(2, summary.transfers());
-    assertEquals(Map.of(Skip.OUTSIDERS, 2L, Skip.INCOMPLETE, 1L), summary.skipped());
+    assertEquals(3, summary.rows());
+    assertEquals(Map.of("no member at either end", 1L, "incomplete", 1L), summary.skipped());
   }
 
   @Test
@@ -201,7 +198,7 @@ class TransferInputTest {
     Path file = Files.writeString(folder.resolve("b.csv"), CLEAN);
     InputFile own = TransferInput.open(file, InputOptions.DEFAULT, BANKS).files().getFirst();
     assertEquals(List.of(false, true), EXPECTED.stream().map(own::owns).toList());
-    assertEquals(List.of(true, false), EXPECTED.stream().map(own::mirrors).toList());
+    assertEquals(List.of(true, false), EXPECTED.stream().map(row -> own.mirrors(row.fromBank(), row.toBank())).toList());
 
     Files.writeString(file, CLEAN + "a,1,a,2,5\n");
     assertRefused(file, InputOptions.DEFAULT, "line 4", "b's own file");
@@ -263,21 +260,18 @@ class TransferInputTest {
             Credits.PAYMENTS, new Transfer(0, "1", 1, "3", "4"));
     Transfer debit = new Transfer(0, "1", 1, "2", "5");
     meanings.forEach((credits, credit) -> {
-      var told =
-          new InputOptions(
-              Map.of(), null, Map.of(), null, Map.of(), Set.of(), UTF_8, false, credits);
+      var told = declaring("'credits': '" + credits + "'");
       assertEquals(List.of(debit, credit), read(file, told));
     });
-    assertEquals(List.of(debit), read(file, own(null, Map.of(), Set.of(Skip.CREDITS))));
+    assertEquals(List.of(debit), read(file, declaring("'skip': ['credits']")));
   }
 
   @Test
   void takesOrSkipsAPlaceholderOnlyWhenTold() throws IOException {
     Path file = write(CLEAN + "a,1,b,N/A,5\n");
     assertRefused(file, InputOptions.DEFAULT, "line 4", "--skip placeholders", "--literal-ids");
-    assertEquals(EXPECTED, read(file, own(null, Map.of(), Set.of(Skip.PLACEHOLDERS))));
-    var literal =
-        new InputOptions(Map.of(), null, Map.of(), null, Map.of(), Set.of(), UTF_8, true, null);
+    assertEquals(EXPECTED, read(file, declaring("'skip': ['placeholders']")));
+    var literal = declaring("'literal_ids': true");
     assertEquals("N/A", read(file, literal).getLast().toAccount());
   }
 
@@ -289,15 +283,6 @@ class TransferInputTest {
 
   private Path write(String text) throws IOException {
     return Files.writeString(folder.resolve("all.csv"), text);
-  }
-
-  private static InputOptions rates(Map<String, BigDecimal> rates) {
-    return new InputOptions(Map.of(), null, Map.of(), null, rates, Set.of(), UTF_8, false, null);
-  }
-
-  private static InputOptions own(
-      @Nullable String bank, Map<Column, String> columns, Set<Skip> skip) {
-    return new InputOptions(columns, bank, Map.of(), null, Map.of(), skip, UTF_8, false, null);
   }
 
   private static List<Transfer> read(Path file, InputOptions options) {

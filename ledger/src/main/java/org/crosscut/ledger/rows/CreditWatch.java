@@ -23,6 +23,8 @@ final class CreditWatch {
                   + "|account|acct|konto|card|product|customer|client|party")
           .asPredicate();
 
+  private static final int FAINT_PAIR = 1 << 30;
+
   private final String name;
   private final int field;
   private final Medium medium;
@@ -31,14 +33,22 @@ final class CreditWatch {
   private final boolean onlyMarks;
   private final boolean text;
   private final boolean kind;
-  private long firstDebit;
-  private long firstCredit;
+  private final Side debits = new Side();
+  private final Side credits = new Side();
   private long firstBlank;
   private long firstOther;
   private String other = "";
-  private boolean plainCredit;
-  private boolean plainDebit;
-  private boolean reversal;
+  private boolean variesOtherwise;
+
+  private static final class Side {
+    long firstLine;
+
+    /** A bit for each pair of marks that it has one of. */
+    int pairs;
+
+    /** Whether it has a word that means little else. */
+    boolean plain;
+  }
 
   /**
    * @param chosen whether the source has declared that this column holds directions
@@ -58,34 +68,43 @@ final class CreditWatch {
   boolean see(Row row) {
     String value = row.bare(field).strip();
     Mark mark = Direction.mark(value, meaningOfYes);
-    if (mark != null && mark.direction() == Direction.CREDIT) {
-      firstCredit = firstCredit == 0 ? row.line() : firstCredit;
-      plainCredit |= mark.spelledOut() || (kind && mark.pairs() != 0 && value.length() > 1);
-    } else if (mark != null) {
-      firstDebit = firstDebit == 0 ? row.line() : firstDebit;
-      plainDebit |= mark.spelledOut();
+    // Such as "I" and "O", which are marks only under a telling name.
+    boolean faintLetter = mark != null && mark.pairs() == 0 && value.length() == 1 && Character.isLetter(value.charAt(0));
+    if (mark != null && (named || !faintLetter)) {
+      Side side = mark.direction() == Direction.CREDIT ? credits : debits;
+      side.firstLine = side.firstLine == 0 ? row.line() : side.firstLine;
+      side.pairs |= mark.pairs() == 0 ? FAINT_PAIR : mark.pairs();
+      side.plain |= !text && mark.spelledOut();
+      side.plain |= kind && mark.pairs() != 0 && value.length() > 1;
     } else if (value.isEmpty()) {
       firstBlank = firstBlank == 0 ? row.line() : firstBlank;
-    } else if (firstOther == 0 || (!reversal && Direction.isReversal(value))) {
+    } else if (firstOther == 0 || (Direction.isReversal(value) && !Direction.isReversal(other))) {
       firstOther = row.line();
       other = value;
-      reversal = Direction.isReversal(value);
+    } else {
+      variesOtherwise |= !value.equals(other) && !Direction.isReversal(value);
     }
-    return named || kind || firstOther == 0 || reversal || plainDebit;
+    // One other value may be a fee's. A column with more is something else, unless it says so.
+    return named || kind || !variesOtherwise || (debits.plain && credits.plain);
   }
 
   /** After the last row. */
   void finish() {
-    boolean flag = meaningOfYes != Direction.NEITHER;
-    if (firstCredit > 0 && (named || flag || firstDebit > 0 || (plainCredit && !text))) {
-      throw refusal(firstCredit, "marks this row as a credit");
+    boolean flag = meaningOfYes != Direction.NEITHER && firstOther == 0;
+    boolean plain = credits.plain && (kind || firstOther == 0);
+    if (credits.firstLine > 0 && (named || flag || plain || (debits.pairs & credits.pairs) != 0)) {
+      throw refusal(credits.firstLine, "marks this row as a credit");
     }
+    boolean hasDebits = debits.firstLine > 0;
     if (firstOther > 0
-        && (onlyMarks || (firstDebit > 0 && (reversal || Direction.isColumn(name))))) {
+        && (onlyMarks
+            || (hasDebits && (Direction.isReversal(other) || Direction.isColumn(name))))) {
       throw refusal(firstOther, "has " + Misread.show(other) + ", which is no debit");
     }
-    boolean blankIsCredit = Direction.ofBlank(meaningOfYes) == Direction.CREDIT;
-    if (firstBlank > 0 && firstDebit > 0 && blankIsCredit) {
+    if (firstBlank > 0
+        && Direction.ofBlank(meaningOfYes) == Direction.CREDIT
+        && hasDebits
+        && (named || flag || (debits.plain && firstOther == 0))) {
       throw refusal(firstBlank, "marks other rows as debits, and so this one as a credit");
     }
   }

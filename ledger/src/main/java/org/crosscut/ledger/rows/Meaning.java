@@ -102,10 +102,10 @@ public final class Meaning {
     if (direction != Layout.ABSENT) {
       creditWatches.add(new CreditWatch(name(direction), direction, chosen, medium));
     }
-    boolean readsOperations = !profile.columns().containsKey(Column.OPERATION);
-    for (int field :
-        layout.unusedNamed(name -> !chosen && !(readsOperations && Standing.isOperation(name)))) {
-      creditWatches.add(new CreditWatch(name(field), field, false, medium));
+    for (int field : layout.unusedNamed(_ -> !chosen)) {
+      if (standings.stream().noneMatch(standing -> standing.field == field)) {
+        creditWatches.add(new CreditWatch(name(field), field, false, medium));
+      }
     }
   }
 

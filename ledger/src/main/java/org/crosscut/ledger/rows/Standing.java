@@ -39,7 +39,7 @@ final class Standing {
           + " voided expired";
 
   private final String name;
-  private final int field;
+  final int field;
   private final Column column;
   private final Medium medium;
   private final Map<String, Says> words = new HashMap<>();
@@ -89,10 +89,6 @@ final class Standing {
                       layout.header().get(field), field, column, profile, layout.medium())));
     }
     return found;
-  }
-
-  static boolean isOperation(String simpleName) {
-    return OPERATION.test(simpleName);
   }
 
   private void learnOperations(String simpleName) {

@@ -1,0 +1,191 @@
+package org.crosscut.client.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.crosscut.client.Failure;
+import org.crosscut.client.input.InputFile;
+import org.crosscut.client.input.InputOptions;
+import org.crosscut.client.input.PlainLines;
+import org.crosscut.client.input.Transfer;
+import org.crosscut.client.input.TransferInput;
+import org.crosscut.ledger.Refused;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each name is saved once, as its last correction has it. */
+class WithIdsTest extends Loading {
+  private static String named(int from, int to) {
+    return rows(from, to, row -> ",2027-03-0%d,T%d".formatted(1 + row / 10 % 9, row));
+  }
+
+  @Test
+  void growingRollingAndResortedExportsNeedNoOption() {
+    load(file(WITH_IDS, named(0, 15)));
+    load(file(WITH_IDS, named(0, 25)));
+    load(file(WITH_IDS, named(30, 40) + named(12, 30) + named(14, 16)));
+    banks.post(0, "key", PlainLines.HEADER + WITH_IDS + "\n" + named(38, 45));
+    assertEquals(2 * 5 + 5, load(file(WITH_IDS, named(35, 50))).added());
+    assertSaved(50);
+  }
+
+  @Test
+  void idsDifferByCaseAndByAHyphen() {
+    load(file(",txn_id", "a,1,b,2,1,ab-1", "a,1,b,2,1,AB-1", "a,1,b,2,1,ab1", "a,1,b,2,1,\" ab1\""));
+    assertSaved(4);
+  }
+
+  @Test
+  void aReversalMayHaveItsPaymentsId() {
+    load(file(",txn_id", "a,1,b,2,7,T1"));
+    Path reversal = file(",txn_id", "a,1,b,2,-7,T1");
+    load(reversal);
+    load(reversal);
+    assertSaved(2, "0");
+  }
+
+  @Test
+  void aChangedRowIsACorrectionOnlyOnceThatIsSaid() {
+    load(file(WITH_IDS, named(0, 5)));
+    Path changed = file(WITH_IDS, named(5, 7) + "a,P3,b,other,10,2027-03-01,T3");
+    assertRefused(changed, "", "line 4");
+    follow(changed, "--correct");
+    assertSaved(7, "16");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--id-scope day, 12, 3", "--id-scope account, 12, 3", "--columns transaction_id=, 12, 3"})
+  void idsThatAreUsedAgainInOneFileNeedAScope(String advice, String amount, int transfers) {
+    Path file =
+        file(WITH_IDS, "a,1,b,2,3,2027-03-01,1", "a,2,b,2,4,2027-03-02,1", "a,2,b,2,5,2027-03-02,2");
+    assertRefused(file, "", "line 3", "line 2");
+    follow(file, advice);
+    assertSaved(transfers, amount);
+  }
+
+  @Test
+  void idsThatBeginAgainTheNextDayNeedAScope() {
+    load(file(WITH_IDS, "a,1,b,2,1,2027-03-01,1"));
+    follow(file(WITH_IDS, "a,1,b,2,1,2027-03-02,1"), "--id-scope day");
+    assertSaved(2);
+  }
+
+  @Test
+  void twoSourcesMayNumberTheirOwnRows() {
+    load(file(WITH_IDS, "a,1,b,2,1,2027-03-01,1"));
+    Path cards = file(WITH_IDS, "a,3,b,4,1,2027-03-01,1");
+    assertRefused(cards, "", "--source NAME --id-scope source");
+    assertRefused(cards, "--source cards --id-scope source", "--disjoint-from default");
+    load(cards, "--source cards --id-scope source --disjoint-from default");
+    assertSaved(2);
+  }
+
+  @Test
+  void aSourceThatGainsIdsChangesOverOnADay() {
+    load(file("", rows(0, 20)));
+    Path withIds = file(WITH_IDS, named(0, 30));
+    assertRefused(withIds, "", "--changeover YYYY-MM-DD");
+    load(withIds, "--changeover 2027-03-03");
+    assertSaved(30);
+  }
+
+  @Test
+  void aPendingRowCountsOnceItIsBookedAndAFailedOneNever() {
+    String columns = WITH_IDS + ",status";
+    load(file(columns, "a,1,b,2,1,,T1,PENDING", "a,1,b,3,9,2027-03-01,T2,DECLINED"));
+    assertSaved(0);
+    load(file(columns, "a,1,b,2,1,2027-03-02,T1,SETTLED", "a,1,b,3,9,2027-03-01,T2,DECLINED"));
+    assertSaved(1);
+  }
+
+  @Test
+  void aRevertedPaymentIsTakenBackOnceThatIsSaid() {
+    load(file(",txn_id,State", "a,1,b,2,1,T1,COMPLETED", "a,1,b,3,1,T2,COMPLETED"));
+    Path next = file(",txn_id,State", "a,1,b,2,1,T1,REVERTED");
+    assertRefused(next, "", "--statuses REVERTED=none");
+    assertRefused(next, "--statuses REVERTED=none", "--correct");
+    load(next, "--statuses REVERTED=none --correct");
+    assertSaved(1);
+  }
+
+  @Test
+  void aChangeFeedLoadsTwiceAsOnce() {
+    Path feed =
+        file(
+            ",txn_id,_change_type",
+            "a,1,b,2,5,T1,insert",
+            "a,1,b,3,6,T2,insert",
+            "a,1,b,2,5,T1,update_preimage",
+            "a,1,b,4,1,T1,update_postimage",
+            "a,1,b,3,6,T2,delete");
+    load(feed);
+    load(feed);
+    assertSaved(1);
+  }
+
+  @Test
+  void aHigherVersionIsRememberedThoughItChangesNothing() {
+    load(file(",txn_id,version", "a,1,b,2,1,T1,1"));
+    load(file(",txn_id,version", "a,1,b,2,1,T1,3"));
+    load(file(",txn_id,version", "a,1,b,2,8,T1,2"));
+    assertSaved(1);
+  }
+
+  @Test
+  void mirrorsStopNoOwnedRow() {
+    load(file(",uetr", "b,1,a,2,5,U1", "b,1,a,3,6,U1", "b,1,a,4,7,", "a,1,b,2,1,U1"), "--bank a");
+    load(file(",uetr", "b,1,a,9,9,U1", "a,1,b,2,1,U2"), "--bank a");
+    assertSaved(2, "2");
+  }
+
+  /** What {@code central} reads, what a load saves, and what a feed of the same rows would. */
+  @Test
+  void aFileHasOneOutcomeOnEveryPath() {
+    SplittableRandom random = new SplittableRandom(31);
+    String columns = WITH_IDS + ",status,op,version";
+    int taken = 0;
+    for (int trial = 0; trial < 300; trial++) {
+      boolean versions = random.nextBoolean();
+      List<String> rows = new ArrayList<>();
+      for (int row = random.nextInt(1, 6); row > 0; row--) {
+        rows.add(
+            "a,1,b,2,%d,2027-03-01,T%d,%s,%s,%s"
+                .formatted(
+                    random.nextInt(1, 3),
+                    2 * trial + random.nextInt(2),
+                    random.nextInt(4) == 0 ? "pending" : "booked",
+                    "ccuud".charAt(random.nextInt(5)),
+                    versions ? random.nextInt(4) : ""));
+      }
+      Path path = file(columns, rows.toArray(String[]::new));
+      InputFile input =
+          TransferInput.open(path, InputOptions.DEFAULT, LocalBanks.NAMES).files().getFirst();
+      List<Transfer> read = new ArrayList<>();
+      try {
+        input.read(read::add);
+      } catch (Failure conflict) {
+        assertRefused(path, "", "--correct");
+        continue;
+      }
+      BigDecimal sum =
+          read.stream().map(row -> new BigDecimal(row.amount())).reduce(BigDecimal.ZERO, BigDecimal::add);
+      BigDecimal before = banks.amount();
+      load(path);
+      load(path);
+      assertEquals(0, before.add(sum).compareTo(banks.amount()), rows.toString());
+      try {
+        banks.post(0, "k" + trial, PlainLines.HEADER + columns + "\n" + String.join("\n", rows).replace(",T", ",F"));
+      } catch (Refused refused) {
+        throw new AssertionError(rows.toString(), refused);
+      }
+      assertEquals(0, before.add(sum).add(sum).compareTo(banks.amount()), rows.toString());
+      taken++;
+    }
+    assertEquals(true, taken > 200, "taken " + taken);
+  }
+}

@@ -1,0 +1,170 @@
+package org.crosscut.client.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.crosscut.client.Failure;
+import org.crosscut.client.input.PlainLines;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files with no ids are compared exactly, one booking day at a time. */
+class WithoutIdsTest extends Loading {
+  private static final String DATED = ",booking_date";
+
+  /** Enough for several batches. */
+  private static final int MANY = 100_000;
+
+  private static String day(int day, int from, int to) {
+    return rows(from, to, _ -> ",2027-03-0" + day);
+  }
+
+  @Test
+  void equalRowsAreAsManyTransfersInAnySpellingAndOrder() {
+    load(file("", "a,1,b,2,5", "a,1,b,2,5.0", "a,1,b,3,0.50", "a,1,b,2,5.00"));
+    assertSaved(4, "15.5");
+    Path resaved =
+        file(",memo", "a,1,b,3,.5,", "\"a\",1,b,2,5e0,x", "a, 1 ,b,2,05,", "a,1,b,2,5.000,");
+    assertEquals(0, load(resaved).added());
+    load(file("", "a,1,b,2,5\n".repeat(4) + "a,1,b,3,0.5"));
+    assertSaved(5, "20.5");
+  }
+
+  @Test
+  void aStandingOrderIsNewOnAnotherDay() {
+    load(file(DATED, day(1, 0, 5)));
+    load(file(DATED, day(2, 0, 5)));
+    assertSaved(10);
+  }
+
+  @Test
+  void aRollingExportAddsItsNewDaysAndLateRows() {
+    load(file(DATED, day(1, 0, 20) + day(2, 0, 20)));
+    load(file(DATED, day(3, 0, 20) + day(2, 0, 23) + day(1, 15, 20)));
+    assertSaved(63);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--resume, 50", "--as-new, 60"})
+  void onlyTheDayThatOverlapsInPartIsInDoubt(String advice, int transfers) {
+    load(file(DATED, day(1, 0, 20) + day(2, 0, 20)));
+    follow(file(DATED, day(1, 0, 20) + day(2, 10, 30)), advice);
+    assertSaved(transfers);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUndatedFileMayGrowAtEitherEndBesideOtherLoads(boolean newestFirst) {
+    load(file("", rows(500, 600)));
+    load(file("", rows(0, 50)));
+    load(file("", newestFirst ? rows(50, 70) + rows(0, 50) : rows(0, 70)));
+    assertSaved(170);
+    assertRefused(file("", rows(70, 80) + rows(0, 70) + rows(80, 90)), "", "70 of the 90 rows");
+  }
+
+  @Test
+  void aRefusalAtOneBankSavesNothingAtTheOther() {
+    load(file("", "b,1,b,2,1", "b,1,b,3,1"));
+    assertRefused(file("", rows(0, 9) + "b,1,b,2,1\nb,1,b,4,1"), "", "Nothing was saved");
+  }
+
+  @Test
+  void aLoadIdAddsTheSameRowsOnceMore() {
+    Path file = file("", rows(0, 10) + rows(0, 2));
+    load(file);
+    load(file, "--load-id second");
+    load(file, "--load-id second");
+    assertSaved(24);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--resume, 30", "--as-new, 40"})
+  void anIdForEachNightDoublesNoOverlapUnasked(String advice, int transfers) {
+    load(file(DATED, day(1, 0, 10) + day(2, 0, 10)), "--load-id monday");
+    Path next = file(DATED, day(2, 0, 10) + day(3, 0, 10));
+    assertRefused(next, "--load-id tuesday", advice);
+    load(next, "--load-id tuesday " + advice);
+    assertSaved(transfers);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0", "--as-new, 5", "--load-id x, 5"})
+  void aKilledLoadResumesInAnotherOrder(String options, int common) {
+    load(file("", rows(0, common) + rows(2 * MANY, 2 * MANY + 10)));
+    String equal = "a,1,b,2,1\n".repeat(1000);
+    AtomicInteger batches = new AtomicInteger();
+    assertThrows(
+        Failure.class,
+        () ->
+            load(
+                file("", equal + rows(0, MANY) + equal),
+                options,
+                bank -> {
+                  if (bank == 0 && batches.incrementAndGet() > 1) {
+                    awaitMoreThan(common + 10);
+                    throw new Failure("killed");
+                  }
+                }));
+    assertTrue(banks.transfers() > common + 10 && banks.transfers() < MANY);
+    load(file("", rows(MANY / 2, MANY) + equal + equal + rows(0, MANY / 2)), options);
+    assertSaved(common + 10 + MANY + 2000);
+  }
+
+  private void awaitMoreThan(long transfers) {
+    while (banks.transfers() <= transfers) {
+      Thread.yield();
+    }
+  }
+
+  @Test
+  void aLoadThatIsOvertakenComparesAgain() {
+    Path early = file("", rows(0, 10));
+    AtomicInteger saves = new AtomicInteger();
+    load(
+        file("", rows(0, 15)),
+        "--bank a",
+        _ -> {
+          if (saves.getAndIncrement() == 0) {
+            load(early, "--bank a");
+          }
+        });
+    assertSaved(15, "15");
+  }
+
+  @Test
+  void anotherRateMakesNoOtherRow() {
+    load(file(",currency", rows(0, 10, _ -> ",USD")), "--dollar 0.9");
+    load(file(",currency", rows(0, 12, _ -> ",USD")), "--dollar 0.5");
+    assertSaved(12, "10");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--as-new", "--disjoint-from default"})
+  void rowsThatAFeedPostedWithNoIdsCannotBeCompared(String advice) {
+    banks.post(0, "key", PlainLines.HEADER + "\n" + rows(0, 5));
+    Path file = file("", rows(0, 5));
+    assertRefused(file, "", advice);
+    load(file, "--source cards " + advice);
+    assertSaved(10, "10");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"transaction_id=reference, 1", "transaction_id=, 2"})
+  void aReferenceIsAnIdOnlyOnceThatIsSaid(String column, int transfers) {
+    follow(file(",reference", "a,1,b,2,1,R1", "a,1,b,2,1,R1"), "--columns " + column);
+    assertSaved(transfers);
+  }
+
+  @Test
+  void aRowWithNoDateInADatedFileIsLoadedOnce() {
+    Path file = file(DATED, day(1, 0, 5) + rows(5, 7, _ -> ","));
+    load(file);
+    load(file);
+    assertSaved(7);
+  }
+}
