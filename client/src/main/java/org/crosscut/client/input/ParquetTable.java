@@ -34,6 +34,7 @@ import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Medium;
 import org.jspecify.annotations.Nullable;
+import org.xerial.snappy.SnappyError;
 
 /**
  * A Parquet file, with its pages' checksums verified. A nested column reads as empty, and each part
@@ -91,6 +92,7 @@ final class ParquetTable implements Table {
               ParquetReader.makeInputFile(file.toFile()),
               ParquetReadOptions.builder(new PlainParquetConfiguration())
                   .usePageChecksumVerification(true)
+                  .withCodecFactory(new ParquetCodecs())
                   .build());
     } catch (RuntimeException damaged) {
       throw new BadInput("this is not a whole Parquet file.");
@@ -201,12 +203,16 @@ final class ParquetTable implements Table {
         values[leaves.get(column).field] = take(columns.get(column));
       }
       return new TableRow(values, row, false);
+    } catch (ExceptionInInitializerError | UnsatisfiedLinkError | SnappyError noLibrary) {
+      throw new BadInput(
+          "its decompressor cannot be unpacked and run in %s. TMPDIR names another folder."
+              .formatted(System.getProperty("java.io.tmpdir")));
     } catch (RuntimeException | LinkageError unreadable) {
       // The library links its codecs by name, so one that it lacks shows as a missing class.
       throw new BadInput(
           String.valueOf(unreadable.getMessage()).contains("CRC")
               ? "a page's checksum fails, so the file is damaged. Copy or export it again."
-              : "the data is damaged, or compressed with other than Snappy or Zstandard.");
+              : "the data is damaged, or compressed with other than Snappy, Zstandard or gzip.");
     }
   }
 

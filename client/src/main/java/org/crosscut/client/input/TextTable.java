@@ -134,6 +134,7 @@ final class TextTable implements Table {
           .fieldSeparator(separator)
           .detectBomHeader(true)
           .allowUnclosedQuote(false)
+          .trimWhitespacesAroundQuotes(true)
           .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
           .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
           .build(fields, bytes, options.encoding());

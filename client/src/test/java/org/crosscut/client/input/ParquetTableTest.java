@@ -45,6 +45,13 @@ class ParquetTableTest {
   }
 
   @Test
+  void readsGzip() {
+    List<Transfer> transfers = new ArrayList<>();
+    file(SAMPLE.resolveSibling("gzip.parquet")).read(transfers::add);
+    assertEquals(List.of(new Transfer(0, "007", 1, "x", "12.5")), transfers);
+  }
+
+  @Test
   void refusesAPageWhoseChecksumFails(@TempDir Path folder) throws IOException {
     String damaged = Files.readString(SAMPLE, ISO_8859_1).replace("000731", "000730");
     Path copy = Files.writeString(folder.resolve("all.parquet"), damaged, ISO_8859_1);

@@ -54,6 +54,8 @@ class TransferInputTest {
         "sep=;\n" + CLEAN.replace(',', ';').replace("1234.5", "1.234,5"),
         CLEAN.replaceAll("([^,\n]+)", "\"$1\""),
         CLEAN.replaceAll("([^,\n]+)", " \"$1\" "),
+        CLEAN.replaceAll("([^,\n]+)", "\"$1\"  "),
+        CLEAN.replaceAll("([^,\n]+)", "\"$1\" ").replace(",", "\t\t"),
         CLEAN.replace(",", " , "),
         "Transfers, amount in EUR\nMarch; 2026\n\n" + CLEAN.replace("\n", "\n,,,,\n\n"),
         CLEAN.replace("\nb,", "\n" + HEADER + "b,"),
