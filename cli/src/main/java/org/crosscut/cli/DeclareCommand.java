@@ -43,7 +43,8 @@ final class DeclareCommand extends FolderAction {
           profile = sources.store(name, declared.replaces() ? null : profile, given);
         }
         terminal.print(
-            "%s at %s: %s", source, name, profile == null ? "nothing is declared." : profile.toJson());
+            "%s at %s: %s",
+            source, name, profile == null ? "nothing is declared." : profile.toJson());
       }
     }
   }

@@ -81,7 +81,8 @@ final class InspectCommand extends Action {
     table.print(terminal);
     long outside = tallies.stream().mapToLong(tally -> tally.outside).sum();
     if (outside > 0) {
-      terminal.note("%,d payments with non-members count only in their accounts' totals.".formatted(outside));
+      terminal.note(
+          "%,d payments with non-members count only in their accounts' totals.".formatted(outside));
     }
   }
 

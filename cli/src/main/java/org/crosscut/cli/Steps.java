@@ -27,7 +27,8 @@ final class Steps {
     ingest(cluster, checked, Doubts.REFUSE, Ingest.DEFAULT_SOURCE, terminal);
   }
 
-  static void ingest(ClusterClient cluster, Ingest checked, Doubts doubts, String source, Terminal terminal) {
+  static void ingest(
+      ClusterClient cluster, Ingest checked, Doubts doubts, String source, Terminal terminal) {
     long start = System.nanoTime();
     Ingest.Totals totals;
     try (checked) {

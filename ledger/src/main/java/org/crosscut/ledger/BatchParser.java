@@ -121,8 +121,6 @@ final class BatchParser {
       case CURRENCY_COLUMN -> ". Call the right one currency";
       case CURRENCIES -> ". Convert all to one currency, and name that in a column called currency";
       case NO_CURRENCY, ENCODING -> ". Write one such as EUR, or leave it out";
-      case SIGN -> ". Give only reversals a minus, and leave that column out";
-      case CREDIT -> ". Put the payer in from_account, and leave that column out";
     };
   }
 
@@ -212,7 +210,14 @@ final class BatchParser {
       throw row.bad("neither end of the transfer is at " + members.names().get(members.self()));
     }
     readAmount();
-    Facts facts = isPlain ? Facts.PLAIN : meaning.read(row, transfer.amount.signum());
+    Facts facts =
+        isPlain
+            ? Facts.PLAIN
+            : meaning.read(
+                row,
+                transfer.amount.signum(),
+                fromBank == members.self(),
+                toBank == members.self());
     if (facts == null) return false;
     from.check(row, Column.FROM_ACCOUNT, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
     to.check(row, Column.TO_ACCOUNT, layout.field(Column.TO_ACCOUNT), profile.literalIds());

@@ -15,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long one node may take to begin its reply
  */
 public record Request(
-    String method, String path, Map<String, String> headers, byte @Nullable [] body, Duration timeout) {
+    String method,
+    String path,
+    Map<String, String> headers,
+    byte @Nullable [] body,
+    Duration timeout) {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** A POST if it has a body, and otherwise a GET. */
-  public Request(String path, Map<String, String> headers, byte @Nullable [] body, Duration timeout) {
+  public Request(
+      String path, Map<String, String> headers, byte @Nullable [] body, Duration timeout) {
     this(body == null ? "GET" : "POST", path, headers, body, timeout);
   }
 

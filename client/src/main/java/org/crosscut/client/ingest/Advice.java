@@ -18,7 +18,8 @@ final class Advice {
       case Refusal.HORIZON ->
           ("%s has forgotten the names of its oldest transfers%s, so it cannot tell whether it has"
                   + " this row. Add such rows with --as-new, or leave them out with --resume.")
-              .formatted(bank, isDated(refusal.day()) ? ", up to " + refusal.day() + " at least" : "");
+              .formatted(
+                  bank, isDated(refusal.day()) ? ", up to " + refusal.day() + " at least" : "");
       case Refusal.OTHER_WAY -> otherWay(refusal, bank);
       default -> bank + " refused it: " + refusal.detail().replaceFirst("^line \\d+: ", "") + ".";
     };
@@ -32,7 +33,7 @@ final class Advice {
             : "";
     String disjoint =
         " If this file's source never has a transfer that %s has, add --source NAME --disjoint-from %1$s."
-                .formatted(refusal.source());
+            .formatted(refusal.source());
     return ("%s may have this transfer already, among rows that %s. Those cannot be compared with"
             + " this file's.%s%s If you know that it has none of this file's transfers, add --as-new.")
         .formatted(bank, describe(refusal.way()), changeover, disjoint);

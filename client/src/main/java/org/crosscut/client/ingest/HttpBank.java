@@ -41,10 +41,9 @@ final class HttpBank implements Bank {
   @Override
   public Preview preview(byte[] csv, Map<String, String> headers, boolean checkReversals) {
     Request request = request(csv, headers).withHeader("Dry-Run", "true");
-    return post(
-            checkReversals
-                ? request.withHeader("Check-Reversals", "true").withTimeout(REVERSALS_TIMEOUT)
-                : request)
+    return post(checkReversals
+            ? request.withHeader("Check-Reversals", "true").withTimeout(REVERSALS_TIMEOUT)
+            : request)
         .as(Preview.class);
   }
 
@@ -54,7 +53,8 @@ final class HttpBank implements Bank {
   }
 
   private static Request request(byte[] csv, Map<String, String> headers) {
-    return new Request("/v1/transfers", headers, csv, TIMEOUT).withHeader("Content-Type", "text/csv");
+    return new Request("/v1/transfers", headers, csv, TIMEOUT)
+        .withHeader("Content-Type", "text/csv");
   }
 
   private Reply post(Request request) {

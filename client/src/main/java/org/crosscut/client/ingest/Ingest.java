@@ -18,8 +18,8 @@ import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.ingest.Spool.Kind;
 import org.crosscut.client.input.InputFile;
-import org.crosscut.client.input.TransferInput;
 import org.crosscut.client.input.Transfer;
+import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Terms;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,11 @@ public final class Ingest implements AutoCloseable {
 
   /** Sends all banks their rows at once, and returns when each is acknowledged. */
   public Totals send(ClusterClient cluster) {
-    return send(cluster, Doubts.REFUSE, DEFAULT_SOURCE);
+    return send(cluster, Doubts.REFUSE);
+  }
+
+  public Totals send(ClusterClient cluster, Doubts doubts) {
+    return send(cluster, doubts, DEFAULT_SOURCE);
   }
 
   /**
@@ -169,8 +173,8 @@ public final class Ingest implements AutoCloseable {
         files.stream()
             .flatMap(file ->
                 file.contents().stream()
-                    .<Supplier<Share>>map(
-                        content -> () -> new Share(file, content, sites.apply(content.bank()), order)))
+                    .<Supplier<Share>>map(content ->
+                        () -> new Share(file, content, sites.apply(content.bank()), order)))
             .toList();
     return Tasks.map(asks, Supplier::get);
   }
@@ -185,7 +189,8 @@ public final class Ingest implements AutoCloseable {
       String saved =
           done.changes() == 0
               ? "Nothing was saved."
-              : "This run had saved %,d rows when another load came between.".formatted(done.changes());
+              : "This run had saved %,d rows when another load came between."
+                  .formatted(done.changes());
       throw new Failure(refused.getMessage() + " " + saved, refused);
     }
   }
@@ -196,7 +201,8 @@ public final class Ingest implements AutoCloseable {
     IntConsumer onSaved =
         more -> {
           long sofar = saved.addAndGet(more);
-          reporter.progress("Saved %,d of %,d rows (%d%%)".formatted(sofar, rows, 100 * sofar / rows));
+          reporter.progress(
+              "Saved %,d of %,d rows (%d%%)".formatted(sofar, rows, 100 * sofar / rows));
         };
     try {
       Tasks.map(shares, share -> share.save(again(share, shares), done, onSaved));

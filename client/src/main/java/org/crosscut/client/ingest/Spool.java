@@ -12,9 +12,9 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.client.Scratch;
-import org.crosscut.ledger.Intake;
 import org.crosscut.client.input.Notes;
 import org.crosscut.client.input.Settlement;
+import org.crosscut.ledger.Intake;
 
 /**
  * One file's rows for one bank, cut into batches that wait on disk. One thread fills it; once it is
@@ -26,7 +26,9 @@ import org.crosscut.client.input.Settlement;
  * </pre>
  */
 final class Spool {
-  /** With the columns that are added as it is sent, this fits the largest batch that a bank takes. */
+  /**
+   * With the columns that are added as it is sent, this fits the largest batch that a bank takes.
+   */
   private static final int BATCH_BYTES = 1_500_000;
 
   private static final int FIRST_BYTES = 4096;
@@ -96,8 +98,15 @@ final class Spool {
       int wanted = Math.min(BATCH_BYTES, Math.max(FIRST_BYTES, 2 * (filling.position() + bytes)));
       filling = ByteBuffer.allocate(wanted).put(filling.flip());
     }
-    filling.putInt(row.to - row.from).putInt(row.line).putInt(row.day).putShort((short) row.fromBank);
-    filling.put((byte) kind.ordinal()).putLong(row.digest).put(row.text, row.from, row.to - row.from);
+    filling
+        .putInt(row.to - row.from)
+        .putInt(row.line)
+        .putInt(row.day)
+        .putShort((short) row.fromBank);
+    filling
+        .put((byte) kind.ordinal())
+        .putLong(row.digest)
+        .put(row.text, row.from, row.to - row.from);
     fillingRows++;
   }
 

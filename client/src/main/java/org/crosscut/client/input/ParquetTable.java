@@ -59,8 +59,7 @@ final class ParquetTable implements Table {
   /** A column of values, and the field that shows it. */
   private record Leaf(int field, ColumnDescriptor column) {}
 
-  private ParquetTable(
-      ParquetFileReader reader, InputOptions options, boolean hasHolder) {
+  private ParquetTable(ParquetFileReader reader, InputOptions options, boolean hasHolder) {
     this.reader = reader;
     schema = reader.getFileMetaData().getSchema();
     schema.getFields().forEach(field -> names.add(field.getName()));
@@ -135,7 +134,9 @@ final class ParquetTable implements Table {
               + " again from its source, as decimals, doubles or text.");
     }
     // Pandas gives this type to a column with no values, and to flags with gaps.
-    if (floating && !List.of(Column.AMOUNT, Column.CURRENCY, Column.DIRECTION, Column.STATUS).contains(column)) {
+    if (floating
+        && !List.of(Column.AMOUNT, Column.CURRENCY, Column.DIRECTION, Column.STATUS)
+            .contains(column)) {
       throw new BadInput(
           "column "
               + nameOf(column)
@@ -256,8 +257,7 @@ final class ParquetTable implements Table {
           Double.isFinite(value.getDouble())
               ? BigDecimal.valueOf(value.getDouble()).toString()
               : String.valueOf(value.getDouble());
-      case INT96 ->
-          timeOf(value.getBinary());
+      case INT96 -> timeOf(value.getBinary());
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
           type.getLogicalTypeAnnotation() == null
               ? textOf(value.getBinary().getBytes())

@@ -32,7 +32,10 @@ public final class PlainLines {
   /** Far inside the limits of an amount. */
   private static final int MAX_AMOUNT_CHARS = 24;
 
-  /** Takes a line, without its end and with each IBAN in its one spelling, as a range of an array that will be used again. */
+  /**
+   * Takes a line, without its end and with each IBAN in its one spelling, as a range of an array
+   * that will be used again.
+   */
   interface Sink {
     void accept(int fromBank, int toBank, byte[] text, int from, int to, int line);
   }

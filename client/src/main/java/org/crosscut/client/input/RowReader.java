@@ -7,7 +7,6 @@ import static org.crosscut.ledger.rows.Misread.show;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -109,6 +108,9 @@ final class RowReader {
     if (facts == null) {
       return skipped(meaning.leftOut().toString());
     }
+    if (facts.day() == Facts.UNDATED && facts.id().isEmpty() && layout.has(Column.BOOKING_DATE)) {
+      return lacksDate();
+    }
     String value = convert(written, row);
     require("amount", amount, Intake.amountProblem(value));
     if (facts.negated() && sign != 0) {
@@ -191,7 +193,7 @@ final class RowReader {
       return null;
     }
     if (profile.skip().contains(Skip.INCOMPLETE)) {
-      return skipped(Skip.INCOMPLETE.name().toLowerCase(Locale.ROOT));
+      return skipped("incomplete");
     }
     Column empty =
         Stream.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT, Column.AMOUNT)
@@ -207,6 +209,15 @@ final class RowReader {
             + " is empty."
             + ownBank
             + " Fill it in, or leave such rows out with --skip incomplete.");
+  }
+
+  private @Nullable Posting lacksDate() {
+    if (!profile.skip().contains(Skip.INCOMPLETE)) {
+      throw new BadInput(
+          "booking_date is empty, and rows with no ids are compared by it. Fill it in, or leave such"
+              + " rows out until they are booked, with --skip incomplete.");
+    }
+    return skipped("incomplete");
   }
 
   private @Nullable Posting skipped(String why) {

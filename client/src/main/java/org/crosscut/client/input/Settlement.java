@@ -179,7 +179,8 @@ public final class Settlement implements AutoCloseable {
       shown.day = facts.day();
       shown.payment = facts.payment();
       long both = digest[0] + (name == null ? 0 : name[0]);
-      lines.accept(show(transfer.fromBank(), transfer.toBank(), text.bytes, 0, text.length - 1, both));
+      lines.accept(
+          show(transfer.fromBank(), transfer.toBank(), text.bytes, 0, text.length - 1, both));
     }
   }
 

@@ -16,14 +16,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.rows.RowShape;
-import org.crosscut.ledger.rows.Column;
-import org.crosscut.ledger.rows.Layout;
-import org.crosscut.ledger.rows.Medium;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values, perhaps gzipped, with any title lines above the header skipped. */
@@ -114,7 +114,11 @@ final class TextTable implements Table {
         List<String> names = List.of(row.values());
         var candidate =
             new Header(
-                separator, List.copyOf(above), row.line(), names, Layout.score(names, options.profile()));
+                separator,
+                List.copyOf(above),
+                row.line(),
+                names,
+                Layout.score(names, options.profile()));
         if (candidate.beats(best)) {
           best = candidate;
         }

@@ -22,8 +22,8 @@ import org.crosscut.client.Failure;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Draft;
 import org.crosscut.ledger.rows.Layout;
-import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +159,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   public static String draft(Path input, InputOptions options) {
     requireExists(input);
     Draft draft = new Draft(options.profile());
-    for (Path file : Files.isDirectory(input) ? bankFiles(input, options).values() : List.of(input)) {
+    for (Path file :
+        Files.isDirectory(input) ? bankFiles(input, options).values() : List.of(input)) {
       // Whose file it is may not be known yet, so it may leave out its bank.
       new InputFile(file, options, "", List.of())
           .withTable(table -> {
@@ -255,7 +256,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   static boolean isNamedAfter(String fileName, String bank, InputOptions options) {
     Stream<String> others =
         options.profile().bankNames().keySet().stream()
-            .filter(other -> !other.isEmpty() && bank.equals(options.profile().bankNames().get(other)));
+            .filter(
+                other -> !other.isEmpty() && bank.equals(options.profile().bankNames().get(other)));
     return Stream.concat(Stream.of(bank), others)
         .map(name -> WORD_EDGE + "(?i:" + Pattern.quote(name) + ")" + WORD_EDGE)
         .anyMatch(word -> Pattern.compile(word).matcher(fileName).find());

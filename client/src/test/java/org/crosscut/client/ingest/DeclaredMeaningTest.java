@@ -74,7 +74,8 @@ class DeclaredMeaningTest extends Loading {
   void anIbanWithNoBankIsNotTakenToBeOurOwn() throws IOException {
     Path file =
         Files.writeString(
-            folder.resolve("export.csv"), "from_account,to_account,amount\n" + OURS + "," + THEIRS + ",1\n");
+            folder.resolve("export.csv"),
+            "from_account,to_account,amount\n" + OURS + "," + THEIRS + ",1\n");
     assertRefused(file, "--bank a", "--iban-banks NLABNA=MEMBER");
     assertRefused(file, "--bank a --iban-banks NLABNA=a", "\"DE37040044\" is not a member");
     load(file, "--iban-banks NLABNA=a,DE37040044=b");
@@ -102,7 +103,8 @@ class DeclaredMeaningTest extends Loading {
     for (String name : new String[] {"one.csv", "two.csv"}) {
       Files.writeString(parts.resolve(name), "from_account,to_account,amount\n1,2,3\n");
     }
-    var refusal = assertThrows(Failure.class, () -> TransferInput.open(parts, InputOptions.DEFAULT));
+    var refusal =
+        assertThrows(Failure.class, () -> TransferInput.open(parts, InputOptions.DEFAULT));
     assertTrue(String.valueOf(refusal.getMessage()).contains("--columns from_bank=,to_bank="));
     var told = Options.declaring("'columns': {'from_bank': '', 'to_bank': ''}");
     assertEquals(2, TransferInput.open(parts, told).banks().size());

@@ -36,7 +36,8 @@ class WithIdsTest extends Loading {
 
   @Test
   void idsDifferByCaseAndByAHyphen() {
-    load(file(",txn_id", "a,1,b,2,1,ab-1", "a,1,b,2,1,AB-1", "a,1,b,2,1,ab1", "a,1,b,2,1,\" ab1\""));
+    load(
+        file(",txn_id", "a,1,b,2,1,ab-1", "a,1,b,2,1,AB-1", "a,1,b,2,1,ab1", "a,1,b,2,1,\" ab1\""));
     assertSaved(4);
   }
 
@@ -59,10 +60,15 @@ class WithIdsTest extends Loading {
   }
 
   @ParameterizedTest
-  @CsvSource({"--id-scope day, 12, 3", "--id-scope account, 12, 3", "--columns transaction_id=, 12, 3"})
+  @CsvSource({
+    "--id-scope day, 12, 3",
+    "--id-scope account, 12, 3",
+    "--columns transaction_id=, 12, 3"
+  })
   void idsThatAreUsedAgainInOneFileNeedAScope(String advice, String amount, int transfers) {
     Path file =
-        file(WITH_IDS, "a,1,b,2,3,2027-03-01,1", "a,2,b,2,4,2027-03-02,1", "a,2,b,2,5,2027-03-02,2");
+        file(
+            WITH_IDS, "a,1,b,2,3,2027-03-01,1", "a,2,b,2,4,2027-03-02,1", "a,2,b,2,5,2027-03-02,2");
     assertRefused(file, "", "line 3", "line 2");
     follow(file, advice);
     assertSaved(transfers, amount);
@@ -173,13 +179,18 @@ class WithIdsTest extends Loading {
         continue;
       }
       BigDecimal sum =
-          read.stream().map(row -> new BigDecimal(row.amount())).reduce(BigDecimal.ZERO, BigDecimal::add);
+          read.stream()
+              .map(row -> new BigDecimal(row.amount()))
+              .reduce(BigDecimal.ZERO, BigDecimal::add);
       BigDecimal before = banks.amount();
       load(path);
       load(path);
       assertEquals(0, before.add(sum).compareTo(banks.amount()), rows.toString());
       try {
-        banks.post(0, "k" + trial, PlainLines.HEADER + columns + "\n" + String.join("\n", rows).replace(",T", ",F"));
+        banks.post(
+            0,
+            "k" + trial,
+            PlainLines.HEADER + columns + "\n" + String.join("\n", rows).replace(",T", ",F"));
       } catch (Refused refused) {
         throw new AssertionError(rows.toString(), refused);
       }

@@ -161,10 +161,9 @@ class WithoutIdsTest extends Loading {
   }
 
   @Test
-  void aRowWithNoDateInADatedFileIsLoadedOnce() {
-    Path file = file(DATED, day(1, 0, 5) + rows(5, 7, _ -> ","));
-    load(file);
-    load(file);
+  void aRowWithNoDateInADatedFileWaitsUntilItIsBooked() {
+    follow(file(DATED, day(1, 0, 5) + rows(5, 7, _ -> ",")), "--skip incomplete");
+    load(file(DATED, day(1, 0, 5) + day(2, 5, 7)));
     assertSaved(7);
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.client.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.client.input.Options.declaring;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -13,18 +12,18 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.crosscut.client.Failure;
+import org.crosscut.ledger.rows.Column;
+import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Profile.Credits;
 import org.crosscut.ledger.rows.Profile.Skip;
-import org.crosscut.ledger.rows.Column;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import org.crosscut.ledger.rows.Currencies;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -394,7 +393,8 @@ class AsMeantTest {
             .map(column -> "'%s': '%s'".formatted(column.getKey(), column.getValue()))
             .collect(Collectors.joining(","));
     return declaring(
-        "'columns': {%s}%s".formatted(names, credits == null ? "" : ", 'credits': '" + credits + "'"));
+        "'columns': {%s}%s"
+            .formatted(names, credits == null ? "" : ", 'credits': '" + credits + "'"));
   }
 
   private Path path() {
@@ -422,7 +422,9 @@ class AsMeantTest {
   private void assertRefused(String cause, InputOptions options, String... lines)
       throws IOException {
     Path file = write(lines);
-    Failure refusal = assertThrows(Failure.class, () -> open(file, options).read(_ -> {}).requireSomethingToReverse());
+    Failure refusal =
+        assertThrows(
+            Failure.class, () -> open(file, options).read(_ -> {}).requireSomethingToReverse());
     assertTrue(String.valueOf(refusal.getMessage()).contains(cause), refusal.getMessage());
   }
 }

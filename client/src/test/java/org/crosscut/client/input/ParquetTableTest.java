@@ -1,7 +1,6 @@
 package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.client.input.Options.declaring;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,8 +12,6 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
@@ -136,7 +133,9 @@ class ParquetTableTest {
     row.append("booked_at", new NanoTime(2_461_420, 3_723_000_000_000L));
     InputFile file = file(write(folder, schema, List.of(row)));
     List<LocalDate> days = new ArrayList<>();
-    assertEquals("", file.readPostings(read -> days.add(LocalDate.ofEpochDay(read.facts().day()))).currency());
+    assertEquals(
+        "",
+        file.readPostings(read -> days.add(LocalDate.ofEpochDay(read.facts().day()))).currency());
     assertEquals(List.of(LocalDate.of(2027, 1, 14)), days);
   }
 

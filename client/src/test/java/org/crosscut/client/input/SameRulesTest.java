@@ -32,7 +32,7 @@ class SameRulesTest {
           """
           ,note    | a,1,b,2,7,x / a,1,b,2,2,500.25,                   | 3 | 7 fields
           ,note    | a,1,b,2,12,50,                                    | 2 | 7 fields
-          ,note,id | a,1,b,2,3,000,000,,                               | 2 | 9 fields
+          ,note,x  | a,1,b,2,3,000,000,,                               | 2 | 9 fields
           ,note    | a,1,b,2,2,500.25 / a,1,b,2,7                      | 2 | one number
           ,note    | a,1,b,2,7,x / a,1,b,2,7,"odd / a,3,b,4,9,5 ft 2"  | 3 | 2 transfers
           ''       | a,1,b,2,7 / a,"1,b,2,7 / a,3,b,4,9 / a,5",b,6,1   | 3 | 3 transfers

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.client.input.Options.atRates;
-import static org.crosscut.client.input.Options.ownedBy;
 import static org.crosscut.client.input.Options.declaring;
+import static org.crosscut.client.input.Options.ownedBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,16 +19,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.crosscut.client.Failure;
 import org.crosscut.ledger.rows.Profile.Credits;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,7 +197,9 @@ class TransferInputTest {
     Path file = Files.writeString(folder.resolve("b.csv"), CLEAN);
     InputFile own = TransferInput.open(file, InputOptions.DEFAULT, BANKS).files().getFirst();
     assertEquals(List.of(false, true), EXPECTED.stream().map(own::owns).toList());
-    assertEquals(List.of(true, false), EXPECTED.stream().map(row -> own.mirrors(row.fromBank(), row.toBank())).toList());
+    assertEquals(
+        List.of(true, false),
+        EXPECTED.stream().map(row -> own.mirrors(row.fromBank(), row.toBank())).toList());
 
     Files.writeString(file, CLEAN + "a,1,a,2,5\n");
     assertRefused(file, InputOptions.DEFAULT, "line 4", "b's own file");

@@ -43,7 +43,8 @@ final class GraphReader {
 
   WholeGraph read() {
     List<FileSums> files = input.files().stream().map(FileSums::new).toList();
-    input.requireOneCurrency(Parallel.map(files.size(), file -> files.get(file).read().requireSomethingToReverse()));
+    input.requireOneCurrency(
+        Parallel.map(files.size(), file -> files.get(file).read().requireSomethingToReverse()));
     List<EdgeList> edges = Parallel.map(files.size(), file -> files.get(file).edges());
     Vertices vertices = renumberInPlace(edges);
     List<WholeGraph.Owned> owned =

@@ -69,7 +69,11 @@ final class CreditWatch {
     String value = row.bare(field).strip();
     Mark mark = Direction.mark(value, meaningOfYes);
     // Such as "I" and "O", which are marks only under a telling name.
-    boolean faintLetter = mark != null && mark.pairs() == 0 && value.length() == 1 && Character.isLetter(value.charAt(0));
+    boolean faintLetter =
+        mark != null
+            && mark.pairs() == 0
+            && value.length() == 1
+            && Character.isLetter(value.charAt(0));
     if (mark != null && (named || !faintLetter)) {
       Side side = mark.direction() == Direction.CREDIT ? credits : debits;
       side.firstLine = side.firstLine == 0 ? row.line() : side.firstLine;

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Judges whether one column names the currency. A few values of another kind do not clear it. */
-final class CurrencyWatch implements OtherColumns.Watch {
+final class CurrencyWatch {
   private static final Predicate<String> LIKE_A_CODE =
       Pattern.compile("[A-Z]{3,4}").asMatchPredicate();
 
@@ -70,8 +70,8 @@ final class CurrencyWatch implements OtherColumns.Watch {
     byName = hint != Hint.NONE;
   }
 
-  @Override
-  public boolean see(Row row, int sign) {
+  /** Takes in a row, and says whether the column is still worth watching. */
+  boolean see(Row row, int sign) {
     String text = OtherColumns.textOf(row, field);
     if (ownAmount == Currencies.NO_COLUMN) {
       count(text, row.line());

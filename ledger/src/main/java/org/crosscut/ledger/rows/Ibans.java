@@ -30,12 +30,8 @@ final class Ibans {
 
   private Ibans() {}
 
-  /**
-   * The canonical form of the id in this range of UTF-8, or null if it needs no change.
-   *
-   * @param wholeRegistry false for only the countries and patterns that release 0.3 knew
-   */
-  static byte @Nullable [] respelled(byte[] text, int from, int to, boolean wholeRegistry) {
+  /** The canonical form of the id in this range of UTF-8, or null if it needs no change. */
+  static byte @Nullable [] respelled(byte[] text, int from, int to) {
     if (to - from < SHORTEST || isDigit(text[from]) || isCompact(text, from, to)) {
       return null;
     }
@@ -47,16 +43,14 @@ final class Ibans {
         continue;
       }
       if (next < 0) {
-        return withOtherSpaces(new String(text, from, to - from, UTF_8), wholeRegistry);
+        return withOtherSpaces(new String(text, from, to - from, UTF_8));
       }
       if (length == LONGEST || !(isCapital(next) || (length > 1 && isDigit(next)))) {
         return null;
       }
       iban[length++] = (byte) next;
     }
-    return length >= SHORTEST && isValid(iban, length, wholeRegistry)
-        ? Arrays.copyOf(iban, length)
-        : null;
+    return length >= SHORTEST && isValid(iban, length) ? Arrays.copyOf(iban, length) : null;
   }
 
   /** A valid IBAN's country and the rest after its check digits, or null for any other id. */
@@ -81,19 +75,16 @@ final class Ibans {
     return withoutCheckDigits.substring(0, 6);
   }
 
-  private static byte @Nullable [] withOtherSpaces(String id, boolean wholeRegistry) {
+  private static byte @Nullable [] withOtherSpaces(String id) {
     String spaced = SPACE.matcher(id).replaceAll(" ");
     byte[] ascii = spaced.getBytes(UTF_8);
-    return ascii.length == spaced.length()
-        ? respelled(ascii, 0, ascii.length, wholeRegistry)
-        : null;
+    return ascii.length == spaced.length() ? respelled(ascii, 0, ascii.length) : null;
   }
 
-  private static boolean isValid(byte[] iban, int length, boolean wholeRegistry) {
+  private static boolean isValid(byte[] iban, int length) {
     return hasCheckDigits(iban, length)
         && (fitsPattern(iban, length)
-            || (wholeRegistry
-                && IBANValidator.getInstance().isValid(new String(iban, 0, length, US_ASCII))));
+            || IBANValidator.getInstance().isValid(new String(iban, 0, length, US_ASCII)));
   }
 
   /** ISO 13616: with its first four characters moved to the end, the number is 1 modulo 97. */

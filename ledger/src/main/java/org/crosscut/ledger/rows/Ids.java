@@ -27,13 +27,9 @@ public final class Ids {
   /** A valid IBAN in capitals without spaces, and any other id with composed accents (NFC). */
   public static final Spelling CANONICAL =
       (text, from, to) -> {
-        byte[] iban = Ibans.respelled(text, from, to, true);
+        byte[] iban = Ibans.respelled(text, from, to);
         return iban == null ? composed(text, from, to) : iban;
       };
-
-  /** What release 0.3 stored and digested. It must never change. */
-  public static final Spelling AS_RELEASE_03 =
-      (text, from, to) -> Ibans.respelled(text, from, to, false);
 
   private static final Set<String> PLACEHOLDERS =
       Set.of(
@@ -68,16 +64,8 @@ public final class Ids {
 
   /** The id under which this account is kept. */
   public static String canonical(String id) {
-    return spelled(id, CANONICAL);
-  }
-
-  public static String asRelease03(String id) {
-    return spelled(id, AS_RELEASE_03);
-  }
-
-  private static String spelled(String id, Spelling rule) {
     byte[] text = id.getBytes(UTF_8);
-    byte[] respelled = rule.respelled(text, 0, text.length);
+    byte[] respelled = CANONICAL.respelled(text, 0, text.length);
     return respelled == null ? id : new String(respelled, UTF_8);
   }
 

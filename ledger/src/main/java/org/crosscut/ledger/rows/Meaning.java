@@ -81,9 +81,7 @@ public final class Meaning {
     medium = layout.medium();
     banks = new BankNames(layout, holder);
     times = new Times(profile.dateFormat());
-    currencyColumns =
-        new OtherColumns(
-            layout.header(), layout.currencyColumns(), new int[0], OtherColumns.Told.NOTHING);
+    currencyColumns = new OtherColumns(layout.header(), layout.currencyColumns());
     int direction = layout.field(Column.DIRECTION);
     meaningOfYes =
         direction == Layout.ABSENT ? Direction.NEITHER : Direction.flaggedBy(name(direction));
@@ -149,18 +147,10 @@ public final class Meaning {
   }
 
   /**
-   * Reads a row that has its accounts and an amount.
+   * Reads a row that has its accounts and an amount. Null says that it is to be counted as {@link
+   * #leftOut}, and no more. So is a mirror with no id, which must not stop the owned rows.
    *
    * @param sign that of the amount as it is written: -1, 0 or 1
-   * @return null if the row is to be counted as {@link #leftOut}, and no more
-   */
-  public @Nullable Facts read(Row row, int sign) {
-    return read(row, sign, true, true);
-  }
-
-  /**
-   * The same, where a mirror with no id is left out, since it must not stop the owned rows.
-   *
    * @param ownsFrom whether the row is owned if {@code from_account} is its payer
    * @param ownsTo and if {@code to_account} is
    */

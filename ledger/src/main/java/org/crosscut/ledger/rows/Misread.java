@@ -20,11 +20,7 @@ public final class Misread extends RuntimeException {
     /** A name that is no currency's. */
     NO_CURRENCY,
     /** Text that was decoded in the wrong way. */
-    ENCODING,
-    /** Which way a credit's money went. */
-    CREDIT,
-    /** Whether a minus makes a reversal, or only repeats a mark for debit or credit. */
-    SIGN
+    ENCODING
   }
 
   private final Doubt doubt;

@@ -14,11 +14,11 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What a source has declared about its rows, so that nothing need be guessed. {@link Meaning}
@@ -251,8 +251,21 @@ public record Profile(
   /** Only what a bank still needs once the rows have Crosscut's own columns and values. */
   public Profile naming() {
     return new Profile(
-        Map.of(), idScope, null, Map.of(), null, null, Map.of(), Map.of(), outsiders, disjointFrom,
-        changeover, Set.of(), false, null, null);
+        Map.of(),
+        idScope,
+        null,
+        Map.of(),
+        null,
+        null,
+        Map.of(),
+        Map.of(),
+        outsiders,
+        disjointFrom,
+        changeover,
+        Set.of(),
+        false,
+        null,
+        null);
   }
 
   /** Whether something is to be done with the rows that a column marks as credits. */

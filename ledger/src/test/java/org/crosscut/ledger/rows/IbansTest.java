@@ -50,7 +50,6 @@ class IbansTest {
   void theWholeRegistryIsKnown(String iban) {
     String typed = iban.toLowerCase(Locale.ROOT).replaceAll("....", "$0 ");
     assertEquals(iban, Ids.canonical(typed));
-    assertEquals(typed, Ids.asRelease03(typed));
   }
 
   @Test

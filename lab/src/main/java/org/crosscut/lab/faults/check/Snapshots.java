@@ -12,6 +12,7 @@ import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.faults.history.Workload;
+import org.crosscut.ledger.rows.Profile;
 import org.crosscut.protocol.Manifest;
 
 /** Replays acknowledged batches in whole cents, up to one clustering's cuts after another. */
@@ -59,7 +60,10 @@ final class Snapshots {
                         pair.getLongValue());
                   }
                 })));
-    WholeGraph summed = WholeGraph.read(TransferInput.open(file, InputOptions.DEFAULT, banks));
+    WholeGraph summed =
+        WholeGraph.read(
+            TransferInput.open(
+                file, InputOptions.of(Profile.parse("{\"minus\": \"reversal\"}")), banks));
     List<WholeGraph.Owned> owned =
         IntStream.range(0, banks.size())
             .mapToObj(
