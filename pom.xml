@@ -25,6 +25,7 @@
     <module>protocol</module>
     <module>net</module>
     <module>ledger</module>
+    <module>upgrade</module>
     <module>site</module>
     <module>bank</module>
     <module>hub</module>
@@ -87,6 +88,11 @@
       <dependency>
         <groupId>org.crosscut</groupId>
         <artifactId>crosscut-ledger</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.crosscut</groupId>
+        <artifactId>crosscut-upgrade</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

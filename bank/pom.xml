@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-upgrade</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
       <artifactId>crosscut-site</artifactId>
     </dependency>
     <dependency>

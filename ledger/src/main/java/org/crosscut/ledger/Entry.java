@@ -75,7 +75,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
     if (bytes[0] != FORMAT.length() || !new ByteReader(bytes).readString().equals(FORMAT)) {
       throw UnsupportedFormat.newer("it is of a kind that this release does not know");
     }
-    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), 1, VERSION);
+    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), VERSION, VERSION);
   }
 
   static Entry decode(byte[] bytes) {

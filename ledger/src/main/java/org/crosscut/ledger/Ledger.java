@@ -132,15 +132,6 @@ public final class Ledger implements AutoCloseable {
     return state.watermark;
   }
 
-  /** Facts of the saved rows, by name, on which all states of one history that have them agree. */
-  public synchronized Map<String, String> traits() {
-    try {
-      return state.traits();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   /** Whether this ledger's history goes through that watermark. */
   public synchronized boolean holds(Watermark earlier) {
     try {

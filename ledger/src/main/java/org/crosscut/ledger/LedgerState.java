@@ -1,11 +1,8 @@
 package org.crosscut.ledger;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -168,21 +165,6 @@ final class LedgerState implements AutoCloseable {
   boolean holds(Watermark earlier) throws IOException {
     return watermark.rows() >= earlier.rows()
         && (earlier.position() == 0 || keys.savedAt(earlier.key(), earlier.position()));
-  }
-
-  Map<String, String> traits() throws IOException {
-    if (watermark.rows() == 0) return Map.of();
-    Map<String, String> traits = new HashMap<>();
-    BigDecimal sum =
-        peers.totals().stream()
-            .map(peer -> peer.ownedAmount().add(peer.mirroredAmount()))
-            .reduce(BigDecimal.ZERO, BigDecimal::add);
-    traits.put("sum of " + watermark.rows() + " rows", sum.stripTrailingZeros().toPlainString());
-    Verdict.Saved last = keys.find(watermark.key());
-    if (last != null && last.receipt().position() == watermark.position()) {
-      traits.put("batch " + watermark.position(), watermark.keyDigest() + " " + last.bodyDigest());
-    }
-    return traits;
   }
 
   /** Only a cut erases rows, so only here does what was known of them go too. */

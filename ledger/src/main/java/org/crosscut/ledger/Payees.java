@@ -24,7 +24,7 @@ public record Payees(long ownedRows, long owned, long mirroredRows, long mirrore
     out.writeVarLong(ownedRows).writeLong(owned).writeVarLong(mirroredRows).writeLong(mirrored);
   }
 
-  Payees plus(Payees more) {
+  public Payees plus(Payees more) {
     return new Payees(
         ownedRows + more.ownedRows,
         owned + more.owned,

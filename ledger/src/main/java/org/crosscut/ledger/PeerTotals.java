@@ -29,7 +29,7 @@ public record PeerTotals(
     return new PeerTotals(bank, 0, BigDecimal.ZERO, 0, BigDecimal.ZERO);
   }
 
-  PeerTotals plus(PeerTotals more) {
+  public PeerTotals plus(PeerTotals more) {
     return new PeerTotals(
         bank,
         ownedRows + more.ownedRows,

@@ -14,19 +14,9 @@ import org.crosscut.base.codec.ByteWriter;
  * @param elapsedMillis how long ago the node had applied the log up to the position {@code since}
  */
 public record Stamp(long dateMillis, long since, long elapsedMillis) {
-  private static final long DATE_ONLY = -1;
-
   /** A stamp that proves nothing. */
   public static Stamp at(long dateMillis) {
     return new Stamp(dateMillis, 0, 0);
-  }
-
-  /**
-   * The stamp of an entry in a first version, which had only a date. Such an entry must still have
-   * the effect that it had then, since some voters have it in a checkpoint and others replay it.
-   */
-  public static Stamp dateOnly(long dateMillis) {
-    return new Stamp(dateMillis, 0, DATE_ONLY);
   }
 
   public static Stamp read(ByteReader in) {
@@ -35,9 +25,5 @@ public record Stamp(long dateMillis, long since, long elapsedMillis) {
 
   public ByteWriter write(ByteWriter out) {
     return out.writeSignedVarLong(dateMillis).writeVarLong(since).writeVarLong(elapsedMillis);
-  }
-
-  boolean isDateOnly() {
-    return elapsedMillis == DATE_ONLY;
   }
 }

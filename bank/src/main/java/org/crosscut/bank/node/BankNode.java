@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.crosscut.base.Unavailable;
-import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.site.NodeConfig;
@@ -46,8 +45,6 @@ public final class BankNode {
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
-      // Release 0.2 kept a round's ids here, and may have been stopped during one.
-      Disk.deleteTree(node.path("spill"));
       SharedCurrency currency = new SharedCurrency(config, ledger);
       BankRole role = new BankRole(config, ledger, currency, node.path("origin"));
       var voter = Voter.start(node, worker, role);

@@ -48,6 +48,7 @@ import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.team.Needs;
+import org.crosscut.upgrade.OldData;
 import org.jspecify.annotations.Nullable;
 
 /** A bank's log, which orders transfers and cuts together, and its leader's part in a round. */
@@ -66,6 +67,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final byte[] secret;
   private final LedgerMarks marks;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
+  private final Upgrade upgrade;
   private @Nullable Briefed briefed;
   private volatile IntSupplier windowDays = () -> 0;
 
@@ -78,6 +80,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     this.ledger = ledger;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
     this.marks = new LedgerMarks(ledger, new Origin(origin, WatermarkSeal.keyOf(secret)));
+    this.upgrade = new Upgrade(config, ledger, rounds);
   }
 
   @Override
@@ -98,7 +101,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public byte[] apply(long index, byte[] entry) {
-    if (currency.apply(entry)) {
+    if (currency.apply(entry) || upgrade.apply(index, entry)) {
       return new byte[0];
     }
     if (!RoundEntry.begins(entry)) {
@@ -109,13 +112,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     BankState before = rounds.get();
     BankState after = before.apply(logged.event(), config.site());
     long round = after.attempt().round();
-    if (after.open() && !before.open()) {
-      ledger.cut(
-          round,
-          index,
-          logged.stamp(),
-          logged.windowDays(),
-          Objects.requireNonNull(logged.clocks()));
+    Clocks clocks = logged.clocks();
+    // No cut outlives an upgrade, so a round that does is cut again as it is joined again.
+    if (after.open() && clocks != null && !ledger.heldRounds().contains(round)) {
+      ledger.cut(round, index, logged.stamp(), logged.windowDays(), clocks);
     }
     rounds.set(after);
     if (after.latestAttempt().isAfter(before.latestAttempt())) {
@@ -129,7 +129,9 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public void checkFormat(byte[] entry) {
-    if (RoundEntry.begins(entry)) {
+    if (Upgrade.takes(entry)) {
+      OldData.event(entry).ifPresent(event -> RoundState.decode(event, BankEvent.class));
+    } else if (RoundEntry.begins(entry)) {
       var _ = RoundEntry.decode(entry);
     } else if (!SharedCurrency.isWish(entry)) {
       Ledger.checkFormat(entry);
@@ -138,18 +140,18 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public void checkpoint(Path emptyFolder) throws IOException {
-    ledger.checkpoint(emptyFolder);
+    upgrade.checkpoint(emptyFolder);
     rounds.checkpoint(emptyFolder);
   }
 
   @Override
   public void verify(Path file) throws IOException {
-    Scratch.verify(file);
+    if (!OldData.verifies(file)) Scratch.verify(file);
   }
 
   @Override
   public void restore(@Nullable Path folder) throws IOException {
-    ledger.restore(folder);
+    upgrade.restore(folder);
     rounds.restore(folder);
   }
 
@@ -161,14 +163,19 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   @Override
   public Map<String, String> traits() {
     Map<String, String> traits = new HashMap<>(Role.super.traits());
-    traits.putAll(ledger.traits());
+    traits.putAll(upgrade.traits());
     return traits;
   }
 
   @Override
   public boolean busy() {
     // A checkpoint taken while segments merge would keep their inputs on the disk.
-    return rounds.get().open() || !ledger.compact();
+    return rounds.get().open() || upgrade.isWaiting() || !ledger.compact();
+  }
+
+  @Override
+  public Optional<String> unreadable() {
+    return upgrade.unreadable();
   }
 
   @Override
@@ -181,7 +188,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             config.policy().keptClusterings(),
             tenure,
             new Handover(files, tenure, config.banks().size()),
-            round -> ledger.snapshot(round).accounts().size(),
+            round ->
+                ledger.heldRounds().contains(round) ? ledger.snapshot(round).accounts().size() : 0,
             nowMillis)
         .sharing(currency)
         .witnessed(marks.of(tenure));
@@ -191,6 +199,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   void servedBy(Voter<BankState, ?, ?> voter) {
     windowDays = voter.policies()::windowDays;
     marks.start(voter);
+    upgrade.start(voter.node(), voter.log());
   }
 
   /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */

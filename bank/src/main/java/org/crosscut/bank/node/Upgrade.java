@@ -1,0 +1,122 @@
+package org.crosscut.bank.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.crosscut.base.files.Disk;
+import org.crosscut.ledger.Ledger;
+import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.protocol.control.BankEvent;
+import org.crosscut.protocol.control.BankState;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Node;
+import org.crosscut.site.node.RoundState;
+import org.crosscut.upgrade.OldData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an earlier release's checkpoint and entries from the ledger, and has them converted at the
+ * log's first new entry. A voter that waits for one logs it: {@code 81:u8}, which does nothing
+ * else.
+ */
+final class Upgrade {
+  private static final byte BEGIN = 81;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
+  private final String site;
+  private final Path data;
+  private final Ledger ledger;
+  private final RoundState<BankState> rounds;
+  private final OldData old;
+  private final AtomicBoolean unsaved = new AtomicBoolean();
+
+  Upgrade(NodeConfig config, Ledger ledger, RoundState<BankState> rounds) {
+    this.site = config.site();
+    this.ledger = ledger;
+    this.rounds = rounds;
+    data = Path.of(config.data());
+    old = new OldData(data.resolve("ledger/old"), config.banks(), config.siteNumber());
+  }
+
+  void start(Node node, ReplicatedLog log) {
+    node.repeat(
+        "upgrade",
+        LOOK_EVERY,
+        () -> {
+          if (old.isWaiting()) {
+            // With no leader yet, or a long conversion, this fails and is simply tried again.
+            var _ = log.appendControl(new byte[] {BEGIN}).exceptionally(_ -> new byte[0]).join();
+          } else if (unsaved.getAndSet(false)) {
+            log.requestCheckpoint();
+          }
+        });
+  }
+
+  static boolean takes(byte[] entry) {
+    return entry[0] == BEGIN || OldData.isOld(entry);
+  }
+
+  /** Sees each entry first, and says whether that was all. */
+  boolean apply(long index, byte[] entry) {
+    try {
+      if (OldData.isOld(entry)) {
+        collect(index, entry);
+      } else if (old.isWaiting()) {
+        old.convertInto(ledger);
+        // Release 0.2 kept a round's ids there, and may have been stopped during one.
+        Disk.deleteTree(data.resolve("spill"));
+        unsaved.set(true);
+      }
+      return takes(entry);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot convert the ledger of an earlier release", e);
+    }
+  }
+
+  private void collect(long index, byte[] entry) throws IOException {
+    BankState before = rounds.get();
+    BankState after =
+        OldData.event(entry)
+            .map(event -> before.apply(RoundState.decode(event, BankEvent.class), site))
+            .orElse(before);
+    long round = after.attempt().round();
+    boolean publishes = after.latestAttempt().isAfter(before.latestAttempt());
+    old.add(index, after.open() && !before.open() ? round : 0, publishes ? round : 0, entry);
+    rounds.set(after);
+  }
+
+  boolean isWaiting() {
+    return old.isWaiting();
+  }
+
+  Optional<String> unreadable() {
+    return Optional.of("converting the data of an earlier release").filter(_ -> old.isWaiting());
+  }
+
+  void checkpoint(Path emptyFolder) throws IOException {
+    if (old.isWaiting()) {
+      old.checkpoint(emptyFolder);
+    } else {
+      ledger.checkpoint(emptyFolder);
+    }
+  }
+
+  void restore(@Nullable Path folder) throws IOException {
+    boolean isOld = folder != null && OldData.isOld(folder);
+    old.restore(isOld ? folder : null);
+    ledger.restore(isOld ? null : folder);
+  }
+
+  /** Only a disk from before 0.4 is asked for them. */
+  Map<String, String> traits() {
+    try {
+      return old.isWaiting() ? old.traits() : Map.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
