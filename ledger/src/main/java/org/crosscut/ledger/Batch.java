@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Batch  = keyDigest:u8{12} bodyDigest:u64 currency:string Sender way:string part:string
- *          file:string count:varint rows:bytes
+ *          file:string banks:varint count:varint rows:bytes
  * Sender = source:string profileAt:varint disjointFrom:Sources changedOver:u8 correct:u8
  *          unchecked:u8                                         0 refuses, 1 adds, 2 skips
  * rows   = Transfer{count}
  * </pre>
  *
  * <p>Both digests are from SHA-256. The part and the file are written as their text, or as "".
+ *
+ * @param banks how many were members when it was read
  */
 record Batch(
     byte[] keyDigest,
@@ -28,6 +30,7 @@ record Batch(
     Way way,
     Load.@Nullable Part part,
     @Nullable FileLoad file,
+    int banks,
     int count,
     byte[] rows)
     implements Entry.Change {
@@ -90,6 +93,7 @@ record Batch(
         part.isEmpty() ? null : Load.Part.parse(part),
         file.isEmpty() ? null : FileLoad.parse(file),
         in.readVarInt(),
+        in.readVarInt(),
         in.readBytes());
   }
 
@@ -101,6 +105,6 @@ record Batch(
     out.writeString(way.name());
     out.writeString(part == null ? "" : part.toString());
     out.writeString(file == null ? "" : file.toString());
-    return out.writeVarInt(count).writeBytes(rows).toArray();
+    return out.writeVarInt(banks).writeVarInt(count).writeBytes(rows).toArray();
   }
 }

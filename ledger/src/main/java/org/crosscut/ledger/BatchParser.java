@@ -172,6 +172,7 @@ final class BatchParser {
             way,
             part,
             terms.file(),
+            bankNames.length,
             lines.size(),
             rows.toArray());
     return new Parsed(batch, lines, currencies.firstLine());

@@ -168,7 +168,7 @@ final class ByContent extends Decision {
         (row, bin, payer, payee) -> {
           Shelf shelf = postings.shelf(bin);
           int slot = slotOf[row.index];
-          record(slot, shelf, row.role.isOutside() ? state.members.names().size() : NONE);
+          record(slot, shelf, row.role.isOutside() ? batch.banks() : NONE);
           if (row.again) slots.put(claimOf[row.index], shelf, NO_VALUE);
           if (moves.length > 0 && moves[row.index] > 0) move(row, payer, payee, postings);
         });

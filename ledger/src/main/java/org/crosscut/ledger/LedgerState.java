@@ -24,7 +24,6 @@ final class LedgerState implements AutoCloseable {
   /** A key takes more heap than a row, and they come far more slowly. */
   private static final int ROWS_A_KEY = 8;
 
-  final Members members;
   final Books books;
   final Peers peers;
   final KeyTable keys;
@@ -36,7 +35,6 @@ final class LedgerState implements AutoCloseable {
   private volatile String currency = "";
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
-    this.members = members;
     books = new Books(members.names(), members.self(), scratch, memtableRows);
     peers = new Peers(members);
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());

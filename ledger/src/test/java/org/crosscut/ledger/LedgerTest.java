@@ -65,10 +65,10 @@ class LedgerTest {
 
   @Test
   void aKeyCostsUnderThirtyBytesOfDisk() throws IOException {
-    try (Replica bank = new Replica(folder, 100)) {
-      IntStream.range(0, 3000).forEach(number -> bank.submit("k".repeat(200) + number));
+    try (Replica bank = new Replica(folder, 8000)) {
+      IntStream.range(0, 8000).forEach(number -> bank.submit("k".repeat(200) + number));
       long bytes = bank.compactedBytes();
-      assertTrue(bytes < 3000 * 30, bytes + " bytes");
+      assertTrue(bytes < 8000 * 30, bytes + " bytes");
     }
   }
 

@@ -12,6 +12,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.files.Disk;
 import org.crosscut.graph.EdgeList;
@@ -24,6 +28,7 @@ final class Replica implements AutoCloseable {
   final Path folder;
   Intake intake;
   final List<byte[]> entries = new ArrayList<>();
+  byte[] lastReply = new byte[0];
   Ledger ledger;
   long position;
   long nowMillis = 20_000 * Window.DAY_MILLIS;
@@ -38,6 +43,8 @@ final class Replica implements AutoCloseable {
   private long downMillis;
 
   private final int memtableRows;
+  private final Map<Long, byte[]> log = new TreeMap<>();
+  private List<String> banks = BANKS;
 
   Replica(Path folder, int memtableRows) {
     this.folder = folder;
@@ -55,6 +62,93 @@ final class Replica implements AutoCloseable {
    */
   Receipt post(String csv, String... headers) {
     return intake.submit("key " + position, csv.getBytes(UTF_8), terms(headers));
+  }
+
+  /** The same for a batch of a file, on the bank's present basis. */
+  Receipt postFile(String id, String csv, String... headers) {
+    return intake.submit("key " + position, csv.getBytes(UTF_8), ofFile(id, headers));
+  }
+
+  Terms ofFile(String id, String... headers) {
+    Stream<String> file = Stream.of("File", id + " " + ledger.holdings().basis() + " note");
+    return terms(Stream.concat(file, Stream.of(headers)).toArray(String[]::new));
+  }
+
+  /** Those that are not 0, as in "owned 2 repeated 1". */
+  static String counts(Receipt receipt) {
+    return "owned %d mirrored %d repeated %d corrected %d skipped %d outside %d"
+        .formatted(
+            receipt.owned(),
+            receipt.mirrored(),
+            receipt.repeated(),
+            receipt.corrected(),
+            receipt.skipped(),
+            receipt.outside())
+        .replaceAll("[a-z]+ 0 ?", "")
+        .strip();
+  }
+
+  Map<String, Float> graph() {
+    return graph(0);
+  }
+
+  /** The weights at a new cut. */
+  Map<String, Float> graph(int windowDays) {
+    return atACut(windowDays, snapshot -> edges(snapshot, Weighting.AMOUNT));
+  }
+
+  /** As in "q<3 x>5", for what q has received from non-members and x has paid them. */
+  String outsideTotals() {
+    return atACut(
+        0,
+        snapshot ->
+            IntStream.range(0, Snapshot.SHARDS)
+                .mapToObj(shard -> Shards.outside(snapshot.outside(shard), _ -> true))
+                .flatMap(List::stream)
+                .map(total ->
+                    name(snapshot.accounts(), total.account())
+                        + (total.paid().equals(Ring.Sum.ZERO)
+                            ? ""
+                            : ">" + total.paid().amount().toPlainString())
+                        + (total.received().equals(Ring.Sum.ZERO)
+                            ? ""
+                            : "<" + total.received().amount().toPlainString()))
+                .sorted()
+                .collect(Collectors.joining(" ")));
+  }
+
+  /** What each account has received from each bank, by the mirrors. */
+  static Map<String, String> mirrors(Snapshot snapshot) {
+    Map<String, String> received = new TreeMap<>();
+    for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
+      for (Shards.Received each : Shards.mirroredTo(snapshot.mirrors(shard), _ -> true)) {
+        received.put(
+            each.bank() + ">" + name(snapshot.accounts(), each.account()),
+            each.sum() + " in " + each.rows());
+      }
+    }
+    return received;
+  }
+
+  /** All that reconciliation compares. */
+  List<String> dealings() {
+    return ledger.totals().stream().map(peer -> peer + " " + ledger.payees(peer.bank())).toList();
+  }
+
+  private <T> T atACut(int windowDays, Function<Snapshot, T> read) {
+    long round = position;
+    T result = read.apply(cut(round, windowDays));
+    ledger.release(round);
+    return result;
+  }
+
+  /** Applies the entries so far to a new ledger that has more banks. */
+  void replayWith(List<String> moreBanks) {
+    ledger.close();
+    banks = moreBanks;
+    ledger = newLedger();
+    intake = new Intake(ledger, this::append);
+    log.forEach(ledger::apply);
   }
 
   static Terms terms(String... headers) {
@@ -82,7 +176,8 @@ final class Replica implements AutoCloseable {
   }
 
   Snapshot cut(long round, int windowDays) {
-    ledger.cut(round, ++position, stamp(), windowDays, ledger.clocks(nowMillis + hubWrongByMillis));
+    ledger.cut(
+        round, ++position, ledger.stamp(), windowDays, ledger.clocks(nowMillis + hubWrongByMillis));
     return ledger.snapshot(round);
   }
 
@@ -155,15 +250,13 @@ final class Replica implements AutoCloseable {
     Stamper stamper =
         new Stamper(
             () -> Instant.ofEpochMilli(nowMillis + wrongByMillis), () -> nowMillis - downMillis);
-    return new Ledger(folder, BANKS, 0, memtableRows, stamper);
+    return new Ledger(folder, banks, 0, memtableRows, stamper);
   }
 
-  private Stamp stamp() {
-    return ledger.stamp();
-  }
-
-  private CompletableFuture<byte[]> append(byte[] entry) {
+  CompletableFuture<byte[]> append(byte[] entry) {
     entries.add(entry);
-    return CompletableFuture.completedFuture(ledger.apply(++position, entry));
+    log.put(++position, entry);
+    lastReply = ledger.apply(position, entry);
+    return CompletableFuture.completedFuture(lastReply);
   }
 }

@@ -1,0 +1,203 @@
+package org.crosscut.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Random repeats, corrections, versions and change events, in batches and an overlapping stream,
+ * against a map of names. A second voter replays the log from checkpoints, and must answer alike.
+ */
+class NamesModelTest {
+  private static final String HEADER =
+      Replica.HEADER.strip() + ",booking_date,transaction_id,version,status,op\n";
+  private static final int STEPS = 150;
+  private static final int NONE = -1;
+
+  private record Row(
+      String fromBank,
+      int from,
+      String toBank,
+      int to,
+      int amount,
+      int day,
+      int id,
+      int version,
+      boolean payment,
+      boolean update) {
+
+    String name() {
+      return fromBank + " " + (amount < 0) + " " + id;
+    }
+
+    String five() {
+      return "%s,%d,%s,%d,%d".formatted(fromBank, from, toBank, to, amount);
+    }
+
+    String csv() {
+      return "%s,%s,T%d,%s,%s,%s\n"
+          .formatted(
+              five(),
+              day == NONE ? "" : "2027-03-0" + (day + 1),
+              id,
+              version == NONE ? "" : version,
+              payment ? "booked" : "failed",
+              update ? "update" : "insert");
+    }
+
+    boolean says(Row other) {
+      return payment == other.payment
+          && (!payment
+              || (five().equals(other.five())
+                  && (day == other.day || day == NONE || other.day == NONE)));
+    }
+
+    Row with(int newDay, int newVersion) {
+      return new Row(fromBank, from, toBank, to, amount, newDay, id, newVersion, payment, update);
+    }
+  }
+
+  private final List<Row> sent = new ArrayList<>();
+  private final List<Row> stream = new ArrayList<>();
+  private final Set<Integer> offsets = new HashSet<>();
+  private Map<String, Row> names = new HashMap<>();
+  private int refused;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void theLedgerHoldsExactlyWhatTheModelDoes(int seed, @TempDir Path folder) throws IOException {
+    Random random = new Random(seed);
+    try (Replica bank = new Replica(folder.resolve("leader"), 8 << seed);
+        Replica follower = new Replica(folder.resolve("follower"), 32);
+        Replica clean = new Replica(folder.resolve("clean"), 1024)) {
+      for (int step = 0; step < STEPS; step++) {
+        send(bank, random);
+        assertArrayEquals(
+            bank.lastReply, follower.ledger.apply(bank.position, bank.entries.getLast()));
+        bank.nowMillis += random.nextLong(Window.DAY_MILLIS / 8);
+        if (random.nextInt(25) == 0) bank.restart();
+        if (random.nextInt(25) == 0) follower.restart();
+        if (random.nextInt(10) == 0) assertEquals(edges(), bank.graph());
+      }
+      follower.position = bank.position;
+      assertEquals(edges(), follower.graph());
+      assertEquals(names.size(), bank.ledger.nameCount());
+      clean.add(names.values().stream().filter(Row::payment).map(Row::five).toArray(String[]::new));
+      assertEquals(clean.dealings(), bank.dealings());
+      Snapshot expected = clean.cut(-1, 0);
+      Snapshot cut = bank.cut(-1, 0);
+      assertEquals(expected.transfers(), cut.transfers());
+      assertEquals(0, expected.amount().compareTo(cut.amount()));
+      assertEquals(Replica.mirrors(expected), Replica.mirrors(cut));
+      assertTrue(refused > 5 && refused < STEPS / 2, refused + " were refused");
+    }
+  }
+
+  private void send(Replica bank, Random random) {
+    boolean streamed = random.nextInt(3) == 0;
+    boolean correct = random.nextInt(3) == 0;
+    int count = random.nextInt(1, 12);
+    int first = Math.max(0, stream.size() - random.nextInt(8));
+    while (streamed && stream.size() < first + count) stream.add(draw(random));
+    List<Row> rows =
+        streamed
+            ? stream.subList(first, first + count)
+            : IntStream.range(0, count).mapToObj(_ -> draw(random)).toList();
+    byte[] csv = (HEADER + rows.stream().map(Row::csv).collect(joining())).getBytes(UTF_8);
+    Terms terms =
+        streamed
+            ? Replica.terms(
+                "Correct", "" + correct, "Load", "s " + first + " " + (first + count - 1))
+            : Replica.terms("Correct", "" + correct);
+    Map<String, Row> after = new HashMap<>(names);
+    for (int at = 0; at < count; at++) {
+      if (!(streamed && offsets.contains(first + at)) && !apply(rows.get(at), correct, after)) {
+        assertThrows(Refused.class, () -> bank.intake.preview(csv, terms, false));
+        Refused refusal = assertThrows(Refused.class, () -> bank.intake.submit("k", csv, terms));
+        assertEquals(at + 2, refusal.refusal().line());
+        refused++;
+        return;
+      }
+    }
+    Receipt preview = bank.intake.preview(csv, terms, false).receipt();
+    Receipt receipt = bank.intake.submit("key " + bank.position, csv, terms);
+    if (!receipt.replayed()) assertEquals(Replica.counts(preview), Replica.counts(receipt));
+    assertEquals(count, receipt.changes() + receipt.repeated() + receipt.skipped());
+    if (streamed) IntStream.range(first, first + count).forEach(offsets::add);
+    names = after;
+  }
+
+  /** The rules for one row. False if it refuses its batch. */
+  private static boolean apply(Row row, boolean correct, Map<String, Row> names) {
+    Row known = names.get(row.name());
+    if (known == null) {
+      if (row.payment || row.version != NONE) names.put(row.name(), row);
+      return true;
+    }
+    int highest = Math.max(known.version, row.version);
+    if (row.says(known)) {
+      names.put(row.name(), known.with(known.day, highest));
+    } else if (row.version == NONE || row.version >= known.version) {
+      if (row.version <= known.version && !row.update && !correct) return !row.fromBank.equals("a");
+      names.put(row.name(), row.with(row.day == NONE ? known.day : row.day, highest));
+    }
+    return true;
+  }
+
+  /** A new row, an earlier one again, or other content under one of the latest ids. */
+  private Row draw(Random random) {
+    int kind = sent.isEmpty() ? 0 : random.nextInt(10);
+    int earlier = Math.max(0, sent.size() - 1 - random.nextInt(30));
+    if (kind > 7) return sent.get(earlier);
+    boolean revises = kind > 4;
+    String payer =
+        revises
+            ? sent.get(earlier).fromBank
+            : Replica.BANKS.get(Math.max(0, random.nextInt(-3, 3)));
+    sent.add(
+        new Row(
+            payer,
+            random.nextInt(4),
+            payer.equals("a") ? Replica.BANKS.get(random.nextInt(3)) : "a",
+            random.nextInt(4),
+            random.nextInt(-2, 9),
+            random.nextInt(NONE, 3),
+            revises ? sent.get(earlier).id : sent.size(),
+            random.nextBoolean() ? NONE : random.nextInt(4),
+            random.nextInt(6) > 0,
+            random.nextInt(4) > (revises ? 0 : 2)));
+    return sent.getLast();
+  }
+
+  private Map<String, Float> edges() {
+    Map<String, Float> edges = new TreeMap<>();
+    for (Row row : names.values()) {
+      if (row.payment
+          && row.fromBank.equals("a")
+          && !(row.toBank.equals("a") && row.from == row.to)) {
+        edges.merge(
+            Replica.pair("" + row.from, row.toBank, "" + row.to), (float) row.amount, Float::sum);
+      }
+    }
+    edges.values().removeIf(sum -> sum <= 0);
+    return edges;
+  }
+}
