@@ -1,6 +1,7 @@
 package org.crosscut.cli;
 
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
@@ -66,6 +67,12 @@ final class FeedCommand extends FolderAction {
   @Option(names = "--seconds", paramLabel = "N", description = "How long to keep up the rate.")
   private int seconds = 60;
 
+  @Option(names = "--day", paramLabel = "DATE", description = "Every row's booking date.")
+  private @Nullable LocalDate day;
+
+  @Option(names = "--transaction-ids", description = "Give each transfer an id.")
+  private boolean transactionIds;
+
   @Option(names = "--only", paramLabel = "BANK", description = "Feed only this bank.")
   private @Nullable String only;
 
@@ -84,7 +91,13 @@ final class FeedCommand extends FolderAction {
     try (ClusterClient cluster = client()) {
       List<String> banks = only == null ? cluster.banks() : List.of(only);
       Feeder feeder =
-          new Feeder(cluster, graph, banks, night, rate == null ? loaded : (long) rate * seconds);
+          new Feeder(
+              cluster,
+              graph,
+              banks,
+              night,
+              rate == null ? loaded : (long) rate * seconds,
+              new Feeder.Columns(day, transactionIds));
       long began = System.nanoTime();
       long owned =
           rate == null

@@ -44,6 +44,11 @@ record Description(JsonNode document) {
 
     /** A request that succeeds on the published cluster, except that a round's has no k. */
     Request example() {
+      if (method.equals("PUT")) {
+        return Request.putJson(
+            path.replace("{source}", Published.SOURCE),
+            path.endsWith("/names") ? "{\"limit\": 2000000000}" : Published.PROFILE);
+      }
       if (method.equals("POST")) {
         return text.path("requestBody").path("content").has("text/csv")
             ? exampleBatch()
@@ -52,6 +57,7 @@ record Description(JsonNode document) {
       String filled =
           path.replaceAll("\\{(id|rank|cluster)}", "1")
               .replace("{file}", "main.js")
+              .replace("{source}", Published.SOURCE)
               .replace("{account}", "007");
       return Request.get(filled.endsWith("/accounts") ? filled + "?account=007" : filled);
     }
@@ -62,7 +68,7 @@ record Description(JsonNode document) {
     }
 
     private boolean matches(Request request) {
-      return method.equals(request.body() == null ? "GET" : "POST")
+      return method.equals(request.method())
           && request.path().matches(path.replaceAll("\\{\\w+}", "[^/?]+") + "(\\?.*)?");
     }
   }

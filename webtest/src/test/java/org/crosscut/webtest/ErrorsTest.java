@@ -46,6 +46,35 @@ class ErrorsTest {
   }
 
   @Test
+  void anIdSavesOneTransferUntilItIsCorrected() {
+    Caller bank = cluster.as("bank0", "ingest");
+    assertEquals(
+        "Nr", bank.json("/v1/sources").at("/sources/cards/columns/transaction_id").asString());
+    assertEquals("1 0 0", counts(bank.expect(200, ofCards("first", 1))));
+    assertEquals("0 1 0", counts(bank.expect(200, ofCards("second", 1))));
+    JsonNode refusal = bank.expect(409, ofCards("third", 2)).json();
+    assertEquals("conflict 2", Caller.fields(refusal, "cause", "line"));
+    Request correction = ofCards("third", 2).withHeader("Correct", "true");
+    JsonNode preview = bank.expect(200, correction.withHeader("Dry-Run", "true")).json();
+    assertEquals(1, preview.at("/receipt/corrected").asInt());
+    assertEquals("0 0 1", counts(bank.expect(200, correction)));
+    bank.expect(412, correction.withHeader("File", "id stale note").withHeader("Dry-Run", "true"));
+    bank.expect(400, correction.withHeader("Unchecked", "maybe"));
+    bank.expect(400, Request.putJson("/v1/sources/other", "{\"colums\": {}}"));
+    bank.expect(404, "/v1/sources/other");
+  }
+
+  private static Request ofCards(String key, int amount) {
+    String csv = "from_bank,from_account,to_bank,to_account,amount,Nr\nbank0,x,bank0,x,%d,7\n";
+    return Request.transfers("cards " + key, csv.formatted(amount).getBytes(UTF_8))
+        .withHeader("Source", Published.SOURCE);
+  }
+
+  private static String counts(Reply reply) {
+    return Caller.fields(reply.json(), "owned", "repeated", "corrected");
+  }
+
+  @Test
   void aBatchNeedsAKeyAndHasALimit() {
     Caller bank = cluster.at("bank0");
     byte[] rows = batch("", "bank0,a,bank1,b,5").body();

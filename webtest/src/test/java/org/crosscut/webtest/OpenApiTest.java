@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -81,7 +80,8 @@ class OpenApiTest {
       for (Description.Operation call : cluster.description().operationsAt(site)) {
         Request usual = call.example();
         String path = usual.path() + (usual.path().contains("?") ? "&" : "?") + "colour=red";
-        Request wrong = usual.body() == null ? Request.get(path) : Request.postJson(path, Map.of());
+        Request wrong =
+            new Request(usual.method(), path, usual.headers(), usual.body(), usual.timeout());
         assertTrue(cluster.at(site).expect(400, wrong).detail().startsWith("colour is not"), path);
       }
     }

@@ -23,6 +23,8 @@ final class Published extends Consortium {
   static final String LATEST = "/v1/clusterings/latest";
   static final int K = 8;
   static final int ISLANDS = 70;
+  static final String SOURCE = "cards";
+  static final String PROFILE = "{\"columns\": {\"transaction_id\": \"Nr\"}}";
   static final String MARKUP = "<img src=x onerror=alert(1)>";
 
   /** Accounts at bank0. With one account at bank1, they form a ring. */
@@ -80,6 +82,9 @@ final class Published extends Consortium {
         byte[] rows = DatasetFiles.batch(payments, chunk, bank, true);
         save("bank" + bank, Request.transfers("chunk " + chunk, rows));
       }
+    }
+    for (String bank : List.of("bank0", "bank1", "bank2")) {
+      save(bank, Request.putJson("/v1/sources/" + SOURCE, PROFILE));
     }
     saveOddRing();
     round(K);

@@ -1,6 +1,7 @@
 package org.crosscut.lab.feed;
 
 import java.time.Duration;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -9,9 +10,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -22,10 +25,11 @@ import org.crosscut.lab.bench.OpenLoop;
 import org.crosscut.lab.generate.Batches;
 import org.crosscut.lab.generate.Batches.Batch;
 import org.crosscut.lab.generate.Dataset;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends some banks one night's transfers as they are made. Keys follow from the night and a batch's
- * place in it, so a feed that is run again resumes.
+ * Sends some banks one night's transfers as they are made. Each bank's rows are a stream, whose
+ * offsets follow from the night, so a feed that is run again resumes.
  */
 public final class Feeder {
   private static final int BATCHES_IN_FLIGHT = 12;
@@ -34,6 +38,9 @@ public final class Feeder {
 
   /** Rows that the largest bank owns in a batch. With mirrors and UUIDs that is under 4 MB. */
   private static final int OWNED_A_BATCH = 17_000;
+
+  /** The same, with room for a date and a transaction id. */
+  private static final int OWNED_A_WIDE_BATCH = 12_000;
 
   /** A live batch has a bank's rows among this many of the whole consortium's. */
   private static final int LIVE_TRANSFERS_A_BATCH = 1_000;
@@ -44,12 +51,33 @@ public final class Feeder {
   private final MadeUpGraph graph;
   private final Dataset dataset;
   private final String name;
+  private final int night;
+  private final Columns columns;
   private final int[] banks;
   private final List<Receipts> receipts;
   private final LongAdder owned = new LongAdder();
 
+  /**
+   * What rows have beyond the five columns.
+   *
+   * @param day the booking date of all, if they have one
+   */
+  public record Columns(@Nullable LocalDate day, boolean transactionIds) {
+    public static final Columns FIVE = new Columns(null, false);
+  }
+
+  /** One bank's batch, and a name that no other has. */
+  private record Made(String key, Batch batch) {}
+
   public Feeder(
-      ClusterClient cluster, MadeUpGraph graph, List<String> banks, int night, long transfers) {
+      ClusterClient cluster,
+      MadeUpGraph graph,
+      List<String> banks,
+      int night,
+      long transfers,
+      Columns columns) {
+    this.night = night;
+    this.columns = columns;
     banks.forEach(cluster::site);
     this.cluster = cluster;
     this.graph = graph;
@@ -63,14 +91,28 @@ public final class Feeder {
 
   /** Sends all as fast as the banks take it, and returns how many transfers they own of it. */
   public long load(Reporter reporter) {
-    int transfersABatch = (int) (OWNED_A_BATCH / largestShare());
+    int ownedABatch = columns.equals(Columns.FIVE) ? OWNED_A_BATCH : OWNED_A_WIDE_BATCH;
+    int transfersABatch = (int) (ownedABatch / largestShare());
     int chunksAGroup = Math.max(1, transfersABatch / Dataset.DRAWS_PER_CHUNK);
     int groups = Math.ceilDiv(dataset.chunks(), chunksAGroup);
+    // Groups are made side by side, and each then takes its offsets from the one before.
+    List<CompletableFuture<long[]>> offsets =
+        Stream.generate(CompletableFuture<long[]>::new).limit(groups + 1L).toList();
+    offsets.getFirst().complete(new long[dataset.banks()]);
     Tasks.map(
         Collections.nCopies(BATCHES_IN_FLIGHT * banks.length, new AtomicInteger()),
         next -> {
           for (int group = next.getAndIncrement(); group < groups; group = next.getAndIncrement()) {
-            make(group * chunksAGroup, chunksAGroup, transfersABatch).forEach(Runnable::run);
+            List<Runnable> calls;
+            try {
+              List<Made> made = make(group * chunksAGroup, chunksAGroup, transfersABatch);
+              long[] sent = offsets.get(group).join();
+              calls = place(made, transfersABatch, sent);
+              offsets.get(group + 1).complete(sent);
+            } finally {
+              offsets.get(group + 1).cancel(false);
+            }
+            calls.forEach(Runnable::run);
             reporter.progress(
                 "Fed %,d transfers, %d%%".formatted(owned.sum(), 100L * group / groups));
           }
@@ -95,11 +137,13 @@ public final class Feeder {
     double callsASecond = (double) rate / LIVE_TRANSFERS_A_BATCH * banks.length;
     Queue<Runnable> ready = new ArrayDeque<>();
     AtomicInteger chunk = new AtomicInteger();
+    long[] sent = new long[dataset.banks()];
     for (Duration left = length; left.isPositive(); left = left.minus(REPORTED_SPAN)) {
       Duration span = Collections.min(List.of(left, REPORTED_SPAN));
       // Made beforehand, so that making them is not timed.
       while (ready.size() < callsASecond * span.toSeconds() && chunk.get() < dataset.chunks()) {
-        ready.addAll(make(chunk.getAndIncrement(), 1, LIVE_TRANSFERS_A_BATCH));
+        List<Made> made = make(chunk.getAndIncrement(), 1, LIVE_TRANSFERS_A_BATCH);
+        ready.addAll(place(made, LIVE_TRANSFERS_A_BATCH, sent));
       }
       LocalTime began = LocalTime.now().truncatedTo(ChronoUnit.SECONDS);
       Histogram micros =
@@ -109,15 +153,18 @@ public final class Feeder {
     return owned.sum();
   }
 
-  /** The calls that send some chunks, cut after every {@code transfersABatch} of all banks. */
-  private List<Runnable> make(int firstChunk, int chunks, int transfersABatch) {
-    Batches batches = new Batches(dataset, graph.ids(), banks);
-    List<Runnable> calls = new ArrayList<>();
+  /** The batches of some chunks, cut after every {@code transfersABatch} of all banks. */
+  private List<Made> make(int firstChunk, int chunks, int transfersABatch) {
+    String idPrefix =
+        "N%d-%x-%d-%d-".formatted(night, name.hashCode(), transfersABatch, firstChunk);
+    Batches.Further further =
+        new Batches.Further(columns.day, columns.transactionIds ? idPrefix : null);
+    Batches batches = new Batches(dataset, graph.ids(), banks, further);
+    List<Made> all = new ArrayList<>();
     Runnable cut =
         () -> {
-          String key =
-              name + transfersABatch + "/" + firstChunk + "/" + calls.size() / banks.length;
-          batches.take().forEach(batch -> calls.add(() -> send(key, batch)));
+          String key = name + transfersABatch + "/" + firstChunk + "/" + all.size() / banks.length;
+          batches.take().forEach(batch -> all.add(new Made(key, batch)));
         };
     int[] made = {0};
     for (int chunk = firstChunk; chunk < Math.min(dataset.chunks(), firstChunk + chunks); chunk++) {
@@ -133,11 +180,24 @@ public final class Feeder {
     if (made[0] % transfersABatch != 0) {
       cut.run();
     }
+    return all;
+  }
+
+  /** Gives each batch the offsets after the rows that its bank has been {@code sent}. */
+  private List<Runnable> place(List<Made> made, int transfersABatch, long[] sent) {
+    List<Runnable> calls = new ArrayList<>();
+    for (Made each : made) {
+      long first = sent[each.batch.bank()] + 1;
+      sent[each.batch.bank()] += each.batch.rows();
+      String offsets = name + transfersABatch + " " + first + " " + sent[each.batch.bank()];
+      calls.add(() -> send(each.key, offsets, each.batch));
+    }
     return calls;
   }
 
-  private void send(String key, Batch batch) {
-    Request request = Request.transfers(key, batch.csv()).withTimeout(TIMEOUT);
+  private void send(String key, String offsets, Batch batch) {
+    Request request =
+        Request.transfers(key, batch.csv()).withHeader("Load", offsets).withTimeout(TIMEOUT);
     Reply reply = cluster.site(cluster.banks().get(batch.bank())).send(request, PATIENCE).orFail();
     receipts.get(batch.bank()).add(key, reply.json().path("position").asLong(), batch);
     owned.add(batch.owned());

@@ -1,5 +1,6 @@
 package org.crosscut.lab.generate;
 
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -10,10 +11,32 @@ public final class Batches implements Flow.Sink {
   /**
    * What one bank sees of some transfers.
    *
+   * @param rows with mirrors
    * @param owned the rows that it owns
    * @param cents their sum, if all amounts are whole cents
    */
-  public record Batch(int bank, long owned, long cents, byte[] csv) {}
+  public record Batch(int bank, long rows, long owned, long cents, byte[] csv) {}
+
+  /**
+   * The columns beyond the five.
+   *
+   * @param day every row's booking date
+   * @param idPrefix what each transaction id has before the transfer's number, which counts from 0
+   */
+  public record Further(@Nullable LocalDate day, @Nullable String idPrefix) {
+    public static final Further NONE = new Further(null, null);
+
+    private String header() {
+      return CsvRows.TRANSFER_HEADER.strip()
+          + (day == null ? "" : ",booking_date")
+          + (idPrefix == null ? "\n" : ",transaction_id\n");
+    }
+
+    /** All that follows the amount, up to the transfer's number. */
+    private String text() {
+      return (day == null ? "" : "," + day) + (idPrefix == null ? "" : "," + idPrefix);
+    }
+  }
 
   /** So many transfers' banks are looked up together, since each look-up misses the cache. */
   private static final int WAITING = 256;
@@ -24,19 +47,32 @@ public final class Batches implements Flow.Sink {
   private final boolean mirrors;
   private final String header;
   private final @Nullable CsvRows[] rows;
+  private final String furtherText;
+  private final boolean numbered;
+  private final long[] counts;
   private final long[] owned;
   private final long[] cents;
   private final int[] ends = new int[2 * WAITING];
   private final byte[] bankOfEnd = new byte[2 * WAITING];
   private final double[] amounts = new double[WAITING];
   private int waiting;
+  private long dealt;
 
   /** Each batch is a body for {@code POST /v1/transfers}, with mirrors. */
-  public Batches(Dataset dataset, AccountIds ids, int[] banks) {
-    this(dataset, ids, banks, true, CsvRows.TRANSFER_HEADER);
+  public Batches(Dataset dataset, AccountIds ids, int[] banks, Further further) {
+    this(dataset, ids, banks, true, further.header(), further);
   }
 
-  Batches(Dataset dataset, AccountIds ids, int[] banks, boolean mirrors, String header) {
+  Batches(
+      Dataset dataset,
+      AccountIds ids,
+      int[] banks,
+      boolean mirrors,
+      String header,
+      Further further) {
+    this.furtherText = further.text();
+    this.numbered = further.idPrefix() != null;
+    this.counts = new long[dataset.banks()];
     this.dataset = dataset;
     this.ids = ids;
     this.banks = banks;
@@ -63,20 +99,28 @@ public final class Batches implements Flow.Sink {
     for (int end = 0; end < 2 * waiting; end++) {
       bankOfEnd[end] = bankOf[ends[end]];
     }
-    for (int i = 0; i < waiting; i++) {
+    for (int i = 0; i < waiting; i++, dealt++) {
       int bank = bankOfEnd[2 * i];
       CsvRows owner = rows[bank];
       CsvRows mirror = mirrors ? rows[bankOfEnd[2 * i + 1]] : null;
       if (owner != null) {
-        owner.transfer(dataset, ends[2 * i], ends[2 * i + 1], amounts[i]);
+        write(owner, bank, i);
         owned[bank]++;
         cents[bank] += Math.round(amounts[i] * 100);
       }
       if (mirror != null && mirror != owner) {
-        mirror.transfer(dataset, ends[2 * i], ends[2 * i + 1], amounts[i]);
+        write(mirror, bankOfEnd[2 * i + 1], i);
       }
     }
     waiting = 0;
+  }
+
+  private void write(CsvRows into, int bank, int transfer) {
+    into.transfer(dataset, ends[2 * transfer], ends[2 * transfer + 1], amounts[transfer]);
+    into.text(furtherText);
+    if (numbered) into.number(dealt, 1);
+    into.text("\n");
+    counts[bank]++;
   }
 
   /** Ends each bank's batch, and begins its next. */
@@ -89,13 +133,14 @@ public final class Batches implements Flow.Sink {
 
   private Batch batch(int bank) {
     byte[] csv = Objects.requireNonNull(rows[bank]).toBytes();
-    return new Batch(bank, owned[bank], cents[bank], csv);
+    return new Batch(bank, counts[bank], owned[bank], cents[bank], csv);
   }
 
   private void begin(int bank) {
     CsvRows fresh = new CsvRows(ids);
     fresh.text(header);
     rows[bank] = fresh;
+    counts[bank] = 0;
     owned[bank] = 0;
     cents[bank] = 0;
   }

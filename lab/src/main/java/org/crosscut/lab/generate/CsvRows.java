@@ -19,6 +19,7 @@ final class CsvRows {
     this.ids = ids;
   }
 
+  /** The five fields, with no line end. */
   void transfer(Dataset dataset, int payer, int payee, double amount) {
     account(dataset, payer);
     account(dataset, payee);
@@ -30,7 +31,6 @@ final class CsvRows {
     } else {
       text(new BigDecimal(amount, SIX_DIGITS).toPlainString());
     }
-    text("\n");
   }
 
   /** Two fields, each followed by a comma. */

@@ -70,7 +70,8 @@ public final class DatasetFiles {
 
   private static List<byte[]> rows(
       Dataset dataset, int chunk, int[] banks, boolean mirrors, String header) {
-    Batches batches = new Batches(dataset, AccountIds.NUMBERS, banks, mirrors, header);
+    Batches batches =
+        new Batches(dataset, AccountIds.NUMBERS, banks, mirrors, header, Batches.Further.NONE);
     dataset.transfers(chunk, batches);
     return batches.take().stream().map(Batches.Batch::csv).toList();
   }
