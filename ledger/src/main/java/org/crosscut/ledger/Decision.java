@@ -21,6 +21,9 @@ sealed class Decision permits ById, ByContent {
   /** How many copies of each row to add. */
   final int[] adds;
 
+  /** Their sum, which may be far above the number of rows. */
+  long copiesInAll;
+
   int owned;
   int mirrored;
   int outside;
@@ -85,6 +88,7 @@ sealed class Decision permits ById, ByContent {
 
   final void add(Transfer transfer, int copies) {
     adds[transfer.index] = copies;
+    copiesInAll += copies;
     switch (transfer.role) {
       case OWNED -> owned += copies;
       case MIRROR -> mirrored += copies;

@@ -24,6 +24,9 @@ final class LedgerState implements AutoCloseable {
   /** A key takes more heap than a row, and they come far more slowly. */
   private static final int ROWS_A_KEY = 8;
 
+  /** A second of the apply thread. A file's batches that are sent in order stay far below it. */
+  private static final long MOST_COPIES = 16_000_000;
+
   final Books books;
   final Peers peers;
   final KeyTable keys;
@@ -45,6 +48,7 @@ final class LedgerState implements AutoCloseable {
   void age(long position, Stamp stamp) {
     books.age(position, stamp);
     keys.forgetOld();
+    if (loads.isFull()) loads.forgetStreamsUpTo(books.ages().olderThan(KeyTable.KEPT_MILLIS));
     names.keepWithinLimit(stamp);
   }
 
@@ -77,6 +81,11 @@ final class LedgerState implements AutoCloseable {
         decision = begin(batch, false);
         decision.find();
         decision.decideNext(batch.count());
+        if (decision.copiesInAll > MOST_COPIES) {
+          throw new Refused(
+              Refusal.of(
+                  Refusal.BAD_BATCH, "its copies are too far ahead; send the earlier first"));
+        }
       } catch (Refused refused) {
         return new Verdict.Unsaved(refused.refusal());
       }
@@ -118,6 +127,12 @@ final class LedgerState implements AutoCloseable {
     if (file == null
         && sources.get(batch.sender().source()).position() != batch.sender().profileAt()) {
       throw new Refused(Refusal.of(Refusal.STALE_PROFILE, "the source's profile has just changed"));
+    }
+    if (batch.part() != null && !loads.hasRoomFor(batch.part())) {
+      throw new Refused(
+          Refusal.of(
+              Refusal.BAD_BATCH,
+              "the bank knows too many streams and gaps in them; go on with one, without a gap"));
     }
     if (!currency.isEmpty() && !batch.currency().isEmpty() && !currency.equals(batch.currency())) {
       throw new Refused(

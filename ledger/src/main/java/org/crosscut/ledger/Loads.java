@@ -25,6 +25,11 @@ final class Loads {
   /** Forgetting a file doubles nothing. At worst, running it again needs --resume. */
   private static final int MOST_FILES = 1000;
 
+  /** About 20 MB of heap, in units of one range of offsets. It is 100,000 streams with no gaps. */
+  private static final long MOST_WEIGHT = 200_000;
+
+  private static final int NOTE_CHARS_A_RANGE = 100;
+
   /** What a file with no ids has added to one day, and whether on top of equal rows. */
   record Share(long rows, boolean again) {
     static final Share NONE = new Share(0, false);
@@ -38,6 +43,8 @@ final class Loads {
 
   private final Map<String, Load> streams = new LinkedHashMap<>();
   private final SequencedMap<String, File> files = new LinkedHashMap<>();
+  private long weight;
+  private long forgottenUpTo;
   private String basis = "0";
 
   /** The id of the file that was saved from last, and the basis on which it began. */
@@ -57,7 +64,23 @@ final class Loads {
   }
 
   void addStream(Load stream) {
-    streams.put(stream.id(), stream);
+    weight += weight(stream) - weight(streams.put(stream.id(), stream));
+  }
+
+  private static long weight(@Nullable Load stream) {
+    return stream == null
+        ? 0
+        : 1L + stream.saved().size() + stream.note().length() / NOTE_CHARS_A_RANGE;
+  }
+
+  boolean isFull() {
+    return weight >= MOST_WEIGHT;
+  }
+
+  /** Offsets that adjoin saved ones always fit. */
+  boolean hasRoomFor(Load.Part part) {
+    Load stream = streams.get(part.id());
+    return !isFull() || (stream != null && weight(stream.with(part.rows(), 0)) <= weight(stream));
   }
 
   void add(Load.Part part, long position, Stamp stamp) {
@@ -67,7 +90,11 @@ final class Loads {
 
   /** Forgets the streams that have had no batch since. */
   void forgetStreamsUpTo(long position) {
-    streams.values().removeIf(stream -> stream.position() <= position);
+    if (position > forgottenUpTo) {
+      forgottenUpTo = position;
+      streams.values().removeIf(stream -> stream.position() <= position);
+      weight = streams.values().stream().mapToLong(Loads::weight).sum();
+    }
   }
 
   /** Whether no other file has been saved from since this one's sender began to check it. */

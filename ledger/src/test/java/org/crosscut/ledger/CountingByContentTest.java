@@ -73,6 +73,7 @@ class CountingByContentTest {
   void copiesMayComeTwiceAndInAnyOrder() {
     bank.postFile("f", day("2,3,"));
     bank.postFile("f", day("2,1,", "2,2,", "2,3,"));
+    assertThrows(Refused.class, () -> bank.postFile("f", day("2,999999999,", "3,999999999,")));
     assertEquals(Map.of("x>a:y", 6f), bank.graph());
   }
 

@@ -98,6 +98,21 @@ class StreamsTest {
   }
 
   @Test
+  void tooManyStreamsAreRefusedUntilSomeHaveRestedForAWeek() {
+    Carryover old = bank.ledger.carryOver();
+    submit("first", part(1, 1), "a,x,a,y,1");
+    for (int id = 0; id < 100_000; id++) {
+      old.stream(new Load("s" + id, "", 0, 1, List.of(new Rows(1, 1))));
+    }
+    assertThrows(Refused.class, () -> submit("gap", part(3, 3), "a,x,a,y,1"));
+    bank.passDays(5, 0);
+    assertEquals(1, submit("next", part(2, 2), "a,x,a,y,1").owned());
+    bank.passDays(5, 0);
+    assertEquals(1, submit("gap", part(4, 4), "a,x,a,y,1").owned());
+    assertEquals(1, bank.ledger.holdings().loads().size());
+  }
+
+  @Test
   void aBatchMustFillItsPlace() {
     assertThrows(BadBatch.class, () -> submit("key", part(1, 2), "a,x,a,y,1"));
   }
