@@ -36,24 +36,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="CrosscutTokensRefused"}', value: 1}
 
-  - name: a trouble is critical, but short memory only warns until it is exhausted
+  - name: a trouble is critical
     interval: 1m
     input_series:
       - {series: 'up{job="crosscut", site="north"}', values: 1x10}
       - {series: 'crosscut_trouble{instance="n1", kind="disk"}', values: 1x10}
       - {series: 'crosscut_trouble{instance="n1", kind="version"}', values: 0+0x10}
-      - {series: 'crosscut_trouble{instance="n2", kind="memory"}', values: 1x10}
-      - {series: 'crosscut_ledger_heap_bytes{instance="n2"}', values: 85x10}
-      - {series: 'crosscut_ledger_heap_limit_bytes{instance="n2"}', values: 100x10}
-      - {series: 'crosscut_ledger_heap_bytes{instance="n3"}', values: 100x10}
-      - {series: 'crosscut_ledger_heap_limit_bytes{instance="n3"}', values: 100x10}
     promql_expr_test:
       - expr: count by (instance, severity) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples:
           - {labels: '{instance="n1", severity="critical"}', value: 1}
-          - {labels: '{instance="n2", severity="warning"}', value: 1}
-          - {labels: '{instance="n3", severity="critical"}', value: 1}
 
   - name: a certificate warns 30 days ahead
     interval: 1m

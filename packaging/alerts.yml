@@ -47,23 +47,11 @@ groups:
         annotations:
           summary: "No voter of {{ $labels.site }} answers. It takes no transfers, and all rounds are refused."
       - alert: CrosscutTrouble
-        expr: crosscut_trouble{kind!="memory"} == 1
+        expr: crosscut_trouble == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $labels.kind }} trouble. 'crosscut status' says what."
-      - alert: CrosscutMemoryShort
-        expr: crosscut_trouble{kind="memory"} == 1
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} is running out of memory for account ids. Give the voters more."
-      - alert: CrosscutMemoryExhausted
-        expr: crosscut_ledger_heap_bytes >= crosscut_ledger_heap_limit_bytes
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.instance }} has no memory for more account ids, so ingest is refused."
       - alert: CrosscutCertificateExpiring
         expr: min by (site, holder) (crosscut_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

@@ -26,7 +26,8 @@ final class PolicyFlags {
   @Option(
       names = "--window-days",
       paramLabel = "N",
-      description = "Transfers leave the graph and the disk after N days. Default: 0, never.")
+      description =
+          "Transfers leave the graph N days after their booking day, or else their loading. Default: 0, never.")
   private @Nullable Integer windowDays;
 
   @Option(

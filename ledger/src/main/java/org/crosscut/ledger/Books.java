@@ -37,6 +37,9 @@ public final class Books implements AutoCloseable {
   /** The heap holds about as many bytes of the newest ids' hashes as of a few memtables. */
   private static final int RECENT_IDS_A_ROW = 4;
 
+  /** But one table of them takes at most a thirty-second of a small heap. */
+  private static final int HEAP_BYTES_A_RECENT_ID = 512;
+
   /**
    * Where the clocks and the window of converted data stood.
    *
@@ -63,7 +66,11 @@ public final class Books implements AutoCloseable {
 
   public Books(List<String> banks, int bank, Scratch scratch, int memtableRows) {
     members = new Members(banks, bank);
-    dictionary = new Dictionary(scratch, RECENT_IDS_A_ROW * memtableRows);
+    long affordableIds =
+        Long.highestOneBit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_RECENT_ID);
+    dictionary =
+        new Dictionary(
+            scratch, (int) Math.min(RECENT_IDS_A_ROW * (long) memtableRows, affordableIds));
     pairs = new PairStore(scratch, memtableRows);
   }
 

@@ -203,12 +203,13 @@ final class Replica implements AutoCloseable {
     Disk.deleteTree(checkpoint);
   }
 
-  /** The scratch folder's size once compaction has finished and a checkpoint has been taken. */
+  /** The scratch folder's size once a checkpoint has been taken and compaction has finished. */
   long compactedBytes() throws IOException {
+    // A checkpoint writes the newest keys, which may start a merge.
+    Disk.deleteTree(checkpoint());
     while (!ledger.compact()) {
       LockSupport.parkNanos(1_000_000);
     }
-    Disk.deleteTree(checkpoint());
     return Disk.bytesUnder(folder);
   }
 

@@ -41,18 +41,28 @@ public record Manifest(
   /**
    * One bank's snapshot.
    *
-   * @param transfers the rows that the bank owns, from the window's start up to the position
+   * @param transfers the rows that the bank owns, within the window and up to the position
    * @param amount their sum: exact at that bank, rounded elsewhere
-   * @param windowStart the first position still in the graph, if the bank keeps a window or an
-   *     earlier one has erased transfers
+   * @param windowStart the first position whose undated rows are still in the graph, if the bank
+   *     keeps a window or an earlier one has erased transfers
+   * @param windowFirstDay the first booking day in the graph, as 2026-01-31, if a window sets one
    */
-  public record Cut(long position, long transfers, BigDecimal amount, @Nullable Long windowStart) {
+  public record Cut(
+      long position,
+      long transfers,
+      BigDecimal amount,
+      @Nullable Long windowStart,
+      @Nullable String windowFirstDay) {
     /** The cut as it may leave its bank. */
     public Cut rounded() {
       double size = LogScale.SUMS.round(amount.abs().doubleValue());
       BigDecimal coarse = new BigDecimal(size * amount.signum(), new MathContext(6));
       return new Cut(
-          position, transfers, coarse.setScale(Math.max(coarse.scale(), 0)), windowStart);
+          position,
+          transfers,
+          coarse.setScale(Math.max(coarse.scale(), 0)),
+          windowStart,
+          windowFirstDay);
     }
   }
 

@@ -28,9 +28,16 @@ public final class BankNode {
   /** A share needs about ten times its stored pairs. */
   private static final int HEAP_OVER_COPY = 12;
 
+  /** A round keeps sets of banks in the bits of a long. The ledger would take 256. */
+  private static final int MOST_BANKS = Long.SIZE;
+
+  /** The log's cache, the server, and the newest rows, names and ids must fit at any size. */
+  private static final long TOO_SMALL_HEAP_BYTES = 88 << 20;
+
   private BankNode() {}
 
   public static Node start(NodeConfig config) throws IOException {
+    checkLimits(config);
     Node node = new Node(config);
     var local = new AtomicReference<@Nullable VoterService>();
     LedgerCopy copy = new LedgerCopy(Runtime.getRuntime().maxMemory() / HEAP_OVER_COPY);
@@ -103,5 +110,18 @@ public final class BankNode {
     if (!node.expectsLargeRounds()) return 0;
     // A lone voter has no follower for which to keep the log's entries.
     return Heap.initialBytes() / (node.config().voters().size() > 1 ? 1 : 2);
+  }
+
+  private static void checkLimits(NodeConfig config) throws IOException {
+    if (config.banks().size() > MOST_BANKS) {
+      throw new IllegalArgumentException(
+          "at most " + MOST_BANKS + " banks, got " + config.banks().size());
+    }
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (config.self().voter() && heapBytes <= TOO_SMALL_HEAP_BYTES) {
+      throw new IOException(
+          "%s cannot take batches in a heap of %d MiB. Start it with -Xmx256m or more"
+              .formatted(config.name(), heapBytes >> 20));
+    }
   }
 }

@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Accounts;
+import org.crosscut.ledger.Bins;
 import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
@@ -147,6 +149,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   @Override
   public void verify(Path file) throws IOException {
     if (!OldData.verifies(file)) Scratch.verify(file);
+  }
+
+  @Override
+  public boolean checksAsItReads(Path file) {
+    return Scratch.isCheckedAsRead(file);
   }
 
   @Override
@@ -331,8 +338,12 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         config.policy().window() == null && snapshot.windowStart() == 0
             ? null
             : snapshot.windowStart();
+    String firstDay =
+        snapshot.firstDay() == Bins.UNDATED
+            ? null
+            : LocalDate.ofEpochDay(snapshot.firstDay()).toString();
     return new Manifest.Cut(
-        snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart);
+        snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart, firstDay);
   }
 
   /** The last clustering's, unless this voter lacks any of them. */

@@ -2,7 +2,6 @@ package org.crosscut.lab.guarantees;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,7 +19,6 @@ import java.util.regex.Pattern;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.http.ClusterFile;
-import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
@@ -79,24 +77,17 @@ class SmallHeapTest {
 
   @Test
   @Order(2)
-  void newAccountsAreRefusedAfterAnAlertAndTheVoterStartsAgain() throws IOException {
-    int alertedBatches = 0;
-    Reply reply;
-    for (int batch = 1; (reply = bank.ask(VOTER, uuids(batch, 20_000))).succeeded(); batch++) {
-      alertedBatches += bank.status(VOTER).orElseThrow().healthy() ? 0 : 1;
+  void idsThatWouldFillTheHeapAreTakenAndTheVoterStartsAgain() throws IOException {
+    // These four million take 230 MB.
+    for (int batch = 1; batch <= 100; batch++) {
+      bank.ask(VOTER, uuids(batch, 20_000)).orFail();
     }
-    assertEquals(503, reply.status());
-    assertTrue(reply.detail().contains("memory is exhausted"), reply.detail());
-    assertTrue(alertedBatches >= 5, "alerted for only " + alertedBatches + " batches");
-    bank.ask(VOTER, Request.transfers("known ids", uuidRows(1, 20_000))).orFail();
-    assertEquals(503, bank.ask(VOTER, Request.transfers("one more", uuidRows(1, 20_001))).status());
-
     scene.cluster().kill(VOTER);
     scene.cluster().start(VOTER, Reporter.SILENT);
+    bank.ask(VOTER, Request.transfers("known ids", uuidRows(1, 20_000))).orFail();
     NodeStatus status = bank.status(VOTER).orElseThrow();
     assertTrue(status.ready());
-    assertFalse(status.healthy());
-    assertEquals("memory", status.troubles().getFirst().kind());
+    assertEquals(List.of(), status.troubles());
   }
 
   @Test
@@ -122,14 +113,12 @@ class SmallHeapTest {
 
   @Test
   @Order(4)
-  void aVoterStartedWithTooLittleHeapSaysWhatItNeedsAndThatIsEnough() {
+  void theLeastHeapServesThemAll() throws IOException {
     scene.cluster().kill(VOTER);
-    Failure end = assertThrows(Failure.class, () -> startWith("-Xmx96m"));
-    Matcher advice =
-        Pattern.compile("heap of 96 MiB.*(-Xmx\\d+m)").matcher(String.valueOf(end.getMessage()));
-    assertTrue(advice.find(), end.getMessage());
-
-    startWith(advice.group(1));
+    startWith("-Xmx96m");
+    for (int batch = 90; batch <= 110; batch++) {
+      bank.ask(VOTER, Request.transfers("again " + batch, uuidRows(batch, 20_000))).orFail();
+    }
     assertEquals(List.of(), bank.status(VOTER).orElseThrow().troubles());
   }
 

@@ -5,6 +5,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -112,12 +113,22 @@ public final class Scratch {
    * @throws FormatException if it is damaged
    */
   public static void verify(Path file) throws IOException {
-    String name = file.getFileName().toString();
-    switch (name.substring(name.lastIndexOf('.') + 1)) {
+    switch (extension(file)) {
       case Segment.EXTENSION, PageFile.EXTENSION, HashFile.EXTENSION -> BlockFile.verify(file);
       case NameFile.EXTENSION -> NameFile.verify(file);
       default -> Envelope.check("the file", Files.readAllBytes(file));
     }
+  }
+
+  /** Whether every read of this file goes through {@link #checked}, or else fails a restore. */
+  public static boolean isCheckedAsRead(Path file) {
+    return Set.of(Segment.EXTENSION, PageFile.EXTENSION, HashFile.EXTENSION, NameFile.EXTENSION)
+        .contains(extension(file));
+  }
+
+  private static String extension(Path file) {
+    String name = file.getFileName().toString();
+    return name.substring(name.lastIndexOf('.') + 1);
   }
 
   /** Links a file into a checkpoint and returns its name there. */

@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import static java.util.Comparator.comparingLong;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -36,6 +38,9 @@ final class Checkpoints {
   /** A sync has failed, perhaps of a file that the machine still has. No later one writes it. */
   private boolean syncFailed;
 
+  private boolean loaded;
+  private final List<Checkpoint.Part> unchecked = new ArrayList<>();
+
   Checkpoints(Path voterFolder) throws IOException {
     folder = Disk.createFolder(voterFolder.resolve("checkpoints"));
     draft = folder.resolve("draft");
@@ -64,9 +69,17 @@ final class Checkpoints {
     return folderOf(checkpoint).resolve("files").resolve(part.path());
   }
 
-  /** Finds the newest checkpoint, and checks its every byte. If this throws, there is no latest. */
-  void load() throws IOException {
+  /**
+   * Finds the newest checkpoint, and checks it. If this throws, there is no latest.
+   *
+   * <p>A process's first load reads only about {@code quickBytes}, smallest files first. Of the
+   * rest it leaves those to the {@link Scrub} that the machine checks as it reads them. A later
+   * load may be due to damage, so it reads every byte.
+   */
+  void load(Machine machine, long quickBytes) throws IOException {
     latest = null;
+    long leftBytes = loaded ? Long.MAX_VALUE : quickBytes;
+    loaded = true;
     List<Path> found =
         Disk.list(folder).stream()
             .filter(child -> String.valueOf(child.getFileName()).matches("\\d{19}"))
@@ -75,14 +88,28 @@ final class Checkpoints {
     Path manifest = found.getLast().resolve("manifest");
     Checkpoint checkpoint =
         UnsupportedFormat.at(manifest, () -> Checkpoint.decode(Files.readAllBytes(manifest)));
+    List<Checkpoint.Part> checked = new ArrayList<>();
+    for (Checkpoint.Part part :
+        checkpoint.parts().stream().sorted(comparingLong(Checkpoint.Part::bytes)).toList()) {
+      Path file = fileOf(checkpoint, part);
+      leftBytes -= part.bytes();
+      boolean waits =
+          leftBytes < 0 && machine.checksAsItReads(file) && file.toFile().length() == part.bytes();
+      (waits ? unchecked : checked).add(part);
+    }
     Optional<Checkpoint.Part> damaged =
-        checkpoint.parts().parallelStream()
+        checked.parallelStream()
             .filter(part -> !ContentName.matches(fileOf(checkpoint, part), part.contentName()))
             .findFirst();
     if (damaged.isPresent()) {
       throw new IOException(fileOf(checkpoint, damaged.get()) + " is missing or damaged");
     }
     latest = checkpoint;
+  }
+
+  /** What the first load did not read. */
+  List<Checkpoint.Part> unchecked() {
+    return unchecked;
   }
 
   /** Gives the latest checkpoint to the machine. If this throws, there is no latest. */

@@ -39,6 +39,14 @@ public interface Machine {
   default void verify(Path file) throws IOException {}
 
   /**
+   * Whether every use of this file of a checkpoint would notice damage to it, and report that. A
+   * start then need not wait until it has been read through.
+   */
+  default boolean checksAsItReads(Path file) {
+    return false;
+  }
+
+  /**
    * Replaces all state by a checkpoint's, or by the empty state for null. This comes first, and may
    * come again at any time. Until then the machine must leave its files from an earlier process
    * alone, since the log may find them to be the last. The folder is deleted later, so hard-link

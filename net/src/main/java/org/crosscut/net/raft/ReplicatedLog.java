@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
@@ -170,14 +169,6 @@ public final class ReplicatedLog implements AutoCloseable {
   /** What is wrong with a folder that is {@link FolderUse#OPTIONAL}. */
   public Optional<String> optionalFolderTrouble() {
     return voter.disk().optionalTrouble();
-  }
-
-  /**
-   * Makes {@link #append} fail, here and for others while this voter leads, given a reason against
-   * the entry.
-   */
-  public void refuseDataWhile(Function<byte[], Optional<String>> reason) {
-    requests.refuseDataWhile(reason);
   }
 
   /**

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.crosscut.base.Unavailable;
@@ -39,7 +38,6 @@ final class Requests {
   private final LogConfig config;
   private final Voter voter;
   private final Forwarder forwarder;
-  private volatile Function<byte[], Optional<String>> dataRefusal = _ -> Optional.empty();
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
@@ -47,10 +45,6 @@ final class Requests {
     this.config = config;
     this.voter = voter;
     forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
-  }
-
-  void refuseDataWhile(Function<byte[], Optional<String>> reason) {
-    dataRefusal = reason;
   }
 
   /** The result fails only with {@link Unavailable}, and never completes on a thread of Ratis's. */
@@ -149,13 +143,6 @@ final class Requests {
           case BARRIER -> true;
         };
     if (!room) throw new Unavailable("the disk of " + config.self() + " is nearly full");
-    if (kind == Kind.DATA) {
-      dataRefusal
-          .apply(body)
-          .ifPresent(reason -> {
-            throw new Unavailable(reason);
-          });
-    }
   }
 
   /** Gives a request up once its leader is gone. A paused one would keep the connection open. */

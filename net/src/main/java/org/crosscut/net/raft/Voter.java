@@ -91,9 +91,7 @@ final class Voter implements AutoCloseable {
     this.folder = folder;
     checkpoints = new Checkpoints(config.folder());
     custody = new Custody(machine, checkpoints, folder);
-    copy =
-        new CheckpointCopy(
-            config, peers, checkpoints, file -> fail(new IOException(file + " is damaged")));
+    copy = new CheckpointCopy(config, peers, checkpoints, this::failOnDamageTo);
     compactor = new Compactor(config, machine, checkpoints, copy);
     surveyor = new Surveyor(config, peers, this::report);
     disk = new DiskWatch(config);
@@ -133,6 +131,8 @@ final class Voter implements AutoCloseable {
     spawn("folder-probe", () -> repeat(FolderProbes.EVERY, disk.folders()::probeNext));
     spawn("optional-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk.optionalFolders()::probeNext));
     spawn("loan", () -> repeat(CheckpointCopy.RENEW_EVERY, copy::renewLoan));
+    Scrub scrub = new Scrub(checkpoints, this::failOnDamageTo);
+    spawn("scrub", () -> repeat(Scrub.STEP_EVERY, () -> scrubWhileServing(scrub)));
     spawn("vacancy", () -> repeat(Vacancy.ASK_EVERY, vacancy::ask));
     spawn("disk-watch", () -> repeat(DiskWatch.LOOK_EVERY, this::watchDisk));
   }
@@ -187,6 +187,15 @@ final class Voter implements AutoCloseable {
   void fail(Throwable cause) {
     Replica current = replica;
     if (current != null) current.fail(cause);
+  }
+
+  private void failOnDamageTo(Path file) {
+    fail(new IOException(file + " is damaged"));
+  }
+
+  /** Only a replica can act on damage. */
+  private void scrubWhileServing(Scrub scrub) {
+    if (replica != null) scrub.step();
   }
 
   void reportDamage(Throwable cause) {
@@ -269,7 +278,7 @@ final class Voter implements AutoCloseable {
       surveyor.begin();
     }
     folder.mark().mendLog();
-    String damage = damageIn(checkpoints::load);
+    String damage = damageIn(() -> checkpoints.load(machine, config.checkpointBytes()));
     LogFiles files = inspectLog();
     files.checkFormats(machine, checkpoints.position().getIndex());
     if (custody.holdsMoreThan(files.history()) && custody.save()) {

@@ -21,7 +21,8 @@
  *       fault. {@code ElectionPace} allows for slow votes, and {@code Backlog} bounds what a slow
  *       follower holds.
  *   <li>Compaction: {@code Compactor} decides when. {@code Checkpoint} is a manifest, {@code
- *       Checkpoints} their folder, and {@code CheckpointCopy} brings one to a lagging voter.
+ *       Checkpoints} their folder, and {@code CheckpointCopy} brings one to a lagging voter. The
+ *       {@code Scrub} looks for rot in the latest.
  * </ul>
  */
 package org.crosscut.net.raft;

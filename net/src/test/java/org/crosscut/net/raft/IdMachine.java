@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -92,9 +93,13 @@ final class IdMachine implements Machine {
     if (doomed != null) Disk.deleteTree(doomed);
     if (!hasBallast()) return;
     if (!Files.exists(ballast)) {
-      Files.write(ballast, TestNetwork.randomBytes(2 * FileCopy.PIECE_BYTES + 1, 1));
+      Files.write(ballast, ballastBytes());
     }
     Files.createLink(Files.createDirectory(folder.resolve("sub")).resolve("ballast"), ballast);
+  }
+
+  private static byte[] ballastBytes() {
+    return TestNetwork.randomBytes(2 * FileCopy.PIECE_BYTES + 1, 1);
   }
 
   @Override
@@ -103,6 +108,15 @@ final class IdMachine implements Machine {
         && !Files.readAllLines(file).stream().allMatch(line -> line.matches("-?\\d+"))) {
       throw new FormatException("not a list of ids");
     }
+    if (file.endsWith("ballast") && !Arrays.equals(ballastBytes(), Files.readAllBytes(file))) {
+      throw new FormatException("not the ballast");
+    }
+  }
+
+  /** It never reads its ballast. */
+  @Override
+  public boolean checksAsItReads(Path file) {
+    return file.endsWith("ballast");
   }
 
   @Override

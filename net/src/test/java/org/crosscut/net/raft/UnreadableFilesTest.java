@@ -8,7 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.raft.TestSite.Node;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,37 @@ class UnreadableFilesTest {
           () -> Files.exists(deleted) && Files.exists(checkpoint.resolve("manifest")));
       node.stop();
       site.startAll().assertNothingLost();
+    }
+  }
+
+  /** A site's only voter would refuse to start if it had read the file. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aStartLeavesALargeFileToTheScrubWhichFindsItsDamage(int voters) throws IOException {
+    UnaryOperator<LogConfig> small = config -> config.withCheckpoints(1 << 16, Duration.ofDays(1));
+    try (TestSite site = new TestSite(folder, voters, small).startAll()) {
+      Node node = site.nodes.getFirst();
+      node.log().append(IdMachine.entry(-1, 8)).join();
+      for (Node each : site.nodes) {
+        await("it has the entry", () -> each.machine.ids().contains(-1L));
+        each.compact();
+      }
+      node.stop();
+      Path ballast = node.checkpoints().getFirst().resolve("files/sub/ballast");
+      String sound = ContentName.of(ballast);
+      TestSite.flipByte(ballast, 1000);
+
+      node.start();
+
+      if (voters == 1) {
+        await("it stops and says why", () -> node.log().status().contains("damaged"));
+      } else {
+        await(
+            "it has a sound copy",
+            () ->
+                node.checkpoints().stream()
+                    .anyMatch(one -> ContentName.matches(one.resolve("files/sub/ballast"), sound)));
+      }
     }
   }
 

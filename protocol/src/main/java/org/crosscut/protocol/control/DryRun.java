@@ -197,7 +197,7 @@ public final class DryRun {
           BankEvent.class,
           (before, event) -> before.apply(event, BANKS.getFirst()),
           new Participant.Result(
-              new Manifest.Cut(0, 1, BigDecimal.TEN, null), new Stored(null, FILE, null)));
+              new Manifest.Cut(0, 1, BigDecimal.TEN, null, null), new Stored(null, FILE, null)));
     }
 
     @Override

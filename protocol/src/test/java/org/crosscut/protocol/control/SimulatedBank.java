@@ -115,7 +115,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
     private void conclude(String labels) {
       send(world.hub.site, "sums", labels);
-      Manifest.Cut exact = new Manifest.Cut(cut(), cut(), AMOUNT, null);
+      Manifest.Cut exact = new Manifest.Cut(cut(), cut(), AMOUNT, null, null);
       Stored files = new Stored(null, labelsFor(labels), null);
       files.names().forEach(stored::add);
       work = new Work.Done<>(new Participant.Result(exact, files));
