@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -14,12 +15,16 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.PeerTotals;
 import org.crosscut.ledger.Preview;
 import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.ledger.Stamp;
 import org.crosscut.ledger.Terms;
 
 /** Real ledgers of the banks "a" and "b", with no log and no network. */
@@ -49,6 +54,36 @@ final class LocalBanks implements AutoCloseable {
   /** As a feed would. */
   Receipt post(int bank, String key, String csv) {
     return banks.get(bank).intake.submit(key, csv.getBytes(UTF_8), Terms.NONE);
+  }
+
+  Ledger ledger(int bank) {
+    return banks.get(bank).ledger;
+  }
+
+  Receipt post(int bank, String key, String csv, Map<String, String> headers) {
+    return banks.get(bank).intake.submit(key, csv.getBytes(UTF_8), Terms.of(headers));
+  }
+
+  /** What a round would read: the sum of each owned pair, by "payer,bank,payee". */
+  Map<String, BigDecimal> pairs(int bank) {
+    One one = banks.get(bank);
+    long round = ++one.position;
+    Stamp now = one.ledger.stamp();
+    one.ledger.cut(round, round, now, 0, one.ledger.clocks(now.dateMillis()));
+    Snapshot snapshot = one.ledger.snapshot(round);
+    Accounts accounts = snapshot.accounts();
+    Map<String, BigDecimal> sums = new HashMap<>();
+    for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
+      for (Shards.Total pair : Shards.paidBy(snapshot.shard(shard), _ -> true)) {
+        String payer = new String(accounts.name(pair.account()), UTF_8);
+        String payee = new String(accounts.name(pair.other()), UTF_8);
+        sums.put(
+            String.join(",", payer, NAMES.get(accounts.bank(pair.other())), payee),
+            pair.sum().amount().stripTrailingZeros());
+      }
+    }
+    one.ledger.release(round);
+    return sums;
   }
 
   List<PeerTotals> totals(int bank) {

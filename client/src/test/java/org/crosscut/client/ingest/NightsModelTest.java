@@ -1,0 +1,83 @@
+package org.crosscut.client.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.crosscut.base.files.Disk;
+import org.crosscut.client.ingest.Payments.Naming;
+import org.crosscut.client.ingest.Payments.Reach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Sends true payments night after night, as files, batches and streams, with corrections, change
+ * events, kills, races and restores. After each step the banks hold exactly the truth, or the step
+ * was refused and saved nothing. {@code -Dseeds=N} tells more stories.
+ */
+class NightsModelTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 1);
+
+  @TempDir Path folder;
+
+  private final Map<String, Story.Tally> tallies = new TreeMap<>();
+
+  @Test
+  void banksHoldExactlyTheTruthOrNothingWasSaved() {
+    List<Executable> stories = new ArrayList<>();
+    for (int each = 0; each < SEEDS; each++) {
+      int seed = each;
+      for (Naming naming : Naming.values()) {
+        for (Reach reach : Reach.values()) {
+          String habit = naming + " " + reach;
+          boolean large = seed % 10 == 0 && (seed / 10 + naming.ordinal()) % 4 == reach.ordinal();
+          stories.add(() -> tell(habit, naming, large, seed, story -> story.files(reach)));
+        }
+        if (naming != Naming.IDS_CORRECTED) {
+          stories.add(() -> tell(naming + " batches", naming, false, seed, Story::batches));
+          stories.add(() -> tell(naming + " stream", naming, false, seed, Story::stream));
+        }
+      }
+    }
+    assertAll(stories);
+
+    tallies.forEach((habit, tally) -> System.out.printf("%-24s %s%n", habit, tally));
+    tallies.forEach((habit, tally) -> {
+      boolean mayDoubt = habit.matches("(PLAIN|DAYS|IDS_CORRECTED) [A-Z]+");
+      if (!mayDoubt || habit.matches("(PLAIN|DAYS) GROWING")) assertEquals(0, tally.refused, habit);
+      if (!habit.matches("PLAIN (ROLLING|BOUNDARY)")) assertEquals(0, tally.stuck, habit);
+    });
+  }
+
+  private interface Plot {
+    void tell(Story story) throws IOException;
+  }
+
+  private void tell(String habit, Naming naming, boolean large, int seed, Plot plot)
+      throws IOException {
+    Story story =
+        new Story(
+            naming,
+            large,
+            new SplittableRandom(1000L * seed + habit.hashCode()),
+            tallies.computeIfAbsent(habit, _ -> new Story.Tally()));
+    story.folder = Files.createTempDirectory(folder, "story");
+    story.start();
+    try {
+      plot.tell(story);
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError(habit + ", seed " + seed + ":" + story.steps + ": " + e, e);
+    } finally {
+      story.stop();
+      Disk.deleteTree(story.folder);
+    }
+  }
+}
