@@ -52,3 +52,25 @@ These are three graphs like the test's, after 5,000 payments between new account
 Weak groups overlap, so the hub cannot tell one that holds a new ring from another sample's view of the old accounts. No rule that found all new rings kept nine in ten steady. And after 1,500 payments spread evenly over the 4,000 accounts,
 one candidate of about 900 was untouched, so the lists' figures were the same as today's. The price would have been a round trip on most nights, a new format for the checksums, and telling the hub the rows of dormant candidates every night.
 Not tried: searching again without the dormant candidates' members.
+
+## Ids were only as lasting as the list
+
+A round compared its candidates with the last round's alone. So one round that listed none, such as one weighted by count, gave every ring a new id in the next: 0 of the first ten kept theirs.
+Two more faults had the same cause, that a ring off the list was known nowhere. The page of a merged ring showed its heir's past and "0 left", and two rings that merged and parted again came back with one new id.
+
+| Where to remember | Verdict |
+|---|---|
+| Compare with the last round that had the same settings | Mends only that symptom. A ring that leaks for a week, or falls off the foot of the list, is still renamed. |
+| Search all kept clusterings | Lasts for `--keep` rounds, which is a rule of retention and may be 1, and reads seven tables a round |
+| At the hub alone | It knows no accounts, so it cannot tell that a ring is back |
+| The outcome names the unlisted rings, and each label table carries their members (kept) | Both are stored at every bank, so a hub needs only the last outcome |
+
+A bank writes its table before it hears the outcome, so it cannot know which rings will be unlisted. It stores the members of all that the *last* outcome knew, and the next round drops those that are no longer needed.
+It stores hashes, so that no account id outlasts the kept clusterings. They also find a ring whose accounts had left the graph meanwhile. A bank that lost a table says which rings it has forgotten; otherwise its members would count as having left and joined.
+
+Matches went by the largest overlap. With old listings in the running that is wrong: after a merge, each part overlaps the heir as much as its own old self. They now go by the share of the union.
+
+Weak candidates drop out every night, so a memory that forgets the oldest first would lose a strong ring within a few nights, and one that goes by rank alone would fill up with stale ones. It goes by their product.
+In `SuccessionTest`, ten strong rings that are listed on a quarter of 60 nights keep their ids beside 400 new weak ones a night.
+
+**Cluster ids** are left as they are. They must be 0 to k − 1 with no gap, so the id of a cluster that is gone is another's in the same round, and giving it back would rename that one.

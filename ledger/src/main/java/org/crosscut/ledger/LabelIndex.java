@@ -38,15 +38,20 @@ public final class LabelIndex {
    *
    * @param files the content names of each part's names and then its labels, part by part
    * @param checksums by which the next round tells whose payments have changed; may be empty
+   * @param ringMemory the members of earlier rings, for the next round; may be empty
    */
   public static byte[] encode(
-      long round, int accounts, List<String> files, Rings all, byte[] checksums) {
+      long round,
+      int accounts,
+      List<String> files,
+      Rings all,
+      byte[] checksums,
+      byte[] ringMemory) {
     Map<Integer, Ring> rings = byCandidate(all);
     ByteWriter out = new ByteWriter();
     IntArrayList ends = new IntArrayList();
-    if (checksums.length > 0) {
-      ends.add(out.writeRaw(checksums, 0, checksums.length).size());
-    }
+    ends.add(out.writeRaw(checksums, 0, checksums.length).size());
+    ends.add(out.writeRaw(ringMemory, 0, ringMemory.length).size());
     for (Ring ring : rings.values()) {
       ring.write(out);
       ends.add(out.size());
@@ -57,7 +62,8 @@ public final class LabelIndex {
     ends.add(out.size());
     byte[] blocks = out.toArray();
     List<BlockFile.Index> index = List.of(BlockFile.Index.of(blocks, ends.toIntArray()));
-    return Packed.join(blocks, BlockFile.ending(LabelTable.FORMAT, LabelTable.VERSION, index));
+    return Packed.join(
+        blocks, BlockFile.ending(LabelTable.FORMAT, LabelTable.INDEX_VERSION, index));
   }
 
   private static Map<Integer, Ring> byCandidate(Rings all) {

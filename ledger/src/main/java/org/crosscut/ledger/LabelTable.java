@@ -32,11 +32,11 @@ import org.crosscut.ledger.store.ByteHash;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One bank's part of a clustering, readable with nothing but its own files. Safe for any thread.
- * Version 4 is an index and two files for each {@link LabelPart}, all of them {@link BlockFile}s:
+ * One bank's part of a clustering, readable with nothing but its own files. Safe for any thread. It
+ * is an index and two files for each {@link LabelPart}, all of them {@link BlockFile}s:
  *
  * <pre>
- * Index      = Checksums? {@link Ring}{candidates} Header       one block each
+ * Index      = Checksums RingMemory {@link Ring}{candidates} Header   one block each
  * NamesFile  = Names{buckets / parts}
  * LabelsFile = Labels{buckets / parts}
  * Header     = round:varint size:varint buckets:varint candidates:ints Part*   ascending
@@ -46,9 +46,10 @@ import org.jspecify.annotations.Nullable;
  * Label      = cluster:varint candidatePlusOne:varint
  * </pre>
  *
- * <p>Earlier versions are one file, whose header has no parts. Version 3 is {@code Names{buckets}
- * Labels{buckets} Ring{candidates} Header}. Version 2 is {@code Header Bucket{buckets}
- * Ring{candidates}}, where a bucket has each name and then its label.
+ * <p>The index has version 5, and the parts 4. An index of version 4 has no ring memory, and may
+ * have no checksums. Earlier versions are one file, whose header has no parts. Version 3 is {@code
+ * Names{buckets} Labels{buckets} Ring{candidates} Header}. Version 2 is {@code Header
+ * Bucket{buckets} Ring{candidates}}, where a bucket has each name and then its label.
  *
  * <p>The order depends on the names alone, so a table gives away nothing about pseudonyms.
  */
@@ -58,6 +59,7 @@ public final class LabelTable {
   static final String FORMAT = "crosscut.labels";
   static final String NAMES_FORMAT = FORMAT + ".names";
   static final String LABELS_FORMAT = FORMAT + ".labels";
+  static final int INDEX_VERSION = 5;
   static final int VERSION = 4;
   private static final int ONE_FILE_VERSION = 3;
   private static final int INTERLEAVED_VERSION = 2;
@@ -79,7 +81,7 @@ public final class LabelTable {
   private @Nullable Map<Integer, List<Label>> respelled;
 
   private LabelTable(MemorySegment index, Function<String, MemorySegment> files) {
-    version = Math.clamp(BlockFile.version(FORMAT, index), INTERLEAVED_VERSION, VERSION);
+    version = Math.clamp(BlockFile.version(FORMAT, index), INTERLEAVED_VERSION, INDEX_VERSION);
     blocks = new BlockFile(FORMAT, version, index);
     ByteReader header =
         new ByteReader(blocks.block(version == INTERLEAVED_VERSION ? 0 : blocks.count() - 1));
@@ -199,12 +201,17 @@ public final class LabelTable {
 
   /** Whether its rings have amounts. Releases before 0.3 kept only weights. */
   public boolean hasAmounts() {
-    return version == VERSION;
+    return version >= VERSION;
   }
 
   /** What {@link LabelIndex#encode} was given; empty if the table has none. */
   public byte[] checksums() {
     return hasAmounts() && blocks.count() > candidates.length + 1 ? blocks.block(0) : new byte[0];
+  }
+
+  /** Likewise. */
+  public byte[] ringMemory() {
+    return version >= INDEX_VERSION ? blocks.block(1) : new byte[0];
   }
 
   /** Empty if the candidate has no member at this bank. */

@@ -58,7 +58,12 @@ class LabelTableTest {
     List<String> names = files.stream().map(ContentName::of).toList();
     files.addFirst(
         LabelIndex.encode(
-            7, labels.size(), names, new LabelIndex.Rings(members, pairs, List.of()), new byte[0]));
+            7,
+            labels.size(),
+            names,
+            new LabelIndex.Rings(members, pairs, List.of()),
+            new byte[0],
+            new byte[0]));
     return files;
   }
 

@@ -38,8 +38,10 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
+import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
+import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.keys.BankSecret;
 import org.crosscut.site.node.Computation;
@@ -271,7 +273,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   @Override
   public byte[] brief(
       Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, int rank) {
-    return Json.write(brief(voter, spec));
+    return Json.write(brief(voter, spec).forRank(rank));
   }
 
   /**
@@ -293,14 +295,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
           voter
               .state()
               .latest()
-              .flatMap(c ->
-                  voter.recall(
-                      c.files().labels(),
-                      name ->
-                          earlier(
-                              voter,
-                              name,
-                              RoundInput.of(spec).equals(RoundInput.of(c.manifest())))))
+              .flatMap(
+                  c -> voter.recall(c.files().labels(), table -> earlier(voter, spec, c, table)))
               .orElse(null);
       Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
       briefed =
@@ -330,10 +326,17 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         : List.of();
   }
 
-  private static Brief.Earlier earlier(Voter<?, ?, ?> voter, String table, boolean hasSameInput) {
+  private Brief.Earlier earlier(
+      Voter<?, ?, ?> voter, RoundSpec spec, Clustering last, String table) {
+    Optional<Outcome> outcome =
+        voter.recall(last.files().outcome(), name -> Outcome.decode(voter.files().read(name)));
     try (Arena arena = Arena.ofConfined()) {
       return Brief.Earlier.of(
-          table, LabelTable.open(table, voter.files()::get, arena), hasSameInput);
+          table,
+          LabelTable.open(table, voter.files()::get, arena),
+          outcome.orElse(null),
+          config.banks().indexOf(config.site()),
+          RoundInput.of(spec).equals(RoundInput.of(last.manifest())));
     }
   }
 

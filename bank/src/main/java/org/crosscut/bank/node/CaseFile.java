@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosscut.ledger.LabelTable.Label;
 import org.crosscut.ledger.Ring;
 import org.crosscut.ledger.Ring.Sum;
@@ -20,14 +21,16 @@ import org.jspecify.annotations.Nullable;
  * alike, members or not: a total over the members alone would give away which payees they are.
  *
  * @param otherBanks the numbers of the other banks that hold members
- * @param earlier its members here in the round before, if that is known
+ * @param earlier its members here when it was last listed, if that is known
+ * @param merged those of the rings that have merged into it, as far as they are known
  */
 record CaseFile(
     String bank,
     List<String> banks,
     Set<Integer> otherBanks,
     Ring ring,
-    @Nullable Set<String> earlier) {
+    @Nullable Set<String> earlier,
+    Set<String> merged) {
   /** A side with no account stands for all accounts at that bank. Null sums are unknown. */
   record Payment(
       String fromBank,
@@ -74,9 +77,14 @@ record CaseFile(
 
   @Nullable List<String> left() {
     Set<String> now = Set.copyOf(accounts());
-    return earlier == null
+    return earlier == null && merged.isEmpty()
         ? null
-        : earlier.stream().filter(id -> !now.contains(id)).sorted().toList();
+        : Stream.concat(
+                Objects.requireNonNullElse(earlier, Set.<String>of()).stream(), merged.stream())
+            .filter(id -> !now.contains(id))
+            .distinct()
+            .sorted()
+            .toList();
   }
 
   /** The largest first, and the unknown last. */

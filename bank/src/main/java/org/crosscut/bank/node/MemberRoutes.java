@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that name this bank's members of ring candidates. */
 record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTables tables) {
+  private static final String PAYMENT =
+      "from_bank,from_account,to_bank,to_account,amount,transfers";
+
   private record Pair(String from, String to, float weight) {}
 
   private record Members(
@@ -62,6 +65,11 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     api.get(one + "/payments.csv", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::paymentsCsv);
     api.get(
         ServedClusterings.PATH + "/members", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::ofAll);
+    api.get(
+        ServedClusterings.PATH + "/payments",
+        Api.ANALYSIS,
+        Action.DOWNLOAD_MEMBERS,
+        this::allPayments);
   }
 
   private Asked asked(Context request) {
@@ -69,32 +77,45 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     int rank = CandidateRoutes.rank(request, outcome);
     Candidate candidate = outcome.candidates().get(rank - 1);
+    Optional<Trail> trail = outcome.trail(rank);
+    Set<String> earlier =
+        trail
+            .filter(t -> t.change() != Trail.Change.NEW)
+            .flatMap(t -> membersIn(outcome.earlierRound(t), t.earlierRank()))
+            .orElse(null);
+    String named = request.pathParam("rank");
+    Set<String> merged =
+        trail.map(outcome::mergedInto).orElse(List.of()).stream()
+            .filter(ring ->
+                ring.round() == outcome.lineage().since()
+                    || ring.trail().id().equalsIgnoreCase(named))
+            .flatMap(ring -> membersIn(ring.round(), ring.rank()).orElse(Set.of()).stream())
+            .collect(Collectors.toSet());
+    return tables.read(
+        LabelTables.nameIn(picked.clustering()),
+        table -> {
+          CaseFile file = caseFile(table, candidate, earlier, merged);
+          return new Asked(picked, rank, trail.orElse(null), table.hasAmounts(), file);
+        });
+  }
+
+  private CaseFile caseFile(
+      LabelTable table, Candidate candidate, @Nullable Set<String> earlier, Set<String> merged) {
     List<String> banks = servedClusterings.banks();
     Set<Integer> others =
         IntStream.range(0, candidate.accountsByBank().size())
             .filter(b -> candidate.accountsByBank().get(b) > 0 && !banks.get(b).equals(bank))
             .boxed()
             .collect(Collectors.toSet());
-    Optional<Trail> trail = outcome.trail(rank);
-    Set<String> earlier = trail.flatMap(t -> earlierMembers(outcome, t)).orElse(null);
-    return tables.read(
-        LabelTables.nameIn(picked.clustering()),
-        table -> {
-          CaseFile file = new CaseFile(bank, banks, others, table.ring(candidate.group()), earlier);
-          return new Asked(picked, rank, trail.orElse(null), table.hasAmounts(), file);
-        });
+    return new CaseFile(bank, banks, others, table.ring(candidate.group()), earlier, merged);
   }
 
   /** Read from the earlier clustering, so that no id outlasts the time for which that is kept. */
-  private Optional<Set<String>> earlierMembers(Outcome outcome, Trail trail) {
-    if (trail.change() == Trail.Change.NEW) {
-      return Optional.empty();
-    }
+  private Optional<Set<String>> membersIn(long round, int rank) {
     return servedClusterings
-        .kept(outcome.lineage().since())
+        .kept(round)
         .map(earlier -> {
-          Candidate was =
-              servedClusterings.outcome(earlier).candidates().get(trail.earlierRank() - 1);
+          Candidate was = servedClusterings.outcome(earlier).candidates().get(rank - 1);
           return members(earlier, was).stream()
               .map(LabelTable.Label::account)
               .collect(Collectors.toSet());
@@ -146,9 +167,11 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
                     money.apply(member.paidAbroad()),
                     money.apply(member.receivedAbroad())));
     Stream<List<String>> former =
-        asked.cannotName(Trail::left)
-            ? Stream.of(List.of(bank, "", "left_unknown", "", "", "", ""))
-            : left.stream().map(id -> List.of(bank, cell(id), "left", "", "", "", ""));
+        Stream.concat(
+            left.stream().map(id -> List.of(bank, cell(id), "left", "", "", "", "")),
+            asked.cannotName(Trail::left)
+                ? Stream.of(List.of(bank, "", "left_unknown", "", "", "", ""))
+                : Stream.empty());
     send(
         request,
         asked,
@@ -161,19 +184,44 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     if (!asked.hasAmounts) {
       throw new ApiError(404, "a release before 0.3 stored this clustering, with no amounts");
     }
-    send(
+    send(request, asked, PAYMENT, asked.file.payments().stream().map(MemberRoutes::cells));
+  }
+
+  /** A clustering of a release before 0.3 has none. */
+  private void allPayments(Context request) {
+    Clustering clustering = servedClusterings.pick(request).clustering();
+    List<Candidate> candidates = servedClusterings.outcome(clustering).candidates();
+    List<List<CaseFile.Payment>> payments =
+        tables.read(
+            LabelTables.nameIn(clustering),
+            table ->
+                candidates.stream()
+                    .filter(_ -> table.hasAmounts())
+                    .map(candidate -> caseFile(table, candidate, null, Set.of()).payments())
+                    .toList());
+    csv(
         request,
-        asked,
-        "from_bank,from_account,to_bank,to_account,amount,transfers",
-        asked.file.payments().stream()
-            .map(payment ->
-                List.of(
-                    payment.fromBank(),
-                    cell(payment.fromAccount()),
-                    payment.toBank(),
-                    cell(payment.toAccount()),
-                    cell(payment.amount()),
-                    Objects.toString(payment.transfers(), ""))));
+        "bank," + PAYMENT + ",candidate",
+        csv -> {
+          for (int rank = 1; rank <= payments.size(); rank++) {
+            for (CaseFile.Payment payment : payments.get(rank - 1)) {
+              csv.writeRecord(
+                  Stream.of(List.of(bank), cells(payment), List.of(Integer.toString(rank)))
+                      .flatMap(List::stream)
+                      .toList());
+            }
+          }
+        });
+  }
+
+  private static List<String> cells(CaseFile.Payment payment) {
+    return List.of(
+        payment.fromBank(),
+        cell(payment.fromAccount()),
+        payment.toBank(),
+        cell(payment.toAccount()),
+        cell(payment.amount()),
+        Objects.toString(payment.transfers(), ""));
   }
 
   private static String cell(@Nullable BigDecimal amount) {

@@ -3,9 +3,11 @@ package org.crosscut.bank.round;
 import java.util.List;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.Slice;
+import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +32,18 @@ public record Brief(
    *
    * @param checksums the table's, if this round has that one's {@link
    *     org.crosscut.protocol.RoundInput}; else empty
+   * @param rings a {@link RingMemory}; only rank 0 needs it
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Earlier(String table, long round, byte[] checksums) {
-    public static Earlier of(String name, LabelTable table, boolean hasSameInput) {
-      return new Earlier(name, table.round(), hasSameInput ? table.checksums() : new byte[0]);
+  public record Earlier(String table, long round, byte[] checksums, byte[] rings) {
+    /** Without its outcome, the table's rings are forgotten. */
+    public static Earlier of(
+        String name, LabelTable table, @Nullable Outcome outcome, int bank, boolean hasSameInput) {
+      return new Earlier(
+          name,
+          table.round(),
+          hasSameInput ? table.checksums() : new byte[0],
+          outcome == null ? new byte[0] : RingMemory.of(outcome, table, bank).encode());
     }
   }
 
@@ -53,6 +62,12 @@ public record Brief(
         earlier,
         blocks,
         false);
+  }
+
+  public Brief forRank(int rank) {
+    if (rank == 0 || earlier == null) return this;
+    Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0]);
+    return new Brief(cut, accounts, greetings, less, blocks, isLarge);
   }
 
   public Brief calledLarge(boolean large) {

@@ -1,129 +1,217 @@
 package org.crosscut.hub.analysis;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Listing;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which earlier ring candidate each of tonight's continues, from the banks' counts alone. Two
- * may be the same ring if they share half of the smaller one's accounts. The pairs that share most
- * go first, so the larger part of a ring that splits keeps its id. A pair that is passed over is a
- * merge or a split, and is noted as one.
+ * Says which known ring each of tonight's candidates continues, from the banks' counts alone. A
+ * known ring is one that the last round listed, or remembered as unlisted. Two may be the same ring
+ * if they share half of the smaller one's accounts. The pairs that are most alike go first, so the
+ * larger part of a ring that splits keeps its id, and a part that had its own gets that back. A
+ * pair that is passed over is a merge or a split, and is noted as one.
  *
- * <p>Only <em>witnesses</em> count: the banks that have the earlier round's labels. Any other is
+ * <p>Only a ring's <em>witnesses</em> count: the banks that still know its members. Any other is
  * taken to have kept as many members as it could.
  */
 public final class Succession {
+  /** A ring is forgotten once it has missed more rounds than this. */
+  static final int MOST_MISSED_ROUNDS = 100;
+
+  /** So many lists' worth of unlisted rings are remembered. Every site gets them in each round. */
+  private static final int LISTS_REMEMBERED = 2;
+
+  private static final int NONE = -1;
+
   private final List<Candidate> now;
-  private final Outcome earlier;
-  private final BitSet witnesses = new BitSet();
-  private final Map<Match, Integer> shared = new HashMap<>();
+  private final long since;
+  private final List<Listing> known;
 
-  /** A place in each list of candidates. */
-  private record Match(int now, int before) {}
+  /** By bank, the places of the known rings of which it is a witness. */
+  private final List<BitSet> witnessed = new ArrayList<>();
 
-  private Succession(List<Candidate> now, Outcome earlier, List<RingOverlaps> byBank) {
+  /** The accounts in both, at the witnesses. */
+  private final Map<Pair, Integer> shared = new HashMap<>();
+
+  private final List<Trail> trails = new ArrayList<>();
+
+  /** By known ring, the place of the candidate that continues it, or that it has merged into. */
+  private final int[] successor;
+
+  private final BitSet continued = new BitSet();
+
+  /** By known ring that has merged, its accounts that did not go along. */
+  private final int[] lost;
+
+  /** The trails of tonight's candidates, and the rings to remember beside them. */
+  public record Rings(List<Trail> trails, List<Listing> unlisted) {}
+
+  /** A place in each list. */
+  private record Pair(int now, int before) {}
+
+  /** The same, with the accounts in both, and their share of those in either. */
+  private record Match(int now, int before, int kept, double likeness) {}
+
+  private Succession(Trail.Night tonight, List<Candidate> now, @Nullable Outcome earlier) {
     this.now = now;
-    this.earlier = earlier;
-    Map<Integer, Integer> placeNow = places(now);
-    Map<Integer, Integer> placeBefore = places(earlier.candidates());
-    for (int bank = 0; bank < byBank.size(); bank++) {
-      if (byBank.get(bank).since() != earlier.round()) continue;
-      witnesses.set(bank);
-      for (RingOverlaps.Cell cell : byBank.get(bank).cells()) {
-        Integer place = placeNow.get(cell.group());
-        Integer before = placeBefore.get(cell.other());
-        if (place != null && before != null) {
-          shared.merge(new Match(place, before), cell.accounts(), Integer::sum);
-        }
-      }
-    }
+    this.since = earlier == null ? 0 : earlier.round();
+    this.known = earlier == null ? List.of() : earlier.known();
+    this.successor = new int[known.size()];
+    this.lost = new int[known.size()];
+    Arrays.fill(successor, NONE);
+    IntStream.rangeClosed(1, now.size()).forEach(rank -> trails.add(Trail.begin(tonight, rank)));
   }
 
-  /** One trail for each candidate. All are new if there is no earlier outcome. */
-  public static List<Trail> of(
+  /**
+   * All candidates are new if there is no earlier outcome.
+   *
+   * @param accounts those of the graph
+   */
+  public static Rings of(
       Trail.Night tonight,
       List<Candidate> now,
       @Nullable Outcome earlier,
-      List<RingOverlaps> byBank) {
-    List<Trail> trails = new ArrayList<>();
-    IntStream.rangeClosed(1, now.size()).forEach(rank -> trails.add(Trail.begin(tonight, rank)));
-    if (earlier != null) {
-      new Succession(now, earlier, byBank).carryOver(trails);
+      List<RingOverlaps> byBank,
+      long accounts) {
+    Succession succession = new Succession(tonight, now, earlier);
+    succession.carryOver(succession.matches(byBank));
+    succession.noteHeirs();
+    return new Rings(succession.trails, succession.unlisted(tonight.round(), accounts));
+  }
+
+  /** The most alike first, and of equals those with the ring that was listed last. */
+  private List<Match> matches(List<RingOverlaps> byBank) {
+
+    Map<Integer, Integer> placeNow = new HashMap<>();
+    now.forEach(candidate -> placeNow.put(candidate.group(), placeNow.size()));
+
+    for (RingOverlaps told : byBank) {
+      BitSet rings = new BitSet();
+      witnessed.add(rings);
+      if (told.since() != since) continue;
+      rings.set(0, known.size());
+      Arrays.stream(told.forgotten()).forEach(rings::clear);
+      for (RingOverlaps.Cell cell : told.cells()) {
+        Integer place = placeNow.get(cell.group());
+        if (place != null && rings.get(cell.other())) {
+          shared.merge(new Pair(place, cell.other()), cell.accounts(), Integer::sum);
+        }
+      }
     }
-    return trails;
+    List<Match> matches = new ArrayList<>();
+    shared.forEach((pair, accounts) -> addIfAlike(pair.now, pair.before, accounts, matches));
+    matches.sort(
+        Comparator.comparingDouble((Match match) -> -match.likeness)
+            .thenComparingLong(match -> -known.get(match.before).round())
+            .thenComparingInt(Match::now)
+            .thenComparingInt(Match::before));
+    return matches;
   }
 
-  private static Map<Integer, Integer> places(List<Candidate> candidates) {
-    Map<Integer, Integer> places = new HashMap<>();
-    candidates.forEach(candidate -> places.put(candidate.group(), places.size()));
-    return places;
+  private void addIfAlike(int place, int before, int both, List<Match> matches) {
+    int is = 0;
+    int was = 0;
+    int unwitnessed = 0;
+    for (int bank = 0; bank < witnessed.size(); bank++) {
+      int isHere = Math.toIntExact(now.get(place).accountsByBank().get(bank));
+      int wasHere = known.get(before).accountsAt(bank);
+      if (witnessed.get(bank).get(before)) {
+        is += isHere;
+        was += wasHere;
+      } else {
+        unwitnessed += Math.min(isHere, wasHere);
+      }
+    }
+    if (2 * both >= Math.min(is, was)) {
+      matches.add(new Match(place, before, both + unwitnessed, (double) both / (is + was - both)));
+    }
   }
 
-  private void carryOver(List<Trail> trails) {
-    Comparator<Map.Entry<Match, Integer>> bestFirst =
-        Map.Entry.<Match, Integer>comparingByValue()
-            .reversed()
-            .thenComparing(
-                Map.Entry::getKey,
-                Comparator.comparingInt(Match::now).thenComparingInt(Match::before));
-    BitSet continued = new BitSet();
+  private void carryOver(List<Match> matches) {
     List<Match> passedOver = new ArrayList<>();
-    for (Map.Entry<Match, Integer> entry : shared.entrySet().stream().sorted(bestFirst).toList()) {
-      Match match = entry.getKey();
-      Candidate is = now.get(match.now);
-      Candidate was = earlier.candidates().get(match.before);
-      if (2 * entry.getValue() < Math.min(witnessed(is), witnessed(was))) continue;
+    for (Match match : matches) {
       if (continued.get(match.before) || trails.get(match.now).earlierRank() > 0) {
         passedOver.add(match);
-      } else {
-        continued.set(match.before);
-        int kept = entry.getValue() + unwitnessed(is, was);
-        trails.set(
-            match.now,
-            trailBefore(match)
-                .next(match.before + 1, (int) is.accounts() - kept, (int) was.accounts() - kept));
+        continue;
       }
+      Listing was = known.get(match.before);
+      continued.set(match.before);
+      successor[match.before] = match.now;
+      int joined = (int) now.get(match.now).accounts() - match.kept;
+      Trail next = was.trail().next(was.rank(), joined, (int) was.accounts() - match.kept);
+      trails.set(match.now, was.round() == since ? next : next.returningFrom(was.round()));
     }
     for (Match match : passedOver) {
       Trail trail = trails.get(match.now);
-      if (!continued.get(match.before)) {
-        continued.set(match.before);
-        trails.set(match.now, trail.absorbing(trailBefore(match)));
+      Listing was = known.get(match.before);
+      if (successor[match.before] == NONE) {
+        successor[match.before] = match.now;
+        lost[match.before] = (int) was.accounts() - match.kept;
+        if (was.round() == since) trails.set(match.now, trail.losing(lost[match.before]));
       } else if (trail.earlierRank() == 0 && trail.splitFrom() == null) {
-        trails.set(match.now, trail.splittingFrom(trailBefore(match)));
+        trails.set(match.now, trail.splittingFrom(was.trail()));
       }
     }
   }
 
-  private Trail trailBefore(Match match) {
-    int rank = match.before + 1;
-    return earlier.trail(rank).orElse(Trail.begin(new Trail.Night(earlier.round(), null), rank));
+  /**
+   * An id leads to one candidate: its own, the one that has its members, or the one that its heir
+   * has become.
+   */
+  private void noteHeirs() {
+    int[] followed = IntStream.range(0, known.size()).filter(at -> successor[at] != NONE).toArray();
+    Map<Trail.Id, Integer> heirs = new LinkedHashMap<>();
+    for (int before : followed) {
+      known.get(before).trail().absorbed().forEach(id -> heirs.put(id, successor[before]));
+    }
+    for (int before = 0; before < known.size(); before++) {
+      Listing ring = known.get(before);
+      Integer heir = heirs.remove(ring.trail().ownId());
+      if (continued.get(before)) continue;
+      if (successor[before] != NONE) {
+        heir = successor[before];
+      } else if (heir != null) {
+        lost[before] = (int) ring.accounts() - shared.getOrDefault(new Pair(heir, before), 0);
+      }
+      if (heir != null) heirs.put(ring.trail().ownId(), heir);
+    }
+    List<List<Trail.Id>> absorbed =
+        now.stream().<List<Trail.Id>>map(_ -> new ArrayList<>()).toList();
+    heirs.forEach((id, place) -> absorbed.get(place).add(id));
+    for (int place = 0; place < trails.size(); place++) {
+      trails.set(place, trails.get(place).absorbing(absorbed.get(place)));
+    }
   }
 
-  private int witnessed(Candidate candidate) {
-    return witnesses.stream().map(bank -> at(candidate, bank)).sum();
-  }
-
-  private int unwitnessed(Candidate is, Candidate was) {
-    return IntStream.range(0, is.accountsByBank().size())
-        .filter(bank -> !witnesses.get(bank))
-        .map(bank -> Math.min(at(is, bank), at(was, bank)))
-        .sum();
-  }
-
-  /** A bank may have joined since the earlier round. */
-  private static int at(Candidate candidate, int bank) {
-    List<Long> byBank = candidate.accountsByBank();
-    return bank < byBank.size() ? Math.toIntExact(byBank.get(bank)) : 0;
+  /**
+   * All that the last round listed stay. Of the others, those go first whose last rank times the
+   * rounds that they have missed is highest, since weak candidates come and go every night.
+   */
+  private List<Listing> unlisted(long round, long accounts) {
+    int most = LISTS_REMEMBERED * Shortlist.places(accounts);
+    return IntStream.range(0, known.size())
+        .filter(before -> !continued.get(before))
+        .mapToObj(before -> known.get(before).losing(lost[before]))
+        .filter(ring -> ring.round() == since || round - ring.round() <= MOST_MISSED_ROUNDS)
+        .sorted(
+            Comparator.comparingLong(
+                ring -> ring.round() == since ? 0 : ring.rank() * (round - ring.round())))
+        .limit(most)
+        .sorted(
+            Comparator.comparingLong((Listing ring) -> -ring.round())
+                .thenComparingInt(Listing::rank))
+        .toList();
   }
 }

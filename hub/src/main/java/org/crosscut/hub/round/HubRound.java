@@ -94,13 +94,15 @@ public final class HubRound {
     ClusterTable table = receiveSums(courier, limit);
     Promises.checkClusters(spec, vertices, table, kept);
     List<Candidate> candidates = rings.receive(courier, k, table);
-    List<Trail> trails =
+    Succession.Rings past =
         Succession.of(
             new Trail.Night(spec.round(), requestedAt),
             candidates,
             previous != null && previous.round() == lineage.since() ? previous : null,
-            fromEachBank(courier, RingOverlaps.TOPIC).stream().map(RingOverlaps::decode).toList());
-    Outcome outcome = new Outcome(spec.round(), k, table, candidates, lineage, trails);
+            fromEachBank(courier, RingOverlaps.TOPIC).stream().map(RingOverlaps::decode).toList(),
+            vertices);
+    Outcome outcome =
+        new Outcome(spec.round(), k, table, candidates, lineage, past.trails(), past.unlisted());
     return Optional.of(conclude(courier, solved.uploads(), vertices, solution, outcome, progress));
   }
 

@@ -164,12 +164,12 @@ class AnalysisTest {
 
     Result third =
         round(3, K)
-            .after(outcome(second), bank -> bank == 2 ? null : tables(second).get(bank))
+            .after(outcome(second), bank -> bank == 2 ? null : second)
             .attempt(new Switchboard(), _ -> 3);
     assertEquals(begun.next(rankOf(second, 1, "collector"), 0, 0), trailOf(third, 1, "collector"));
 
     Result hubLost =
-        round(4, K).after(outcome(first), tables(third)::get).attempt(new Switchboard(), _ -> 1);
+        round(4, K).after(outcome(first), _ -> third).attempt(new Switchboard(), _ -> 1);
     assertTrue(outcome(hubLost).trails().stream().allMatch(trail -> trail.id().startsWith("R4-")));
   }
 
@@ -199,12 +199,12 @@ class AnalysisTest {
     assertLasted(
         last,
         round(3, K)
-            .after(null, bank -> tables(bank == 0 ? older : last).get(bank))
+            .after(null, bank -> bank == 0 ? older : last)
             .attempt(new Switchboard(), _ -> 2));
     assertLasted(
         last,
         round(3, K)
-            .after(outcome(older), bank -> bank == 1 ? null : tables(last).get(bank))
+            .after(outcome(older), bank -> bank == 1 ? null : last)
             .attempt(new Switchboard(), _ -> 2));
   }
 

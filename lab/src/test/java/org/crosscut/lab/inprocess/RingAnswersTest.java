@@ -56,6 +56,7 @@ class RingAnswersTest {
   private @Nullable Result last;
   private List<LabelTable> tables = List.of();
   private long rounds;
+  private int forgetful = -1;
 
   @BeforeEach
   void open(@TempDir Path folder) {
@@ -193,6 +194,54 @@ class RingAnswersTest {
     assertEquals(whole, String.valueOf(trail(second, RING + 90).splitFrom()));
     assertEquals("[" + small + "]", trail(second, RING).absorbed().toString());
     assertTrue(trail(round(3), RING).answersTo(small));
+  }
+
+  @Test
+  void idsOutlastRoundsThatDoNotListThem() {
+    ringBesideTowns();
+    Outcome first = round(3);
+    Trail begun = trail(first, RING);
+    IntStream.range(0, 300).forEach(n -> pay(RING + n % 6, n, 1000));
+    cycle(RING + 30, 6, 9000);
+    for (int night = 0; night < 3; night++) {
+      assertFalse(round(3).trails().stream().anyMatch(trail -> trail.id().equals(begun.id())));
+    }
+    IntStream.range(0, 300).forEach(n -> pay(RING + n % 6, n, -1000));
+    pay(RING + 5, RING + 7, 9000);
+    pay(RING + 7, RING, 9000);
+    Trail back = trail(round(3), RING);
+    assertEquals(begun.next(begun.firstRank(), 1, 0).returningFrom(1), back);
+    assertEquals(Trail.Change.STEADY, trail(round(3), RING).change());
+  }
+
+  /** Its accounts leave the graph meanwhile, and the second bank loses its table. */
+  @Test
+  void aBankThatHasForgottenARingIsNoWitnessAgainstIt() {
+    towns(3, 100, 10, 0.05, 0.5);
+    cycle(RING, 6, 9000);
+    Trail begun = trail(round(3), RING);
+    cycle(RING, 6, -9000);
+    round(3);
+    forgetful = 1;
+    round(3);
+    forgetful = -1;
+    cycle(RING, 6, 9000);
+    assertEquals(begun.next(begun.firstRank(), 0, 0).returningFrom(1), trail(round(3), RING));
+  }
+
+  @Test
+  void ringsThatMergeAndPartAgainHaveTheirOwnIdsBack() {
+    ringBesideTowns();
+    cycle(RING + 30, 6, 9000);
+    Outcome first = round(3);
+    List<String> ids = List.of(trail(first, RING).id(), trail(first, RING + 30).id());
+    IntStream.range(0, 6).forEach(n -> pay(RING + n, RING + 30 + n, 9000));
+    round(3);
+    assertTrue(ids.stream().allMatch(trail(round(3), RING)::answersTo));
+    IntStream.range(0, 6).forEach(n -> pay(RING + n, RING + 30 + n, -9000));
+    Outcome last = round(3);
+    assertEquals(ids, List.of(trail(last, RING).id(), trail(last, RING + 30).id()));
+    assertTrue(last.trails().stream().allMatch(trail -> trail.absorbed().isEmpty()));
   }
 
   @Test
@@ -344,8 +393,14 @@ class RingAnswersTest {
     InProcessRound round =
         new InProcessRound(
             spec, ledgers.stream().map(LocalLedger::cut).toList(), _ -> Progress.NONE);
-    last =
-        (last == null ? round : round.after(last)).attempt(new Switchboard(), site -> 1 + site % 2);
+    Result earlier = last;
+    if (earlier != null) {
+      round
+          .after(earlier)
+          .after(
+              Outcome.decode(earlier.hub().outcome()), bank -> bank == forgetful ? null : earlier);
+    }
+    last = round.attempt(new Switchboard(), site -> 1 + site % 2);
     tables = last.banks().stream().map(bank -> LabelTable.of(bank.labelTable())).toList();
     return Outcome.decode(last.hub().outcome());
   }

@@ -46,7 +46,7 @@ public final class InProcessRound {
 
   private final Map<String, byte[]> stored = new ConcurrentHashMap<>();
   private @Nullable Outcome previousOutcome;
-  private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
+  private IntFunction<@Nullable Result> previousAtBank = _ -> null;
   private IntFunction<List<byte[]>> previousBlocks = _ -> List.of();
 
   private IntFunction<@Nullable RoundInput> previousInput = _ -> null;
@@ -85,9 +85,9 @@ public final class InProcessRound {
   }
 
   /** Gives the sites what they stored in an earlier round; null for a site that has nothing. */
-  public InProcessRound after(@Nullable Outcome atHub, IntFunction<@Nullable LabelTable> atBank) {
+  public InProcessRound after(@Nullable Outcome atHub, IntFunction<@Nullable Result> atBank) {
     previousOutcome = atHub;
-    previousLabels = atBank;
+    previousAtBank = atBank;
     return this;
   }
 
@@ -95,9 +95,7 @@ public final class InProcessRound {
   public InProcessRound after(Result earlier) {
     previousBlocks = bank -> earlier.banks.get(bank).blocks();
     previousInput = bank -> earlier.banks.get(bank).input();
-    return after(
-        Outcome.decode(earlier.hub.outcome()),
-        bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
+    return after(Outcome.decode(earlier.hub.outcome()), _ -> earlier);
   }
 
   /** Has the banks send early pairs, however small their shares are. */
@@ -170,7 +168,8 @@ public final class InProcessRound {
     Snapshot snapshot = snapshots.get(bank);
     // Nothing here is private, and a fixed secret lets a failing round be run again.
     byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
-    LabelTable earlier = previousLabels.apply(bank);
+    Result last = previousAtBank.apply(bank);
+    LabelTable earlier = last == null ? null : LabelTable.of(last.banks.get(bank).labelTable());
     LocalVoters voters = new LocalVoters(snapshot, earlier, stored);
     RoundInput input = RoundInput.of(spec);
     boolean hasSameInput = input.equals(previousInput.apply(bank));
@@ -179,10 +178,19 @@ public final class InProcessRound {
             spec,
             snapshot,
             secret,
-            earlier == null ? null : Brief.Earlier.of("", earlier, hasSameInput),
+            last == null || earlier == null
+                ? null
+                : Brief.Earlier.of(
+                    "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    node.run(team, courier, brief.calledLarge(isLarge), voters, stages, Long.MAX_VALUE)
+    node.run(
+            team,
+            courier,
+            brief.calledLarge(isLarge).forRank(team.rank()),
+            voters,
+            stages,
+            Long.MAX_VALUE)
         .ifPresent(result -> results.put(bank, files(result, input)));
   }
 

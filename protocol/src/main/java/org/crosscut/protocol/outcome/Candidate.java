@@ -51,6 +51,8 @@ public record Candidate(
   /** After the trails', since stored outcomes fix the contexts between. */
   private static final int REST = Trail.CONTEXTS;
 
+  static final int LAST_CONTEXT = REST + 1;
+
   /** The first context that this class leaves to others. */
   static final int CONTEXTS = FOUND_AS + 1;
 

@@ -12,16 +12,19 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * What a round found, apart from the labels. Every site stores the same bytes.
  *
  * <pre>
- * Outcome = Envelope("outcome", 4, Symbols(round k {@link ClusterTable Table}
- *                                          count {@link Candidate}{count} {@link Lineage} {@link Trail Trails}))
+ * Outcome = Envelope("outcome", 5, Symbols(round k {@link ClusterTable Table}
+ *                                          count {@link Candidate}{count} {@link Lineage} {@link Trail Trails}
+ *                                          {@link Listing Listings}))
  * round   = high low                               the bits from 31 up, and those below
  * </pre>
  *
- * <p>Version 2 has no trails. Version 3 has no candidate's rest, and no trail's kin.
+ * <p>Version 2 has no trails. Version 3 has no candidate's rest, and no trail's kin. Version 4 has
+ * no listings, and no trail's return.
  *
  * @param clusters the k clusters and then the islands, so that a row's place is its id
  * @param candidates the best first, so that a candidate's rank is its place plus one
  * @param trails one for each candidate, or none if a release before 0.3 stored it
+ * @param unlisted the rings of earlier rounds whose ids are remembered, the last listed first
  */
 public record Outcome(
     long round,
@@ -29,10 +32,13 @@ public record Outcome(
     ClusterTable clusters,
     List<Candidate> candidates,
     Lineage lineage,
-    List<Trail> trails) {
+    List<Trail> trails,
+    List<Listing> unlisted) {
   public static final String TOPIC = "outcome";
 
-  private static final int VERSION = 4;
+  static final int VERSION_WITH_KIN = 4;
+  static final int VERSION_WITH_UNLISTED = 5;
+  private static final int VERSION = VERSION_WITH_UNLISTED;
   private static final int VERSION_WITHOUT_TRAILS = 2;
   private static final int LOW_BITS = Integer.SIZE - 1;
 
@@ -48,6 +54,29 @@ public record Outcome(
     return trails.isEmpty() ? Optional.empty() : Optional.of(trails.get(rank - 1));
   }
 
+  /** Its candidates by rank, and then its unlisted rings. Banks name a ring by its place here. */
+  public List<Listing> known() {
+    List<Listing> known = new ArrayList<>();
+    for (int rank = 1; rank <= candidates.size(); rank++) {
+      Trail trail = trail(rank).orElse(Trail.begin(new Trail.Night(round, null), rank));
+      known.add(new Listing(trail, round, rank, candidates.get(rank - 1).accountsByBank(), 0));
+    }
+    known.addAll(unlisted);
+    return known;
+  }
+
+  /** The round in which a candidate that is not new had its earlier rank. */
+  public long earlierRound(Trail trail) {
+    return trail.returnedFrom() > 0 ? trail.returnedFrom() : lineage.since();
+  }
+
+  /** The remembered rings that have merged into a candidate. */
+  public List<Listing> mergedInto(Trail heir) {
+    return heir.absorbed().isEmpty()
+        ? List.of()
+        : unlisted.stream().filter(ring -> heir.absorbed().contains(ring.trail().ownId())).toList();
+  }
+
   public byte[] encode() {
     SymbolWriter out = new SymbolWriter();
     putRound(out, 0, round);
@@ -57,6 +86,7 @@ public record Outcome(
     candidates.forEach(candidate -> candidate.write(out));
     lineage.write(out);
     Trail.write(trails, out);
+    Listing.write(unlisted, clusters.banks(), out);
     return out.seal(TOPIC, VERSION);
   }
 
@@ -68,15 +98,15 @@ public record Outcome(
     ClusterTable clusters = ClusterTable.read(in);
     List<Candidate> candidates = new ArrayList<>();
     for (int left = in.getCount(0); left > 0; left--) {
-      candidates.add(Candidate.read(in, clusters, version == VERSION));
+      candidates.add(Candidate.read(in, clusters, version >= VERSION_WITH_KIN));
     }
     Lineage lineage = Lineage.read(in, clusters.size());
     List<Trail> trails =
-        version > VERSION_WITHOUT_TRAILS
-            ? Trail.read(in, candidates.size(), version == VERSION)
-            : List.of();
+        version > VERSION_WITHOUT_TRAILS ? Trail.read(in, candidates.size(), version) : List.of();
+    List<Listing> unlisted =
+        version >= VERSION_WITH_UNLISTED ? Listing.read(in, clusters.banks(), version) : List.of();
     in.expectEnd();
-    return new Outcome(round, k, clusters, List.copyOf(candidates), lineage, trails);
+    return new Outcome(round, k, clusters, List.copyOf(candidates), lineage, trails, unlisted);
   }
 
   static void putRound(SymbolWriter out, int context, long round) {

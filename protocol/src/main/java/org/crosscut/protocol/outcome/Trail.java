@@ -12,16 +12,19 @@ import org.jspecify.annotations.Nullable;
  * ever used twice.
  *
  * <pre>
- * Trails = count Night{count} (night firstRank earlierRank joined left Ids Ids){candidates}
+ * Trails = count Night{count} (night firstRank earlierRank joined left Ids Ids returnedFrom:round){candidates}
  * Ids    = count (round rank){count}               absorbed, then splitFrom
  * Night  = round epochSecond:round                 0 if the time is unknown
  * </pre>
  *
- * @param earlierRank in the round that the {@link Lineage} names, or 0 if it is new
+ * @param earlierRank when it was last listed, or 0 if it is new
  * @param joined the accounts at all banks that it did not have then
- * @param left those that it had then and has no more
+ * @param left those that it had then and has no more, with those of the rings that merged into it
+ *     in this round
  * @param absorbed the ids of the rings that have merged into it, in this round or before
  * @param splitFrom if it is new, the earlier ring that it came from, and whose id went to another
+ * @param returnedFrom the round that last listed it, if that is before the one that the {@link
+ *     Lineage} names; else 0
  */
 public record Trail(
     Night first,
@@ -30,7 +33,8 @@ public record Trail(
     int joined,
     int left,
     List<Id> absorbed,
-    @Nullable Id splitFrom) {
+    @Nullable Id splitFrom,
+    long returnedFrom) {
   private static final int NIGHTS = Lineage.CONTEXTS;
   private static final int NIGHT = NIGHTS + 1;
   private static final int FIRST_RANK = NIGHT + 1;
@@ -57,33 +61,44 @@ public record Trail(
   /** What has become of its members. */
   public enum Change {
     NEW,
+    RETURNED,
+
     CHANGED,
     STEADY
   }
 
   /** Of a candidate that continues no earlier one. */
   public static Trail begin(Night night, int rank) {
-    return new Trail(night, rank, 0, 0, 0, List.of(), null);
+    return new Trail(night, rank, 0, 0, 0, List.of(), null, 0);
   }
 
   /** The same ring, a round later. */
   public Trail next(int rankHere, int joinedSince, int leftSince) {
-    return new Trail(first, firstRank, rankHere, joinedSince, leftSince, absorbed, null);
+    return new Trail(first, firstRank, rankHere, joinedSince, leftSince, absorbed, null, 0);
   }
 
-  /** The same, as the heir of another ring and of all that had merged into that. */
-  public Trail absorbing(Trail ended) {
-    List<Id> all = new ArrayList<>(absorbed);
-    all.add(ended.ownId());
-    all.addAll(ended.absorbed);
-    return new Trail(first, firstRank, earlierRank, joined, left, List.copyOf(all), splitFrom);
+  /** The same, as the heir of just these rings. */
+  public Trail absorbing(List<Id> ended) {
+    return new Trail(
+        first, firstRank, earlierRank, joined, left, List.copyOf(ended), splitFrom, returnedFrom);
+  }
+
+  /** The same, with so many more accounts that have left. */
+  public Trail losing(int accounts) {
+    return new Trail(
+        first, firstRank, earlierRank, joined, left + accounts, absorbed, splitFrom, returnedFrom);
+  }
+
+  public Trail returningFrom(long round) {
+    return new Trail(first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round);
   }
 
   public Trail splittingFrom(Trail origin) {
-    return new Trail(first, firstRank, earlierRank, joined, left, absorbed, origin.ownId());
+    return new Trail(
+        first, firstRank, earlierRank, joined, left, absorbed, origin.ownId(), returnedFrom);
   }
 
-  private Id ownId() {
+  public Id ownId() {
     return new Id(first.round, firstRank);
   }
 
@@ -98,6 +113,7 @@ public record Trail(
 
   public Change change() {
     if (earlierRank == 0) return Change.NEW;
+    if (returnedFrom > 0) return Change.RETURNED;
     return joined + left > 0 ? Change.CHANGED : Change.STEADY;
   }
 
@@ -117,6 +133,7 @@ public record Trail(
       out.put(MOVED, trail.left);
       writeIds(trail.absorbed, out);
       writeIds(trail.splitFrom == null ? List.of() : List.of(trail.splitFrom), out);
+      Outcome.putRound(out, KIN_ID, trail.returnedFrom);
     }
   }
 
@@ -136,7 +153,8 @@ public record Trail(
     return List.copyOf(ids);
   }
 
-  static List<Trail> read(SymbolReader in, int candidates, boolean hasKin) {
+  static List<Trail> read(SymbolReader in, int candidates, int version) {
+    boolean hasKin = version >= Outcome.VERSION_WITH_KIN;
     List<Night> nights = new ArrayList<>();
     for (int left = in.getCount(NIGHTS); left > 0; left--) {
       long round = Outcome.getRound(in, NIGHTS);
@@ -153,7 +171,8 @@ public record Trail(
               in.get(MOVED),
               in.get(MOVED),
               hasKin ? readIds(in) : List.of(),
-              hasKin ? readIds(in).stream().findFirst().orElse(null) : null));
+              hasKin ? readIds(in).stream().findFirst().orElse(null) : null,
+              version >= Outcome.VERSION_WITH_UNLISTED ? Outcome.getRound(in, KIN_ID) : 0));
     }
     return List.copyOf(trails);
   }

@@ -10,19 +10,21 @@ import org.crosscut.base.codec.Envelope;
 
 /**
  * From a bank to the hub: how many of its members of each group on tonight's {@link Watchlist} were
- * in each group of an earlier round, and how many are in each cluster. It does not say which they
- * are.
+ * in each ring that the last outcome knows, and how many are in each cluster. It does not say which
+ * they are.
  *
  * <pre>
- * Overlaps = Envelope("ring-overlaps", 2, since:varint Symbols(Cells Cells))
+ * Overlaps = Envelope("ring-overlaps", 3, since:varint forgotten:ints Symbols(Cells Cells))
  * Cells    = count (gap other accounts){count}         the gap is from the last cell's group
  * </pre>
  *
- * @param since the round of the bank's last label table
- * @param cells with earlier groups, by ascending group
+ * @param since the round of the bank's last outcome
+ * @param forgotten the known rings whose members the bank has lost
+ * @param cells with known rings, by ascending group
  * @param clusters with clusters and islands, likewise
  */
-public record RingOverlaps(long since, List<Cell> cells, List<Cell> clusters) {
+@SuppressWarnings("ArrayRecordComponent")
+public record RingOverlaps(long since, int[] forgotten, List<Cell> cells, List<Cell> clusters) {
   public static final String TOPIC = "ring-overlaps";
 
   private static final int GAP = 0;
@@ -32,9 +34,10 @@ public record RingOverlaps(long since, List<Cell> cells, List<Cell> clusters) {
   /** So many accounts are in the group, and in the other set. */
   public record Cell(int group, int other, int accounts) {}
 
-  /** Counts accounts, each given as its group and then its earlier group, or its cluster. */
-  public static RingOverlaps count(long since, int[] withEarlier, int[] withClusters) {
-    return new RingOverlaps(since, count(withEarlier), count(withClusters));
+  /** Counts accounts, each given as its group and then a known ring, or its cluster. */
+  public static RingOverlaps count(
+      long since, int[] forgotten, int[] withEarlier, int[] withClusters) {
+    return new RingOverlaps(since, forgotten, count(withEarlier), count(withClusters));
   }
 
   private static List<Cell> count(int[] pairs) {
@@ -52,7 +55,8 @@ public record RingOverlaps(long since, List<Cell> cells, List<Cell> clusters) {
     SymbolWriter out = new SymbolWriter();
     write(cells, out);
     write(clusters, out);
-    return Envelope.seal(TOPIC, 2, out.writeTo(new ByteWriter().writeVarLong(since)).toArray());
+    return Envelope.seal(
+        TOPIC, 3, out.writeTo(new ByteWriter().writeVarLong(since).writeInts(forgotten)).toArray());
   }
 
   private static void write(List<Cell> cells, SymbolWriter out) {
@@ -67,10 +71,11 @@ public record RingOverlaps(long since, List<Cell> cells, List<Cell> clusters) {
   }
 
   public static RingOverlaps decode(byte[] bytes) {
-    ByteReader fields = Envelope.read(TOPIC, 2, bytes);
+    ByteReader fields = Envelope.read(TOPIC, 3, bytes);
     long since = fields.readVarLong();
+    int[] forgotten = fields.readInts();
     SymbolReader in = new SymbolReader(fields);
-    RingOverlaps overlaps = new RingOverlaps(since, read(in), read(in));
+    RingOverlaps overlaps = new RingOverlaps(since, forgotten, read(in), read(in));
     in.expectEnd();
     return overlaps;
   }

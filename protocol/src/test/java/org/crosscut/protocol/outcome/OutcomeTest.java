@@ -19,7 +19,14 @@ class OutcomeTest {
   void banksSumsAddUpAndADominantClusterIsMeasuredAgainstTheRest() {
     List<Cluster> rows =
         Outcome.decode(
-                new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of())
+                new Outcome(
+                        1,
+                        2,
+                        ClusterTable.of(3, SUMS),
+                        List.of(),
+                        Lineage.none(3),
+                        List.of(),
+                        List.of())
                     .encode())
             .clusters();
     assertEquals(List.of(5L, 1L), rows.get(0).accountsByBank());
@@ -32,7 +39,9 @@ class OutcomeTest {
   @Test
   void anOutcomeCutShortIsRefused() {
     byte[] bytes =
-        new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of()).encode();
+        new Outcome(
+                1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of(), List.of())
+            .encode();
     for (int length = 0; length < bytes.length; length++) {
       byte[] shorter = Arrays.copyOf(bytes, length);
       assertThrows(FormatException.class, () -> Outcome.decode(shorter));

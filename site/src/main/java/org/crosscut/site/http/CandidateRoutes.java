@@ -33,10 +33,16 @@ public final class CandidateRoutes {
   /** The values of the parameter {@code change}. */
   private static final Map<String, Set<Trail.Change>> CHANGES =
       Map.of(
-          "new", Set.of(Trail.Change.NEW),
-          "changed", Set.of(Trail.Change.CHANGED),
-          "steady", Set.of(Trail.Change.STEADY),
-          "new_or_changed", Set.of(Trail.Change.NEW, Trail.Change.CHANGED));
+          "new",
+          Set.of(Trail.Change.NEW),
+          "returned",
+          Set.of(Trail.Change.RETURNED),
+          "changed",
+          Set.of(Trail.Change.CHANGED),
+          "steady",
+          Set.of(Trail.Change.STEADY),
+          "new_or_changed",
+          Set.of(Trail.Change.NEW, Trail.Change.RETURNED, Trail.Change.CHANGED));
 
   private interface Column {
     double value(int rank, Candidate candidate);
@@ -63,17 +69,19 @@ public final class CandidateRoutes {
       long firstClustering,
       @Nullable Instant firstAt,
       String change,
+      @Nullable Long earlierClustering,
       @Nullable Integer earlierRank,
       int joined,
       int left,
       @Nullable List<String> absorbed,
       @Nullable String splitFrom) {
-    static Past of(Trail trail) {
+    static Past of(Outcome outcome, Trail trail) {
       return new Past(
           trail.id(),
           trail.first().round(),
           trail.first().at(),
           CandidateRoutes.change(trail),
+          trail.change() == Trail.Change.NEW ? null : outcome.earlierRound(trail),
           trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
           trail.joined(),
           trail.left(),
@@ -99,6 +107,7 @@ public final class CandidateRoutes {
   public void add(Api api) {
     api.get(ServedClusterings.PATH + "/candidates", Api.ANALYSIS, this::page);
     api.get(PATH, Api.ANALYSIS, this::one);
+    new UnlistedRoutes(servedClusterings).add(api);
   }
 
   /**
@@ -123,8 +132,17 @@ public final class CandidateRoutes {
     return IntStream.rangeClosed(1, outcome.trails().size())
         .filter(rank -> outcome.trails().get(rank - 1).answersTo(id))
         .findFirst()
-        .orElseThrow(
-            () -> new ApiError(404, "clustering " + outcome.round() + " does not list " + id));
+        .orElseThrow(() -> new ApiError(404, whyUnlisted(id, outcome)));
+  }
+
+  private static String whyUnlisted(String id, Outcome outcome) {
+    return "clustering %d does not list %s".formatted(outcome.round(), id)
+        + outcome.unlisted().stream()
+            .filter(ring -> ring.trail().id().equals(id))
+            .findFirst()
+            .map(ring ->
+                ", which last had rank %d in clustering %d".formatted(ring.rank(), ring.round()))
+            .orElse("");
   }
 
   static String change(Trail trail) {
@@ -173,16 +191,18 @@ public final class CandidateRoutes {
 
   /** That a bank's last member has left a ring is news at that bank. In doubt it is shown. */
   private boolean mayHaveLeft(Outcome outcome, int rank, int bank) {
-    return outcome
-        .trail(rank)
-        .filter(trail -> trail.change() == Trail.Change.CHANGED && trail.left() > 0)
-        .filter(trail ->
-            servedClusterings
-                .kept(outcome.lineage().since())
-                .map(earlier -> servedClusterings.outcome(earlier).candidates())
-                .map(earlier -> earlier.get(trail.earlierRank() - 1).accountsByBank().get(bank) > 0)
-                .orElse(true))
-        .isPresent();
+    Trail trail = outcome.trail(rank).orElse(null);
+    if (trail == null || trail.left() == 0) return false;
+    return outcome.mergedInto(trail).stream()
+            .anyMatch(
+                ring -> ring.round() == outcome.lineage().since() && ring.accountsAt(bank) > 0)
+        || servedClusterings
+            .kept(outcome.earlierRound(trail))
+            .map(earlier -> servedClusterings.outcome(earlier).candidates())
+            .map(earlier ->
+                trail.earlierRank() > 0
+                    && earlier.get(trail.earlierRank() - 1).accountsByBank().get(bank) > 0)
+            .orElse(true);
   }
 
   private void one(Context request) {
@@ -208,6 +228,6 @@ public final class CandidateRoutes {
         candidate.cluster(),
         candidate.foundAs().name().toLowerCase(Locale.ROOT),
         candidate.reason(Weighting.parse(picked.clustering().manifest().weights())),
-        outcome.trail(rank).map(Past::of).orElse(null));
+        outcome.trail(rank).map(trail -> Past.of(outcome, trail)).orElse(null));
   }
 }

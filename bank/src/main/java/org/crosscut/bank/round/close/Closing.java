@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.Voters;
@@ -51,13 +52,16 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
         post.tellHub(EarlierRings.TOPIC, told::encode);
       }
       List<String> audit = spec.audit() ? storePseudonyms(voters) : List.of();
-      LabelIndex.Rings rings = refine(hub, table, activity, since, voters, progress);
+      byte[] memory = earlier == null ? new byte[0] : earlier.rings();
+      LabelIndex.Rings rings =
+          refine(hub, table, activity, RingMemory.decode(memory), voters, progress);
       List<String> files = table.awaitFiles();
       if (map.team().rank() > 0) {
         return Optional.empty();
       }
       byte[] index =
-          LabelIndex.encode(spec.round(), map.seats().rows(), files, rings, activity.checksums());
+          LabelIndex.encode(
+              spec.round(), map.seats().rows(), files, rings, activity.checksums(), memory);
       return Optional.of(new BankResult(index, files, List.of(), audit));
     }
   }
@@ -83,7 +87,7 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
       HubPost hub,
       TableDraft table,
       Activity activity,
-      long since,
+      RingMemory memory,
       Voters voters,
       Progress progress) {
     RowMap map = post.map();
@@ -103,7 +107,7 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
       RingIncome income = new RingIncome(built, post);
       income.tell(list, evidence.pairs());
       RingScoring.answer(built, post, list);
-      post.tellHub(RingOverlaps.TOPIC, table.ringOverlaps(since)::encode);
+      post.tellHub(RingOverlaps.TOPIC, table.ringOverlaps(memory)::encode);
       RingIncome.Judge judge = income.hear();
       refining.sendSums();
       progress.stage("score at hub");

@@ -1,12 +1,17 @@
 package org.crosscut.bank.round.close;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.names.NameShuffle;
 import org.crosscut.bank.round.names.OwnNames;
@@ -157,19 +162,23 @@ public final class TableDraft implements AutoCloseable {
   }
 
   /**
-   * At rank 0, how tonight's ring candidates overlap with the earlier table's, and with tonight's
-   * clusters. Collective.
+   * At rank 0, how tonight's ring candidates overlap with the rings that it remembers, and with
+   * tonight's clusters. Collective.
    */
-  RingOverlaps ringOverlaps(long since) {
-    int[] pairs =
-        members.stream()
-            .filter(member -> earlierCandidates.containsKey(member.number()))
-            .flatMapToInt(m -> IntStream.of(m.candidate(), earlierCandidates.get(m.number())))
-            .toArray();
+  RingOverlaps ringOverlaps(RingMemory memory) {
+    long[] hashes =
+        members.stream().mapToLong(m -> RingMemory.hash(new String(m.name(), UTF_8))).toArray();
+    int[] groups = members.stream().mapToInt(LabelIndex.Member::candidate).toArray();
+    Long2IntMap groupOfHash =
+        new Long2IntOpenHashMap(
+            Collectives.gather(map.team(), hashes), Collectives.gather(map.team(), groups));
     int[] labelled =
         members.stream().flatMapToInt(m -> IntStream.of(m.candidate(), m.cluster())).toArray();
     return RingOverlaps.count(
-        since, Collectives.gather(map.team(), pairs), Collectives.gather(map.team(), labelled));
+        memory.round(),
+        memory.forgotten(),
+        memory.sightings(groupOfHash),
+        Collectives.gather(map.team(), labelled));
   }
 
   @Override

@@ -1,0 +1,98 @@
+package org.crosscut.hub.analysis;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.outcome.Lineage;
+import org.crosscut.protocol.outcome.Listing;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.RingOverlaps;
+import org.junit.jupiter.api.Test;
+
+/** One bank, whose rings are disjoint and never change. A ring is a number here. */
+class SuccessionTest {
+  private static final int ACCOUNTS = 1000;
+  private static final int PLACES = Shortlist.places(ACCOUNTS);
+  private static final ClusterTable TABLE =
+      ClusterTable.of(
+          1, List.of(ClusterSums.ofAll(new int[] {ACCOUNTS}, new double[] {1}, new double[] {0})));
+
+  private final Map<String, Integer> ringOfId = new HashMap<>();
+  private Outcome last = new Outcome(1, 1, TABLE, List.of(), Lineage.none(1), List.of(), List.of());
+
+  @Test
+  void strongRingsOutlastNightsOfWeakOnesInAMemoryThatIsBounded() {
+    Random random = new Random(1);
+    Map<Integer, String> idOfRing = new HashMap<>();
+    for (int night = 1; night <= 60; night++) {
+      List<Integer> listed = new ArrayList<>();
+      IntStream.range(0, 10).filter(_ -> random.nextInt(4) == 0).forEach(listed::add);
+      int strong = listed.size();
+      for (int weak = strong; weak < PLACES; weak++) listed.add(night * PLACES + weak);
+      round(listed);
+      for (int place = 0; place < strong; place++) {
+        String id = last.trails().get(place).id();
+        assertEquals(idOfRing.computeIfAbsent(listed.get(place), _ -> id), id);
+      }
+      assertTrue(last.unlisted().size() <= 2 * PLACES);
+      assertEquals(
+          last.known().size(), last.known().stream().map(r -> r.trail().id()).distinct().count());
+    }
+    assertEquals(2 * PLACES, last.unlisted().size());
+  }
+
+  @Test
+  void aRingIsForgottenOnlyAfterManyRounds() {
+    round(List.of(7));
+    IntStream.range(0, Succession.MOST_MISSED_ROUNDS).forEach(_ -> round(List.of()));
+    assertEquals(1, last.unlisted().size());
+    round(List.of());
+    assertEquals(List.of(), last.unlisted());
+  }
+
+  private void round(List<Integer> rings) {
+    List<Candidate> candidates =
+        IntStream.range(0, rings.size())
+            .mapToObj(
+                n -> new Candidate(n, List.of(3L), 6, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN))
+            .toList();
+    List<Listing> known = last.known();
+    List<RingOverlaps.Cell> cells =
+        IntStream.range(0, known.size())
+            .mapToObj(at ->
+                new RingOverlaps.Cell(
+                    rings.indexOf(ringOfId.get(known.get(at).trail().id())), at, 3))
+            .filter(cell -> cell.group() >= 0)
+            .toList();
+    Succession.Rings next =
+        Succession.of(
+            new Trail.Night(last.round() + 1, null),
+            candidates,
+            last,
+            List.of(new RingOverlaps(last.round(), new int[0], cells, List.of())),
+            ACCOUNTS);
+    Outcome made =
+        new Outcome(
+            last.round() + 1,
+            1,
+            TABLE,
+            candidates,
+            Lineage.none(1),
+            next.trails(),
+            next.unlisted());
+    last = Outcome.decode(made.encode());
+    assertEquals(made.known(), last.known());
+    IntStream.range(0, rings.size())
+        .forEach(n -> ringOfId.put(last.trails().get(n).id(), rings.get(n)));
+  }
+}
