@@ -47,3 +47,10 @@ refused. The server's own list of routes comes from its metrics, which name each
 
 The example alerts were also loaded into a real Prometheus that scraped a hub and a bank. All 15 rules
 evaluated without error. Their thresholds are guesses, and none was watched until it fired.
+
+## Numbers that read as smaller ones
+
+Headline figures could break anywhere, and wide tables scrolled sideways with no sign of it on a phone. Either way 152,000,000 could read as 152,000,00. Shorter numbers (152M) would have hidden the exact amounts of the evidence, and hiding
+columns by width needs a rule for each table. So a figure never breaks, and any table that does not fit is set tighter, and then wraps each row into titled cells. `ConsoleRingsTest` measures every number against its box at three widths.
+
+"Run a round" copied all of the last manifest's settings, although the weights belong to the hub's policy. It had also carried `group_size` on, so after a clustering with groups it now says that there are none.

@@ -33,7 +33,7 @@ class ConsoleTest {
   void theHubShowsTheClusteringItsTablesAndNoAccounts() {
     try (Chromium browser = new Chromium(cluster.entry("hub"))) {
       browser.open("#token=" + cluster.token("hub", "analysis"), "Clustering 2");
-      assertTrue(browser.page().url().endsWith("/#/"), "the token must leave the address bar");
+      assertTrue(browser.page().url().endsWith("/#/?in=2"), "the token must leave the address bar");
       readOverview(browser);
       sortAndPageByKeyboard(browser);
       browser.open("#/candidates/1", "Candidate 1");

@@ -59,6 +59,25 @@ class ConsoleUpgradeTest {
     }
   }
 
+  /** In release 0.4 the button would have asked for groups again. */
+  @Test
+  void afterAClusteringWithGroupsTheButtonSaysThatThereAreNone() throws IOException {
+    ClusterSpec spec = ClusterSpec.of(BANKS.subList(0, 2), 1);
+    try (FileSystem zip = FileSystems.newFileSystem(ARCHIVE.resolveSibling("0.4.0-groups.zip"));
+        Consortium consortium = new Consortium(spec)) {
+      consortium.cluster().down();
+      Folders.delete(consortium.cluster().data("hub-1"));
+      Trees.copy(zip.getPath("data", "hub-1"), consortium.cluster().data("hub-1"));
+      consortium.cluster().start("hub-1", Reporter.SILENT);
+      try (Chromium browser = new Chromium(consortium.entry("hub"))) {
+        browser.open("#token=" + consortium.entry("hub").token(), "Clustering 1");
+        browser.open("#/rounds", "Rounds");
+        assertThat(browser.page().locator("form button")).hasText("Run a round without groups");
+        assertThat(browser.page().locator(".caution")).containsText("sample of real pairs");
+      }
+    }
+  }
+
   private static void assertAreInTheWindow(JsonNode payments, Path window) throws IOException {
     Map<String, BigDecimal> sums = new HashMap<>();
     for (String line : Files.readAllLines(window).stream().skip(1).toList()) {

@@ -4,11 +4,11 @@ import { findInClustering } from './api.js';
 import { candidateLink, clusterLink } from './columns.js';
 import { el, fill } from './dom.js';
 import { accountId, card, empty, heading, note, oneFieldForm } from './parts.js';
-import { table } from './table.js';
+import { fitTables, table } from './table.js';
 
 const REMEMBERED = 50;
 
-/** Newest first: `{account, clustering, label}`, with a null label for an unknown account. */
+/** Newest first: `{account, manifest, label}`, with a null label for an unknown account. */
 let lookUps = [];
 
 export function forgetLookUps() {
@@ -20,8 +20,9 @@ export function accountsPage(view) {
   const submit = async (account, field) => {
     const label = await findInClustering(`${view.base}/accounts`, { account });
     const earlier = lookUps.filter((other) => other.account !== account).slice(0, REMEMBERED - 1);
-    lookUps = [{ account, clustering: view.manifest.id, label }, ...earlier];
+    lookUps = [{ account, manifest: view.manifest, label }, ...earlier];
     fill(results, resultsOf(view));
+    fitTables();
     field.select();
   };
   const input = { type: 'text', spellcheck: 'false', class: 'account', 'data-first': true };
@@ -41,26 +42,30 @@ export function accountsPage(view) {
 }
 
 function resultsOf(view) {
-  const rows = lookUps.filter((row) => row.clustering === view.manifest.id);
-  if (rows.length === 0) return empty('Nothing has been looked up yet.');
-  const cluster = ({ account, label }) => {
-    if (label !== null) return clusterLink(view, label.cluster);
+    if (lookUps.length === 0) return empty('Nothing has been looked up yet.');
+  const cluster = ({ account, manifest, label }) => {
+    if (label !== null) return clusterLink({ manifest }, label.cluster);
     const hint = account === account.trim() ? '' : ' The id as typed begins or ends with a space.';
     return note(
-      `Not in this clustering: unknown at ${view.site}, or without a payment that counts.${hint}`,
+      `Not in ${manifest.id === view.manifest.id ? 'this' : 'that'} clustering: unknown at ${view.site}, or without a payment that counts.${hint}`,
     );
   };
-  const candidate = ({ label }) =>
+  const candidate = ({ manifest, label }) =>
     label &&
     (label.candidate === undefined
       ? note('none')
-      : [candidateLink(view, label.candidate), label.ring && ` · ${label.ring}`]);
+      : [candidateLink({ manifest }, label.candidate), label.ring && ` · ${label.ring}`]);
+    const where = { title: 'In clustering', numeric: true, cell: (row) => String(row.manifest.id) };
+  const areAllHere = lookUps.every((row) => row.manifest.id === view.manifest.id);
   return table(
+
     [
       { title: 'Account', cell: (row) => accountId(row.account) },
+      ...(areAllHere ? [] : [where]),
       { title: 'Cluster', cell: cluster },
       { title: 'Ring candidate', cell: candidate },
     ],
-    rows,
+        lookUps,
+
   );
 }

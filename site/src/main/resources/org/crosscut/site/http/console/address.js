@@ -14,6 +14,10 @@ export function currentAddress() {
   return { path, page, item, query: Object.fromEntries(new URLSearchParams(query)) };
 }
 
+export function isRingId(text) {
+  return /^R\d+-\d+$/i.test(text);
+}
+
 export function href(path, query = {}) {
   return `#/${path}${queryOf(query)}`;
 }
@@ -28,7 +32,7 @@ export function hrefWith(view, changes) {
   return hrefIn(view, view.address.path, { ...view.address.query, offset: null, ...changes });
 }
 
-/** This entry's `{clustering, scroll, link}`, as far as they are known. */
+/** This entry's `{follows, scroll, link}`. One that follows shows each new clustering as it comes. */
 export function visit() {
   return history.state ?? {};
 }

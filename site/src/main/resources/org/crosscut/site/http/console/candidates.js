@@ -1,6 +1,6 @@
 /** @fileoverview The ranked ring candidates, and the page of one. */
 
-import { href, hrefIn } from './address.js';
+import { href, hrefIn, isRingId } from './address.js';
 import { get } from './api.js';
 import { bankLegend, bankMix } from './bars.js';
 import { candidateColumns, clusterLink, clusterName, groupFigures, unitOf } from './columns.js';
@@ -16,10 +16,13 @@ import {
   heading,
   link,
   linkIfKept,
-  note,
+    note,
+  oneFieldForm,
+
   tag,
 } from './parts.js';
 import { PAGE_ROWS, pagedTable, pageQuery } from './table.js';
+import { findUnlisted, mergeNotice, unlistedRingPage } from './unlisted.js';
 
 /** The list's filters and order. A candidate's address has them too, and its place as `at`. */
 function listOf(view) {
@@ -30,7 +33,10 @@ function listOf(view) {
 export async function candidatesPage(view) {
   const list = listOf(view);
   const query = pageQuery(view, { sort: 'rank', order: 'asc' });
-  const page = await get(`${view.base}/candidates`, { ...list, ...query });
+  const [page, unlisted] = await Promise.all([
+    get(`${view.base}/candidates`, { ...list, ...query }),
+    get(`${view.base}/unlisted`, { bank: list.bank, limit: 1 }),
+  ]);
   const rows = page.candidates.map((row, i) => ({
     ...row,
     from: { ...list, at: Number(query.offset) + i },
@@ -40,7 +46,10 @@ export async function candidatesPage(view) {
     heading(
       'Ring candidates',
       `Small groups that span banks and keep their ${unitOf(view)} among themselves. `,
-      'A rank is a reason to look, not a finding.',
+            'A rank is a reason to look, not a finding. ',
+      unlisted.total > 0 &&
+        link(hrefIn(view, 'unlisted', { bank: list.bank }), `${count(unlisted.total)} no longer listed`),
+
     ),
     filters(view, compared && page.since),
     el(
@@ -70,24 +79,44 @@ function filters(view, since) {
       capitalized(change.replaceAll('_', ' ')),
     ),
     filter(view, 'cluster', [['Anywhere']], (cluster) => clusterName(view, cluster)),
+    oneFieldForm({
+      label: 'Ring id',
+      input: { type: 'text', placeholder: 'R12-7', spellcheck: 'false' },
+      button: 'Open',
+      submit: (text) => {
+        if (!isRingId(text.trim())) throw new Error('a ring’s id looks like R12-7');
+        location.hash = hrefIn(view, `candidates/${text.trim().toUpperCase()}`);
+      },
+    }),
   );
 }
 
 export async function candidatePage(view) {
-  const [candidate, summary, { clusterings }] = await Promise.all([
-    get(`${view.base}/candidates/${encodeURIComponent(view.address.item)}`),
+  const { item } = view.address;
+  const asked = isRingId(item) ? item.toUpperCase() : null;
+  const [summary, { clusterings }, unlisted] = await Promise.all([
     get(`${view.base}/summary`),
     get('clusterings'),
+    asked && findUnlisted(view, asked),
   ]);
-  view.sameInNewer = candidate.id && `candidates/${candidate.id}`;
-  const [pager, own] = await Promise.all([neighbours(view, candidate), evidence(view, candidate)]);
+  view.sameInNewer = asked && `candidates/${asked}`;
+  if (unlisted && !unlisted.merged_into) return unlistedRingPage(view, unlisted, clusterings);
+  const candidate = await get(`${view.base}/candidates/${encodeURIComponent(item)}`);
+  const lasting = candidate.id && `candidates/${candidate.id}`;
+  view.sameInNewer ??= lasting;
+  const mergedId = asked === candidate.id ? null : asked;
+  const [pager, own] = await Promise.all([
+    neighbours(view, candidate),
+    evidence(view, candidate, mergedId),
+  ]);
   return [
     pager,
     heading(
       `Candidate ${candidate.rank}`,
       `Of ${count(summary.candidates)} in clustering ${candidate.clustering}. `,
-      candidate.id && ['Its lasting id is ', link(href(view.sameInNewer), candidate.id), '.'],
+      candidate.id && ['Its lasting id is ', link(href(lasting), candidate.id), '.'],
     ),
+    mergedId && mergeNotice(mergedId, unlisted, candidate, clusterings),
     figures(['Score', amount(candidate.score), 'what it is ranked by'], ...groupFigures(candidate), [
       'Cross-bank',
       percent(candidate.cross_bank_share),
@@ -123,28 +152,33 @@ async function neighbours(view, candidate) {
 }
 
 function reason(view, candidate, kept) {
-  const place = clusterLink(view, candidate.cluster);
+    const place = clusterLink(view, candidate.cluster);
+  const ring = (id, i = 0) => [i > 0 && ', ', link(hrefIn(view, `candidates/${id}`), id)];
+
   return card(
     'Why it ranks here',
     candidate.since !== undefined && candidate.change && tag(candidate.change),
     el('p', {}, candidate.reason),
     candidate.id && el('p', {}, past(candidate, kept)),
-    candidate.split_from && el('p', {}, `It split off from ${candidate.split_from}.`),
-    candidate.absorbed && el('p', {}, `Merged into it: ${candidate.absorbed.join(', ')}.`),
+    candidate.split_from && el('p', {}, 'It split off from ', ring(candidate.split_from), '.'),
+    candidate.absorbed && el('p', {}, 'Merged into it: ', candidate.absorbed.map(ring), '.'),
     candidate.found_as === 'hidden'
       ? note('It is hidden inside ', place, ', so the labels alone would not show it.')
       : note('It is all, or nearly all, of ', place, '.'),
   );
 }
 
-function past({ change, since, first_clustering, first_at, earlier_rank, joined, left }, kept) {
-  if (change === 'new') return 'Its id is new: no candidate of the round before is known to match it.';
+function past(candidate, kept) {
+  const { id, change, first_clustering, first_at, earlier_rank, joined, left } = candidate;
+  const { earlier_clustering: earlier, split_from: origin } = candidate;
+  if (change === 'new') return origin ? 'Its id is new.' : 'Its id is new: no earlier ring is known to match it.';
   return [
-    `It was first listed in clustering ${first_clustering}`,
+    `${id} was first listed in clustering ${first_clustering}`,
     first_at && `, of ${moment(first_at)}`,
-    `. In clustering ${since} it had `,
-    linkIfKept(kept, since, `candidates/${earlier_rank}`, `rank ${earlier_rank}`),
-    change === 'steady'
+    change === 'returned' ? `. It was not listed after clustering ${earlier}, where` : `. In clustering ${earlier}`,
+    ' it had ',
+    linkIfKept(kept, earlier, `candidates/${earlier_rank}`, `rank ${earlier_rank}`),
+    joined + left === 0
       ? ' and the same members.'
       : `. Since then ${plural(joined, 'account')} joined and ${count(left)} left, at all banks.`,
   ];

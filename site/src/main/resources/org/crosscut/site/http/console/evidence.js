@@ -14,7 +14,8 @@ const AMOUNTS = ['amount', 'paid_here', 'received_here', 'paid_abroad', 'receive
 /** Money received from another bank is unknown if this bank was sent no copy of the transfers. */
 const ifKnown = (value, format) => (value === undefined ? 'unknown' : format(value));
 
-export async function evidence(view, candidate) {
+/** `mergedId` is that of a ring that merged into it, if the reader asked for that one. */
+export async function evidence(view, candidate, mergedId) {
   if (!view.atBank) {
     return card(
       'Members',
@@ -23,10 +24,10 @@ export async function evidence(view, candidate) {
     );
   }
   // Reading members is audited, so it is not asked for when the answer is known to be empty.
-  if (!Object.hasOwn(candidate.accounts_by_bank, view.site) && !(candidate.left > 0)) {
+  if (!Object.hasOwn(candidate.accounts_by_bank, view.site) && !(candidate.left > 0) && !mergedId) {
     return noneHere(view, []);
   }
-  const path = `${view.base}/candidates/${candidate.rank}`;
+  const path = `${view.base}/candidates/${mergedId ?? candidate.rank}`;
   const part = await getExactly(`${path}/members`, AMOUNTS);
   if (part.accounts.length === 0) return noneHere(view, part.left ?? []);
   const name = `${candidate.id ?? `candidate-${candidate.rank}`}-clustering-${candidate.clustering}`;
@@ -111,9 +112,10 @@ function members(view, candidate, part, download) {
     ),
     el('div', { class: 'tall', tabindex: 0 }, table([account, ...(part.totals ? amounts : [])], rows)),
     departed(part.left ?? []),
-    candidate.change === 'changed' &&
+        candidate.joined + candidate.left > 0 &&
+
       part.joined === undefined &&
-      note(`Clustering ${candidate.since} is no longer kept, so who joined or left is not known.`),
+      note(`Clustering ${candidate.earlier_clustering} is no longer kept, so who joined or left is not known.`),
     note(
       part.totals
         ? 'Amounts are exact, up to this clustering’s cut. At its other banks all accounts count, ' +

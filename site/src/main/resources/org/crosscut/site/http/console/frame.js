@@ -2,6 +2,12 @@
 
 import { href, visit } from './address.js';
 import { byId, el, fill } from './dom.js';
+import { fitTables } from './table.js';
+
+const TYPED = 'input:not([type=password])';
+
+/** The address of the page that is shown. */
+let shownAt = null;
 
 function brand() {
   return el(
@@ -44,13 +50,19 @@ export function showBusy() {
 
 /**
  * A visit that was left goes on where it was. Otherwise the focus stays on a control that the new
- * page has too, such as a sort link.
+ * page has too,  such as a sort link. What was typed outlasts a redrawing.
  */
 export function showPage(content, site) {
   const { scroll, link } = visit();
   const main = byId('main');
   const held = document.activeElement?.getAttribute('data-focus');
+    const typed = shownAt === location.hash && main.querySelector(TYPED);
   fill(main, content).removeAttribute('aria-busy');
+  shownAt = location.hash;
+  const field = main.querySelector(TYPED);
+  if (typed && field && typed.value !== typed.defaultValue) field.value = typed.value;
+  fitTables();
+
   const title = main.querySelector('h1');
   document.title = [title.textContent, site, 'Crosscut'].filter(Boolean).join(' · ');
   const same = [...main.querySelectorAll('[data-focus]')].find(

@@ -4,7 +4,7 @@
  *
  *   pages                                      which page an address shows
  *   overview, candidates, evidence, clusters,
- *   accounts, rounds, clusterings              the pages
+ *   unlisted, accounts, rounds, clusterings    the pages
  *   frame, notices                             what surrounds them
  *   parts, table, columns, bars, scatter, ring what they are made of
  *   api, address, dom, format                  plumbing
@@ -17,6 +17,7 @@ import { isBusy, showBareHeader, showBusy, showHeader, showPage } from './frame.
 import { clearNotices, showNotices } from './notices.js';
 import { homeOf, isGeneral, pageOf, signInPage, tabsOf, troublePage } from './pages.js';
 import { roundsHaveChanged } from './rounds.js';
+import { fitTables } from './table.js';
 
 const IDLE_POLL_MILLIS = 1000;
 const ROUND_POLL_MILLIS = 250;
@@ -63,18 +64,22 @@ async function load(loaded, isCurrent) {
   loaded.status = await get('status');
   const manifest = await manifestAt(address);
   if (isCurrent() && manifest !== null && !isGeneral(address)) {
-    if (address.page === '') remember({ clustering: manifest.id });
-    else rewrite(href(address.path, { ...address.query, in: manifest.id }));
+    if (address.page === '' && !address.query.in) remember({ follows: true });
+    rewrite(href(address.path, { ...address.query, in: manifest.id }));
   }
   loaded.view = { ...loaded.session, address, manifest, base: `clusterings/${manifest?.id}` };
-  return pageOf(loaded.view);
+    const content = await pageOf(loaded.view);
+  const { sameInNewer } = loaded.view;
+  if (isCurrent() && sameInNewer) rewrite(href(sameInNewer, currentAddress().query));
+  return content;
+
 }
 
-/** An address that names no clustering shows the one of its last visit, or else the newest. */
+/** An address that names no clustering shows the newest. So does a visit that follows the rounds. */
 async function manifestAt({ query }) {
-  if (query.in !== undefined) return get(`clusterings/${encodeURIComponent(query.in)}`);
-  const { clustering } = visit();
-  return (clustering && (await find(`clusterings/${clustering}`))) ?? find('clusterings/latest');
+  if (query.in === undefined) return find('clusterings/latest');
+  const path = `clusterings/${encodeURIComponent(query.in)}`;
+  return visit().follows ? ((await find(path)) ?? find('clusterings/latest')) : get(path);
 }
 
 async function draw() {
@@ -104,7 +109,7 @@ async function isOutdated(before, now) {
   const address = currentAddress();
   const hasClustering = Boolean(view?.manifest);
   if (before === null) return !hasClustering;
-  const follows = isGeneral(address) || (address.page === '' && !address.query.in);
+  const follows = isGeneral(address) || visit().follows;
   if (before.latest !== now.latest && (follows || !hasClustering)) return true;
   if (address.page !== 'rounds' || session.atBank) return false;
   // A request that was turned down because of a site must not say so once that site is back.
@@ -124,7 +129,7 @@ async function checkStatus() {
   if (failure?.status === 401) {
     signOut(failure.message);
   } else if (outdated) {
-    if (view?.manifest) remember({ clustering: undefined });
+    if (visit().follows) rewrite(href(''));
     await draw();
   } else {
     status = now ?? status;
@@ -163,6 +168,7 @@ history.scrollRestoration = 'manual';
 window.addEventListener('popstate', navigate);
 window.addEventListener('click', rememberPlace);
 window.addEventListener('scrollend', rememberPlace);
+window.addEventListener('resize', fitTables);
 window.addEventListener('keydown', searchOnSlash);
 navigate();
 watch();

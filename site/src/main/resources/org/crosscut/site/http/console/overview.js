@@ -89,7 +89,7 @@ function topCandidates(view, page, summary) {
   }
   const { rank, id, change, accounts, mix } = candidateColumns(view, page);
   const score = { title: 'Score', numeric: true, cell: (row) => compact(row.score) };
-  const news = (summary.candidate_changes.new ?? 0) + (summary.candidate_changes.changed ?? 0);
+  const news = summary.candidates - (summary.candidate_changes.steady ?? 0);
   const toNews = hrefIn(view, 'candidates', { change: 'new_or_changed' });
   return card(
     title,

@@ -6,7 +6,7 @@
  */
 
 import { accountsPage } from './accounts.js';
-import { href } from './address.js';
+import { currentAddress, href, isRingId } from './address.js';
 import { candidatePage, candidatesPage } from './candidates.js';
 import { clusteringsPage } from './clusterings.js';
 import { clusterPage, clustersPage } from './clusters.js';
@@ -15,11 +15,16 @@ import { sentence } from './format.js';
 import { overviewPage } from './overview.js';
 import { heading, link, oneFieldForm } from './parts.js';
 import { roundsPage } from './rounds.js';
+import { unlistedPage } from './unlisted.js';
 
-/** A general page belongs to no one clustering, and an admin token may see it too. */
+/**
+ * A general page belongs to no one clustering, and an admin token may see it too. A page with no
+ * label has no tab of its own.
+ */
 const SECTIONS = [
   { page: '', label: 'Overview', list: overviewPage },
   { page: 'candidates', label: 'Ring candidates', list: candidatesPage, one: candidatePage },
+  { page: 'unlisted', list: unlistedPage },
   { page: 'clusters', label: 'Clusters', list: clustersPage, one: clusterPage },
   { page: 'accounts', label: 'Accounts', list: accountsPage, atBank: true },
   { page: 'rounds', label: 'Rounds', list: roundsPage, atBank: false, general: true },
@@ -48,7 +53,8 @@ export function homeOf(session) {
 
 /** The tabs stay in the clustering `within`. Only the overview of the newest follows the rounds. */
 export function tabsOf(session, address, within, latest) {
-  return allowedAt(session).map(({ page, label, general }) => [
+  const tabs = allowedAt(session).filter(({ label }) => label);
+  return tabs.map(({ page, label, general }) => [
     label,
     href(page, { in: general || (page === '' && within === latest) ? null : within }),
     page === address.page,
@@ -72,12 +78,16 @@ function nothingYetPage(view) {
 }
 
 export function troublePage(error, retry) {
+  const { page, item = '', path, query } = currentAddress();
+  const leadsOn = page === 'candidates' && isRingId(item) && error.status === 404 && !error.inClustering;
+
   return [
     heading(TROUBLES[error.status] ?? 'Something went wrong', sentence(error.message)),
     el(
       'p',
       { class: 'filters' },
       el('button', { on: { click: retry } }, 'Try again'),
+      leadsOn && query.in && link(href(path), `Open ${item} in the newest clustering`),
       link(href(''), 'Go to the newest clustering'),
     ),
   ];

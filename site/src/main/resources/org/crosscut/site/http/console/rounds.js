@@ -60,22 +60,37 @@ export async function roundsPage(view) {
   ];
 }
 
-/** Keeps the last round's settings, so that the next clustering can be compared with it. */
+/**
+ * Keeps the last round's settings, so that the next clustering can be compared with it. The weights
+ * are left to the hub's policy, which may have changed since.
+ */
 function requestForm(view) {
-  const { k, epsilon, seed, method, weights } = view.manifest ?? {};
+  const { k, epsilon, seed, method, group_size: groupSize } = view.manifest ?? {};
+  const hadGroups = groupSize > 1;
   const submit = async (text) => {
-    await post('rounds', { k: Number(text), epsilon, seed, method, weights });
+    await post('rounds', { k: Number(text), epsilon, seed, method });
     await view.refresh();
   };
   return el(
     'div',
     { class: 'card' },
+    hadGroups &&
+      el(
+        'p',
+        { class: 'caution' },
+        `Clustering ${view.manifest.id} was made with groups, which have been removed. `,
+        'Without them the hub sees a sample of real pairs, so the banks should accept that first.',
+      ),
     oneFieldForm({
       label: 'Number of clusters',
       input: { type: 'number', min: 1, value: k },
-      button: 'Run a round',
+      button: hadGroups ? 'Run a round without groups' : 'Run a round',
       submit,
     }),
-    view.manifest && note(`Its other settings are those of clustering ${view.manifest.id}.`),
+    view.manifest &&
+      note(
+        `Its method, ε and seed are those of clustering ${view.manifest.id}. `,
+        'Its weights are those of the hub’s policy.',
+      ),
   );
 }

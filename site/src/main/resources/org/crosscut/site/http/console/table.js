@@ -10,7 +10,8 @@ import { count } from './format.js';
 export const PAGE_ROWS = 50;
 
 function frame(columns, rows, header) {
-  const cell = (column, row) => el('td', { class: column.numeric && 'numeric' }, column.cell(row));
+  const cell = (column, row) =>
+    el('td', { class: column.numeric && 'numeric', 'data-title': column.title }, column.cell(row));
   return el(
     'div',
     { class: 'scroll' },
@@ -31,6 +32,19 @@ function frame(columns, rows, header) {
       ),
     ),
   );
+}
+
+/**
+ * A number that is cut off reads as a smaller one, so a table that is too wide is set
+ * tighter, and then wraps its rows.
+ */
+export function fitTables() {
+  for (const box of document.querySelectorAll('.scroll')) {
+        box.classList.remove('tight', 'stacked');
+    for (const form of ['tight', 'stacked']) {
+      box.classList.toggle(form, box.scrollWidth > box.clientWidth);
+    }
+  }
 }
 
 function headerCell(column, content, sorted = null) {
