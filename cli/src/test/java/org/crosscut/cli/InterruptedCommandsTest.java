@@ -75,7 +75,8 @@ class InterruptedCommandsTest {
             "clustering.json",
             "clusters.csv",
             "labels.csv",
-            "members.csv"),
+            "members.csv",
+            "payments.csv"),
         Disk.list(out).stream().map(file -> file.getFileName().toString()).toList());
   }
 

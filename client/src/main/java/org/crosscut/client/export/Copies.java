@@ -6,9 +6,12 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -29,6 +32,13 @@ final class Copies {
   private static final Set<String> REAL_NUMBERS =
       Set.of("volume", "cut", "conductance", "cross_bank_share", "links", "score");
 
+  /** These may be empty, which is null in Parquet. */
+  private static final Set<String> WHOLE_IF_KNOWN =
+      Set.of("first_clustering", "earlier_rank", "joined", "left", "transfers");
+
+  private static final String AMOUNT = "amount";
+  private static final String MOMENT = "first_at";
+
   private Copies() {}
 
   /**
@@ -39,15 +49,22 @@ final class Copies {
     try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv);
         CsvWriter copy = CsvFiles.writer(guarded)) {
       Iterator<CsvRecord> rows = reader.iterator();
-      copy.writeRecord(BYTE_ORDER_MARK + "bank", "account", rows.next().getField(2));
-      rows.forEachRemaining(row -> {
-        String bank = row.getField(0);
-        copy.writeRecord(
-            Character.isLetter(bank.charAt(0)) ? bank : text(bank),
-            text(row.getField(1)),
-            row.getField(2));
-      });
+      List<String> names = rows.next().getFields();
+      List<String> header = new ArrayList<>(names);
+      header.set(0, BYTE_ORDER_MARK + names.getFirst());
+      copy.writeRecord(header);
+      rows.forEachRemaining(row ->
+          copy.writeRecord(
+              IntStream.range(0, names.size())
+                  .mapToObj(field -> guarded(names.get(field), row.getField(field)))
+                  .toList()));
     }
+  }
+
+  private static String guarded(String column, String cell) {
+    if (cell.isEmpty()) return cell;
+    boolean mayPassForNumber = column.endsWith("bank") && !Character.isLetter(cell.charAt(0));
+    return column.endsWith("account") || mayPassForNumber ? text(cell) : cell;
   }
 
   /** Behind an apostrophe, the start of an id needs no other guard. */
@@ -67,7 +84,11 @@ final class Copies {
               parquet.toFile(),
               (row, out) -> {
                 for (int field = 0; field < names.size(); field++) {
-                  out.write(names.get(field), valueOf(names.get(field), row.getField(field)));
+                  String name = names.get(field);
+                  if (!row.getField(field).isEmpty()
+                      || typeOf(name).isRepetition(Type.Repetition.REQUIRED)) {
+                    out.write(name, valueOf(name, row.getField(field)));
+                  }
                 }
               })) {
         while (rows.hasNext()) {
@@ -78,6 +99,17 @@ final class Copies {
   }
 
   private static Type typeOf(String column) {
+    if (WHOLE_IF_KNOWN.contains(column)) {
+      return Types.optional(PrimitiveTypeName.INT64).named(column);
+    }
+    if (column.equals(AMOUNT)) {
+      return Types.optional(PrimitiveTypeName.DOUBLE).named(column);
+    }
+    if (column.equals(MOMENT)) {
+      return Types.optional(PrimitiveTypeName.INT64)
+          .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS))
+          .named(column);
+    }
     if (WHOLE_NUMBERS.contains(column)) {
       return Types.required(PrimitiveTypeName.INT64).named(column);
     }
@@ -89,9 +121,14 @@ final class Copies {
   }
 
   private static Object valueOf(String column, String text) {
-    if (WHOLE_NUMBERS.contains(column)) {
+    if (column.equals(MOMENT)) {
+      return Instant.parse(text).toEpochMilli();
+    }
+    if (WHOLE_NUMBERS.contains(column) || WHOLE_IF_KNOWN.contains(column)) {
       return Long.valueOf(text);
     }
-    return REAL_NUMBERS.contains(column) ? Double.valueOf(text) : Cells.exact(text);
+    return REAL_NUMBERS.contains(column) || column.equals(AMOUNT)
+        ? Double.valueOf(text)
+        : Cells.exact(text);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -24,6 +25,7 @@ import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -36,13 +38,15 @@ public final class Export {
   static final String SPARSIFIER = "sparsifier.csv";
   static final String LABELS = "labels";
   static final String MEMBERS = "members";
+  static final String PAYMENTS = "payments";
   static final String CLUSTERS = "clusters";
   static final String CANDIDATES = "candidates";
 
-  /** The tables whose rows are accounts, which only banks have. */
-  private static final List<String> ACCOUNT_TABLES = List.of(LABELS, MEMBERS);
+  /** The tables that name accounts, which only banks have. */
+  private static final List<String> ACCOUNT_TABLES = List.of(LABELS, MEMBERS, PAYMENTS);
 
-  private static final List<String> TABLES = List.of(LABELS, MEMBERS, CLUSTERS, CANDIDATES);
+  private static final List<String> TABLES =
+      List.of(LABELS, MEMBERS, PAYMENTS, CLUSTERS, CANDIDATES);
 
   /** Files beyond those that every export has. */
   public enum Extra {
@@ -127,7 +131,7 @@ public final class Export {
     clusters.write(csv(CLUSTERS));
     candidates.write(csv(CANDIDATES));
     for (String table : ACCOUNT_TABLES) {
-      gatherFromBanks(table, table.equals(LABELS) ? clusters : candidates);
+      gatherFromBanks(table, Map.of(LABELS, clusters, MEMBERS, candidates).get(table));
       if (extras.contains(Extra.SPREADSHEET)) {
         Copies.writeForSpreadsheets(csv(table), draft.resolve(table + Copies.SPREADSHEET));
       }
@@ -176,15 +180,18 @@ public final class Export {
     return draft.resolve(table + ".csv");
   }
 
-  /** Joins the banks' own parts of a table, under the first one's header. */
-  private void gatherFromBanks(String table, PagedTable counts) throws IOException {
+  /**
+   * Joins the banks' own parts of a table, under the first one's header. Each has a row for each of
+   * the bank's accounts in {@code counts}, if given.
+   */
+  private void gatherFromBanks(String table, @Nullable PagedTable counts) throws IOException {
     List<Path> parts =
         Tasks.map(
             cluster.ownBanks(),
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
               cluster.site(bank).download("/v1/clusterings/" + id + "/" + table, part).orFail();
-              requireRows(part, counts.accountsAt(bank));
+              if (counts != null) requireRows(part, counts.accountsAt(bank));
               return part;
             });
     try (OutputStream all = Files.newOutputStream(csv(table))) {

@@ -3,6 +3,7 @@ package org.crosscut.client.export;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import blue.strategic.parquet.Hydrator;
 import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,11 +79,47 @@ class CopiesTest {
     assertEquals(List.of("bank=a", "account=@home", "cluster=1"), firstRow("labels.csv"));
   }
 
+  @Test
+  void parquetHasNumbersAndMomentsOrNullsWhereCellsMayBeEmpty() throws IOException {
+    Path csv = folder.resolve("candidates.csv");
+    Files.writeString(
+        csv, "first_clustering,first_at,earlier_rank,joined,left\n3,1970-01-01T00:00:02Z,,1,0\n");
+    assertEquals(
+        List.of("first_clustering=3", "first_at=2000", "earlier_rank=null", "joined=1", "left=0"),
+        firstRow("candidates.csv"));
+    assertTrue(
+        ParquetReader.readMetadata(folder.resolve("candidates.csv.parquet").toFile())
+            .getFileMetaData()
+            .getSchema()
+            .getColumns()
+            .stream()
+            .allMatch(
+                column -> column.getPrimitiveType().getPrimitiveTypeName().javaType == long.class));
+  }
+
   private List<String> firstRow(String name) throws IOException {
     Path copy = folder.resolve(name + Copies.PARQUET);
     Copies.writeParquet(folder.resolve(name), copy);
-    try (Stream<String[]> rows = ParquetReader.streamContentToStrings(copy.toFile())) {
-      return List.of(rows.findFirst().orElseThrow());
+    Hydrator<List<String>, List<String>, String[]> cells =
+        new Hydrator<>() {
+          @Override
+          public List<String> start() {
+            return new ArrayList<>();
+          }
+
+          @Override
+          public List<String> add(List<String> row, String[] column, Object value) {
+            row.add(column[0] + "=" + value);
+            return row;
+          }
+
+          @Override
+          public List<String> finish(List<String> row) {
+            return row;
+          }
+        };
+    try (Stream<List<String>> rows = ParquetReader.streamContent(copy.toFile(), cells)) {
+      return rows.findFirst().orElseThrow();
     }
   }
 }
