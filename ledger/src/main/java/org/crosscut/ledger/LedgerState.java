@@ -34,6 +34,7 @@ final class LedgerState implements AutoCloseable {
   final Sources sources = new Sources();
   final Ways ways = new Ways();
   final Loads loads = new Loads();
+  final Postings.Block block = new Postings.Block();
   volatile Watermark watermark = Watermark.ofRowsAlone(0);
   private volatile String currency = "";
 

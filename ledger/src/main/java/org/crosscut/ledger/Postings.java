@@ -3,8 +3,8 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.store.Decimal;
@@ -17,6 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class Postings {
   /** Accounts are numbered a block at a time, because the dictionary is much faster that way. */
   private static final int BLOCK_ROWS = 1 << 11;
+
+  /** Registers for one block, which the ledger keeps from batch to batch. */
+  static final class Block {
+    private final Transfer[] rows =
+        Stream.generate(Transfer::new).limit(BLOCK_ROWS).toArray(Transfer[]::new);
+
+    /** The start and end of each account that is to be numbered. */
+    private final int[] ranges = new int[4 * BLOCK_ROWS];
+  }
 
   /** Hears of each row that is added, with the number or the tag of each account. */
   interface Added {
@@ -77,9 +86,8 @@ final class Postings {
 
   /** Adds so many copies of each row of the batch, once {@code amend} has seen it. */
   void addAll(int[] copies, Consumer<Transfer> amend, Added added) {
-    Transfer[] block = new Transfer[Math.min(BLOCK_ROWS, copies.length)];
-    Arrays.setAll(block, _ -> new Transfer());
-    int[] ranges = new int[4 * block.length];
+    Transfer[] block = state.block.rows;
+    int[] ranges = state.block.ranges;
     ByteReader in = new ByteReader(batch.rows());
     for (int index = 0; index < copies.length; ) {
       int rows = 0;

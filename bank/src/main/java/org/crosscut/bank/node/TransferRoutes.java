@@ -6,6 +6,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Receipt;
@@ -37,6 +38,8 @@ final class TransferRoutes {
     refused =
         api.metrics()
             .counter("batches_refused_total", "Batches that did not fit the ledger.", "cause");
+    Stream.of(Refusal.KEY_REUSED, Refusal.CONFLICT, Refusal.HORIZON, Refusal.OTHER_WAY)
+        .forEach(refused::initLabelValues);
     count(new Receipt(0, 0, 0, false));
   }
 
