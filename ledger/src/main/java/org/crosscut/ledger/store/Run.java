@@ -89,6 +89,27 @@ public final class Run {
       open++;
     }
 
+    /** Instead of {@link #add}, for a key that has this one sum, in bin 0. */
+    void addTotal(long totalKey, Decimal amount, long tally) {
+      key = totalKey;
+      writeSum(0, amount, tally);
+      keys = sums;
+    }
+
+    /** The sums written so far, which end at {@link #position} with {@link #lastKey}. */
+    int sums() {
+      return sums;
+    }
+
+    /** Not counting the run's head. */
+    int position() {
+      return out.size();
+    }
+
+    long lastKey() {
+      return writtenKey;
+    }
+
     byte[] finish() {
       writeKey();
       return Packed.join(
@@ -157,21 +178,18 @@ public final class Run {
     private int bin;
 
     Reader(byte[] run, BinMap map) {
-      this(run, map, 0, 0);
-      in.readVarInt();
-      in.readVarInt();
-    }
-
-    /** From a sum within a run that has only bin 0, given the key before it. */
-    Reader(byte[] run, BinMap map, int position, long keyBefore) {
-      this.in = new ByteReader(run, position, run.length);
+      this.in = new ByteReader(run);
       this.map = map;
-      this.key = keyBefore;
       this.number = map.numberOf(0);
+      in.readVarInt();
+      in.readVarInt();
     }
 
-    int position() {
-      return in.position();
+    /** From where a {@link Writer} of totals once stood. */
+    Reader(byte[] run, int position, long lastKey) {
+      this(run, BinMap.NONE);
+      in.skip(position);
+      key = lastKey;
     }
 
     boolean next() {

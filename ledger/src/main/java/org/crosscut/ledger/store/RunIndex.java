@@ -1,5 +1,7 @@
 package org.crosscut.ledger.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** The totals of some {@link Sums}, among which a few keys are found without reading the rest. */
@@ -14,18 +16,19 @@ public final class RunIndex {
   private final int[] positions;
 
   public RunIndex(Sums sums) {
-    run = sums.toTotals();
-    Run.Reader reader = new Run.Reader(run, BinMap.NONE);
-    int size = Run.sums(run);
-    keysBefore = new long[Math.ceilDiv(size, SUMS_A_MARK)];
-    positions = new int[keysBefore.length];
-    for (int sum = 0; sum < size; sum++) {
-      if (sum % SUMS_A_MARK == 0) {
-        keysBefore[sum / SUMS_A_MARK] = reader.key;
-        positions[sum / SUMS_A_MARK] = reader.position();
+    Run.Writer totals = new Run.Writer(sums.mostKeysInARun());
+    LongArrayList keys = new LongArrayList();
+    IntArrayList starts = new IntArrayList();
+    while (sums.next()) {
+      if (totals.sums() == starts.size() * SUMS_A_MARK) {
+        keys.add(totals.lastKey());
+        starts.add(totals.position());
       }
-      reader.next();
+      totals.addTotal(sums.key(), sums.amount(), sums.tally());
     }
+    run = totals.finish();
+    keysBefore = keys.toLongArray();
+    positions = starts.toIntArray();
   }
 
   public byte[] whole() {
@@ -39,7 +42,7 @@ public final class RunIndex {
       // The last mark that follows a lower key, or else the first.
       int found = Arrays.binarySearch(keysBefore, 1, keysBefore.length, Run.key(majors[i], 0));
       int mark = (found < 0 ? -found - 1 : found) - 1;
-      Run.Reader reader = new Run.Reader(run, BinMap.NONE, positions[mark], keysBefore[mark]);
+      Run.Reader reader = new Run.Reader(run, positions[mark], keysBefore[mark]);
       while (reader.next() && Run.major(reader.key) <= majors[i]) {
         if (Run.major(reader.key) == majors[i]) {
           selected.add(reader.key, 0, reader.amount, reader.tally);

@@ -81,6 +81,10 @@ public final class Sums {
     return Tally.payments(tally);
   }
 
+  long tally() {
+    return tally;
+  }
+
   /** Visits all that is left, in order of key and then of the map's numbers. */
   public void forEachPart(PartVisitor visitor) {
     for (Run.Reader part = new Run.Reader(toRun(), BinMap.NONE); part.next(); ) {
@@ -103,7 +107,7 @@ public final class Sums {
   public byte[] toTotals() {
     Run.Writer run = new Run.Writer(mostKeysInARun);
     while (next()) {
-      run.add(key, 0, amount, tally);
+      run.addTotal(key, amount, tally);
     }
     return run.finish();
   }
