@@ -39,7 +39,7 @@ public final class Dictionary implements AutoCloseable {
   private final int recentRecords;
   private final Readers readers = new Readers();
   private final HashIndex index;
-  private final Tidier saver = new Tidier("ledger-ids-save", this::saveFull);
+  private final Tidier saver = Tidier.urgent("ledger-ids-save", this::saveFull);
 
   @SuppressWarnings("MustBeClosedChecker") // close() does.
   private final Arena pageMappings = Arena.ofShared();

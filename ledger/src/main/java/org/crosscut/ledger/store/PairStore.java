@@ -52,7 +52,7 @@ public final class PairStore implements AutoCloseable {
   private final Scratch scratch;
   private final int memtableRows;
   private final Queue<Segment> unsaved = new ConcurrentLinkedQueue<>();
-  private final Tidier saver = new Tidier("ledger-save", this::saveAll);
+  private final Tidier saver = Tidier.urgent("ledger-save", this::saveAll);
   private final Tidier merger = new Tidier("ledger-merge", this::tidy);
   private final Readers readers = new Readers();
   private volatile boolean closed;

@@ -3,6 +3,7 @@ package org.crosscut.ledger.store;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a store's writes, merges or deletions on a background thread, once more after each wake-up.
+ * Runs a store's writes, merges or deletions on a thread of its own, once more after each wake-up.
  */
 final class Tidier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Tidier.class);
@@ -26,7 +27,17 @@ final class Tidier implements AutoCloseable {
   private final AtomicBoolean due = new AtomicBoolean();
   private final AtomicInteger unfinished = new AtomicInteger();
 
+  /** For merges, which give way to all other work. */
   Tidier(String name, Chore chore) {
+    this(chore, task -> Background.unstarted(name, task));
+  }
+
+  /** For saves, which free memory and which a checkpoint may wait for. */
+  static Tidier urgent(String name, Chore chore) {
+    return new Tidier(chore, Thread.ofPlatform().name(name).daemon().factory());
+  }
+
+  private Tidier(Chore chore, ThreadFactory factory) {
     this.chore = chore;
     thread =
         new ThreadPoolExecutor(
@@ -35,7 +46,7 @@ final class Tidier implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            task -> Background.unstarted(name, task));
+            factory);
     // The host may have no thread to give when the first chore comes, in the middle of a batch.
     thread.prestartCoreThread();
   }

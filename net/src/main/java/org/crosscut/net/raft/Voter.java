@@ -278,7 +278,9 @@ final class Voter implements AutoCloseable {
       surveyor.begin();
     }
     folder.mark().mendLog();
-    String damage = damageIn(() -> checkpoints.load(machine, config.checkpointBytes()));
+    // An order to go on is spent by this start, so it must meet all the damage now.
+    long quickBytes = folder.overruled() ? Long.MAX_VALUE : config.checkpointBytes();
+    String damage = damageIn(() -> checkpoints.load(machine, quickBytes));
     LogFiles files = inspectLog();
     files.checkFormats(machine, checkpoints.position().getIndex());
     if (custody.holdsMoreThan(files.history()) && custody.save()) {

@@ -97,6 +97,11 @@ class UnreadableFilesTest {
 
       if (voters == 1) {
         await("it stops and says why", () -> node.log().status().contains("damaged"));
+        node.stop();
+        ReplicatedLog.overrule(node.config.folder());
+        node.start();
+        await("it goes on without the file", () -> node.log().isLeader());
+        assertEquals(List.of(), node.machine.ids());
       } else {
         await(
             "it has a sound copy",
