@@ -21,6 +21,11 @@
  * {@link org.crosscut.ledger.Stamp}s prove to have passed, which each node's {@code Stamper}
  * measures. {@code Dates} checks the dates by which the {@code Window} leaves rows out.
  *
+ * <p><b>The books.</b> {@code Books} numbers the accounts, and keeps their sums in {@link
+ * org.crosscut.ledger.Bins}: one for each booking day and {@link org.crosscut.ledger.Epoch} of
+ * logging. A {@code Cut} is a set of bins. It gives its sums a {@code Shard} at a time, which
+ * {@link org.crosscut.ledger.DaySums} can read by day. {@code Mirrors} has the keys of mirrors.
+ *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and
  * {@link org.crosscut.ledger.Shards} that it can turn into edges under a {@link

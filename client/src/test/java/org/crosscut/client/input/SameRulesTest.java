@@ -101,6 +101,7 @@ class SameRulesTest {
           ,tx_id,version | a,1,b,2,7,T1,v2                             | 2 | neither a whole number
           ,booked_at | a,1,b,2,7,03/04/2027                            | 2 | several readings
           ,booking_date | a,1,b,2,7,2027-02-30                         | 2 | is no date
+          ,booking_date | a,1,b,2,7,9999-12-31                         | 2 | not between the years
           ,flow    | a,1,b,2,7,IN / a,1,b,2,7,IN                       | 2 | as a credit
           ,in_out  | a,1,b,2,7,I                                       | 2 | as a credit
           ,payment_direction | a,1,b,2,7,in / a,1,b,2,7,internal       | 2 | as a credit

@@ -36,6 +36,11 @@ public final class Meaning {
   private static final LocalDateTime YEAR_ONE = LocalDate.of(1, 1, 1).atStartOfDay();
   private static final int MOST_REMEMBERED_DATES = 4096;
 
+  /** A voter keeps every booking day in its heap, and 9999-12-31 stands for no day at all. */
+  private static final int FIRST_YEAR = 1901;
+
+  private static final int LAST_YEAR = 2199;
+
   /** Why a row is no transfer, and is only counted. */
   public enum LeftOut {
     CREDIT("credits"),
@@ -333,6 +338,12 @@ public final class Meaning {
           ("the booking date %s is no date, or has several readings. Write it as 2027-03-31, or give"
                   + " its form, as with %s")
               .formatted(show(text), medium.declare("date_format", "dd/MM/yyyy")));
+    }
+    if (time.getYear() < FIRST_YEAR || time.getYear() > LAST_YEAR) {
+      throw refusal(
+          row,
+          "the booking date %s is not between the years %d and %d. Leave it empty if the day is unknown"
+              .formatted(show(text), FIRST_YEAR, LAST_YEAR));
     }
     int day = (int) time.toLocalDate().toEpochDay();
     if (days.size() == MOST_REMEMBERED_DATES) {

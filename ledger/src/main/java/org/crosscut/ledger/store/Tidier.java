@@ -40,13 +40,7 @@ final class Tidier implements AutoCloseable {
   private Tidier(Chore chore, ThreadFactory factory) {
     this.chore = chore;
     thread =
-        new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            factory);
+        new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
     // The host may have no thread to give when the first chore comes, in the middle of a batch.
     thread.prestartCoreThread();
   }

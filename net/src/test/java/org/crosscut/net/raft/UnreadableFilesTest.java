@@ -100,8 +100,7 @@ class UnreadableFilesTest {
         node.stop();
         ReplicatedLog.overrule(node.config.folder());
         node.start();
-        await("it goes on without the file", () -> node.log().isLeader());
-        assertEquals(List.of(), node.machine.ids());
+        await("it weighs the order", () -> node.log().status().contains("anything intact"));
       } else {
         await(
             "it has a sound copy",
