@@ -158,18 +158,23 @@ public final class LabelTable {
 
   /** The buckets that one of another table's parts needs, for {@link LabelPart#clustersIn}. */
   public byte[] excerpt(int part, int ofParts) {
-    return excerpt(part, ofParts, Map.of());
-  }
-
-  /**
-   * The same for a table that an earlier release may have written: an account that it spells
-   * otherwise is found by its canonical id too. The first call reads the whole table.
-   */
-  public byte[] respelledExcerpt(int part, int ofParts) {
     return excerpt(part, ofParts, respelled());
   }
 
+  /** Finds an account by any spelling of its id. */
+  public Optional<Label> findAsTyped(String account) {
+    String id = Ids.canonical(account);
+    return find(account)
+        .or(() -> find(id))
+        .or(() ->
+            respelled().getOrDefault(bucketOf(id.getBytes(UTF_8)), List.of()).stream()
+                .filter(label -> label.account().equals(id))
+                .findAny());
+  }
+
+  /** Only a table from before 0.4, which has no checksums, has any. It is read whole, once. */
   private synchronized Map<Integer, List<Label>> respelled() {
+    if (checksums().length > 0) return Map.of();
     Map<Integer, List<Label>> known = respelled;
     if (known == null) {
       Map<String, Label> byId = new HashMap<>();

@@ -77,7 +77,7 @@ final class AccountRoutes {
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     LabelTable.Label label =
         tables
-            .read(LabelTables.nameIn(picked.clustering()), table -> find(table, account))
+            .read(LabelTables.nameIn(picked.clustering()), table -> table.findAsTyped(account))
             .orElseThrow(
                 () -> new ApiError(404, "clustering " + picked.id() + " has no such account"));
     Optional<Outcome> outcome =
@@ -89,10 +89,6 @@ final class AccountRoutes {
     Api.json(
         request,
         new Account(picked.id(), label.cluster(), picked.stale(), rank.orElse(null), ring));
-  }
-
-  private static Optional<LabelTable.Label> find(LabelTable table, String account) {
-    return table.find(account).or(() -> table.find(Ids.canonical(account)));
   }
 
   private void pseudonyms(Context request) {

@@ -5,6 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.crosscut.protocol.Json;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.Tasks;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -38,8 +43,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What a release stored opens, whole, today. Each archive was made by its release, with three banks
- * of one node and an audit.
+ * What a release stored opens, whole, today. Each archive was made by its release, with an audit
+ * and, before 0.4, three banks of one node.
  *
  * <pre>
  * data/NODE/   each node's data folder
@@ -47,6 +52,7 @@ import tools.jackson.databind.JsonNode;
  * nightN/      a load that is still in the graph
  * all/         all loads that are still in the graph
  * keys/KEY     the reply to a batch that was posted under that key
+ * batches/     in 0.4, the bodies of those batches
  * secrets/NODE each voter's bank.secret, from 0.3 on, whose hub keeps watermarks under it
  * </pre>
  */
@@ -57,6 +63,8 @@ class ReleasedDataTest {
   private static final byte[] POSTED =
       "from_bank,from_account,to_bank,to_account,amount\nbank1,x,bank0,y,12.50\n".getBytes(UTF_8);
 
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
   @TempDir Path folder;
 
   /** Two loads and two rounds are in its checkpoints, and a third load only in its logs. */
@@ -66,7 +74,7 @@ class ReleasedDataTest {
         Scene scene = new Scene(SPEC)) {
       startOn(zip, scene, SPEC);
       assertExportsAsBefore(zip, scene, 2);
-      assertSavedBefore(zip, scene, "night2");
+      assertAreRefused(zip, scene, "night2");
       assertTheTopRingCarriesOver(scene, 2, assertNextRoundHoldsAll(zip, scene).id());
     }
   }
@@ -79,12 +87,10 @@ class ReleasedDataTest {
   void aWindowIbansAndKeysOfTheSecondReleaseAreAllThere() throws IOException {
     try (FileSystem zip = archive("dc584d3");
         Scene scene = new Scene(SPEC)) {
-      startOn(zip, scene, withWindow("P36500D"));
+      startOn(zip, scene, withWindow(SPEC, SPEC.hub(), "P36500D"));
       assertExportsAsBefore(zip, scene, 3);
       assertKeysGetTheirReplies(zip, scene);
-      assertIsRefusedWithoutItsKeys(zip, scene, "night2");
-      assertSavedBefore(zip, scene, "night2");
-      assertSavedBefore(zip, scene, "night3");
+      assertAreRefused(zip, scene, "night2", "night3");
       Manifest next = assertNextRoundHoldsAll(zip, scene);
       next.cuts().forEach((bank, cut) -> assertEquals(7, cut.windowStart(), bank));
     }
@@ -98,21 +104,76 @@ class ReleasedDataTest {
       startOn(zip, scene, SPEC);
       assertExportsAsBefore(zip, scene, 2);
       assertKeysGetTheirReplies(zip, scene);
-      // They have no dates and are at another path now, so only the user can say what they are.
-      for (String load : List.of("night1", "night2", "night3")) {
-        try (Ingest again = Ingest.check(input(zip, load), "", Reporter.SILENT)) {
-          assertThrows(Failure.class, () -> again.send(scene.client()), load);
-          assertEquals(again.rows(), again.send(scene.client(), Doubts.SAVED).savedBefore(), load);
-        }
-      }
+      assertAreRefused(zip, scene, "night1", "night2", "night3");
       assertNextRoundHoldsAll(zip, scene);
     }
+  }
+
+  /**
+   * Two banks of three voters had a window of three days, and ran on three days, five apart and a
+   * year ago. The first load had ids. The third day's rows were never published, and are partly in
+   * the logs alone. bank0-3 was down then, and has an older checkpoint and no later entries. All
+   * were killed while round 4 was open, and while a batch was on the disk of bank1's leader alone.
+   */
+  @Test
+  void windowsFeedsAndAnOpenRoundOfTheFourthReleaseAreAllThere() throws IOException {
+    ClusterSpec three = ClusterSpec.of(Scene.BANKS.subList(0, 2), 3);
+    ClusterSpec spec = withWindow(three, SPEC.hub(), "P36500D");
+    try (FileSystem zip = archive("0.4.0");
+        Scene scene = new Scene(spec)) {
+      startOn(zip, scene, spec);
+      assertExportsAsBefore(zip, scene, 3);
+      SiteClient bank0 = scene.client().site("bank0");
+      assertEquals(
+          Json.MAPPER.readTree(Files.readString(zip.getPath("reconciliation.json"))),
+          bank0.send(Request.get("/v1/reconciliation")).json());
+      for (String key : List.of("feed-1", "feed-2", "feed-3", "last")) {
+        Reply again = bank0.send(batch(zip, "bank0", key, key)).orFail();
+        assertIsTheReply(zip.getPath("keys", key), again);
+      }
+      bank0.send(batch(zip, "bank0", "feed-2", "rekeyed").withHeader("Load", "feed 41 1240 n")).orFail();
+      scene.client().site("bank1").send(batch(zip, "bank1", "unanswered", "unanswered")).orFail();
+      assertAreRefused(zip, scene, "night1", "night2", "night3");
+
+      Request open = Request.get("/v1/rounds/4");
+      assertTrue(
+          Tasks.await(PATIENCE, () -> !scene.client().hub().send(open).text().contains("running")));
+      String ended = scene.client().hub().send(open).text();
+      assertTrue(ended.contains("were down until it was overdue"), ended);
+      assertNextRoundHoldsAll(zip, scene);
+
+      // Each voter has converted for itself, and starts on its own checkpoint.
+      for (String node : scene.cluster().nodes()) {
+        assertEquals(node.startsWith("bank"), scene.log(node).contains("converted "), node);
+      }
+      scene.cluster().down();
+      scene.cluster().up(withWindow(three, SPEC.hub(), "P3D").forSmallGraphs(), Reporter.SILENT);
+      for (String node : scene.cluster().nodes()) {
+        assertTrue(scene.log(node).split("converted ", -1).length <= 2, node);
+      }
+      Request late = Request.transfers("late", Files.readAllBytes(zip.getPath("night3", "bank0.csv")));
+      int owned = scene.client().site("bank0").send(late).orFail().json().path("owned").asInt();
+      Manifest windowed = scene.client().round(RoundRequest.of(2), Reporter.SILENT);
+      assertEquals(owned, windowed.cuts().get("bank0").transfers());
+    }
+  }
+
+  private static Request batch(FileSystem zip, String bank, String name, String key)
+      throws IOException {
+    return Request.transfers(key, Files.readAllBytes(zip.getPath("batches", bank, name)));
+  }
+
+  /** Today's replies have further counts. */
+  private static void assertIsTheReply(Path first, Reply again) throws IOException {
+    Json.MAPPER
+        .readTree(Files.readString(first))
+        .forEachEntry((name, value) -> assertEquals(value, again.json().get(name), name));
   }
 
   private static void assertKeysGetTheirReplies(FileSystem zip, Scene scene) throws IOException {
     for (Path key : Scene.files(zip.getPath("keys"))) {
       Request again = Request.transfers(String.valueOf(key.getFileName()), POSTED);
-      assertEquals(Files.readString(key), scene.client().site("bank0").send(again).text());
+      assertIsTheReply(key, scene.client().site("bank0").send(again).orFail());
     }
   }
 
@@ -137,10 +198,9 @@ class ReleasedDataTest {
     return FileSystems.newFileSystem(Path.of("src/test/resources/released", release + ".zip"));
   }
 
-  private static ClusterSpec withWindow(String window) {
+  private static ClusterSpec withWindow(ClusterSpec banks, ClusterSpec.Size hub, String window) {
     Policy policy = new Policy(Policy.DEFAULT.keptClusterings(), Weighting.AMOUNT, window, null);
-    return new ClusterSpec(
-        SPEC.banks(), SPEC.bank(), SPEC.hub(), 0, true, false, policy, true, Set.of());
+    return new ClusterSpec(banks.banks(), banks.bank(), hub, 0, true, false, policy, true, Set.of());
   }
 
   private static void startOn(FileSystem zip, Scene scene, ClusterSpec spec) throws IOException {
@@ -176,23 +236,15 @@ class ReleasedDataTest {
         .toList();
   }
 
-  private void assertSavedBefore(FileSystem zip, Scene scene, String load) throws IOException {
-    try (Ingest again = Ingest.check(input(zip, load), "", Reporter.SILENT)) {
-      assertEquals(again.rows(), again.send(scene.client()).savedBefore(), load);
-    }
-  }
-
-  /** Half of a file has other keys than the whole, as if the release had forgotten them. */
-  private void assertIsRefusedWithoutItsKeys(FileSystem zip, Scene scene, String load)
-      throws IOException {
-    List<String> lines = Files.readAllLines(zip.getPath(load, "bank0.csv"));
-    Path half = Files.write(folder.resolve("bank0.csv"), lines.subList(0, lines.size() / 2));
-    TransferInput input = TransferInput.open(half, InputOptions.DEFAULT, Scene.BANKS);
-    try (Ingest again = Ingest.check(input, "", Reporter.SILENT)) {
-      String refusal =
-          String.valueOf(
-              assertThrows(Failure.class, () -> again.send(scene.client())).getMessage());
-      assertTrue(refusal.contains("before the upgrade"), refusal);
+  /** A bank cannot compare a file with its old rows, whatever it is told of equal ones. */
+  private void assertAreRefused(FileSystem zip, Scene scene, String... loads) throws IOException {
+    for (String load : loads) {
+      try (Ingest again = Ingest.check(input(zip, scene, load), "", Reporter.SILENT)) {
+        for (Doubts doubts : List.of(Doubts.REFUSE, Doubts.SAVED)) {
+          Failure refusal = assertThrows(Failure.class, () -> again.send(scene.client(), doubts));
+          assertTrue(String.valueOf(refusal.getMessage()).contains("an earlier release"), load);
+        }
+      }
     }
   }
 
@@ -200,7 +252,7 @@ class ReleasedDataTest {
     Manifest next = scene.client().round(RoundRequest.of(5), Reporter.SILENT);
     Report report =
         Verifier.verify(
-            WholeGraph.read(input(zip, "all")),
+            WholeGraph.read(input(zip, scene, "all")),
             export(scene, next.id()),
             new Verifier.References(null, null),
             _ -> {});
@@ -215,9 +267,9 @@ class ReleasedDataTest {
     return out;
   }
 
-  private TransferInput input(FileSystem zip, String name) throws IOException {
+  private TransferInput input(FileSystem zip, Scene scene, String name) throws IOException {
     Trees.copy(zip.getPath(name), folder.resolve(name));
-    return TransferInput.open(folder.resolve(name), InputOptions.DEFAULT, Scene.BANKS);
+    return TransferInput.open(folder.resolve(name), InputOptions.DEFAULT, scene.cluster().spec().orElseThrow().banks());
   }
 
   private static List<String> sortedLines(Path file) throws IOException {
