@@ -20,6 +20,10 @@
       <artifactId>crosscut-ledger</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-upgrade</artifactId>
+    </dependency>
+    <dependency>
       <groupId>blue.strategic.parquet</groupId>
       <artifactId>parquet-floor</artifactId>
       <version>2.3</version>

@@ -104,7 +104,7 @@ final class StatusCommand extends FolderAction {
     List<String> notes = new ArrayList<>();
     status.troubles().forEach(trouble -> notes.add(trouble.detail()));
     if (!Release.VERSION.equals(status.version())) {
-      notes.add("runs " + Objects.requireNonNullElse(status.version(), "a release before 0.3.0"));
+      notes.add("runs " + status.version());
     }
     if (!status.ready()) {
       notes.add(status.log());

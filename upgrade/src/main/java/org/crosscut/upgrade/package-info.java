@@ -10,5 +10,7 @@
  * 0.4's state machine that decides, with its {@code OldKeys}, {@code OldLoads} and {@code
  * OldWindow}. Their rules must never change. It then adds the checkpoint's {@code OldFiles} and the
  * saved batches' rows.
+ *
+ * <p>{@link org.crosscut.upgrade.OldFile} lets {@code ingest} know a file that was loaded then.
  */
 package org.crosscut.upgrade;

@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import org.crosscut.ledger.rows.Profile;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -155,6 +156,9 @@ public final class Ingest implements AutoCloseable {
       List<Share> shares = shares(sites, order);
       checkCurrency(shares, currencies);
       plan(shares, done);
+      if (attempt == 0) {
+        var _ = Tasks.map(files, file -> refuseIfOld(file, shares, doubts));
+      }
       if (shares.stream().noneMatch(Share::isOvertaken)) {
         save(shares, done);
       }
@@ -166,6 +170,15 @@ public final class Ingest implements AutoCloseable {
     }
     throw new Failure(
         "other loads keep coming between. The same command resumes, and doubles nothing.");
+  }
+
+  /** Without these options, a bank itself refuses what it cannot compare. */
+  private CheckedFile refuseIfOld(CheckedFile file, List<Share> shares, Doubts doubts) {
+    Profile profile = file.input.profile();
+    if (doubts == Doubts.NEW || !profile.disjointFrom().isEmpty()) {
+      OldFileSearch.refuseIfLoaded(file.input, shares, banks, loadId);
+    }
+    return file;
   }
 
   private List<Share> shares(IntFunction<Bank> sites, Order order) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.StandardOpenOption;
 import org.crosscut.protocol.Json;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.client.http.Reply;
@@ -105,6 +106,7 @@ class ReleasedDataTest {
       assertExportsAsBefore(zip, scene, 2);
       assertKeysGetTheirReplies(zip, scene);
       assertAreRefused(zip, scene, "night1", "night2", "night3");
+      assertAreKnown(scene, "night1", "night2", "night3");
       assertNextRoundHoldsAll(zip, scene);
     }
   }
@@ -134,6 +136,7 @@ class ReleasedDataTest {
       bank0.send(batch(zip, "bank0", "feed-2", "rekeyed").withHeader("Load", "feed 41 1240 n")).orFail();
       scene.client().site("bank1").send(batch(zip, "bank1", "unanswered", "unanswered")).orFail();
       assertAreRefused(zip, scene, "night1", "night2", "night3");
+      assertAreKnown(scene, "night1", "night2", "night3");
 
       Request open = Request.get("/v1/rounds/4");
       assertTrue(
@@ -154,7 +157,9 @@ class ReleasedDataTest {
       Request late = Request.transfers("late", Files.readAllBytes(zip.getPath("night3", "bank0.csv")));
       int owned = scene.client().site("bank0").send(late).orFail().json().path("owned").asInt();
       Manifest windowed = scene.client().round(RoundRequest.of(2), Reporter.SILENT);
-      assertEquals(owned, windowed.cuts().get("bank0").transfers());
+      // The first two days have left. The third is as young as its publication, a moment ago.
+      assertEquals(1200 + owned + 10 + owned, windowed.cuts().get("bank0").transfers());
+      assertTheAdviceWorks(scene);
     }
   }
 
@@ -248,6 +253,33 @@ class ReleasedDataTest {
     }
   }
 
+  /** Of loads that are unpacked: even {@code --as-new} does not add them, also once they grow. */
+  private void assertAreKnown(Scene scene, String... loads) throws IOException {
+    for (String load : loads) {
+      Files.writeString(
+          folder.resolve(load + "/bank0.csv"),
+          Files.readAllLines(folder.resolve(load + "/bank0.csv")).get(1).replaceAll(",T\\d+,", ",U,") + "\n",
+          StandardOpenOption.APPEND);
+      Files.delete(folder.resolve(load + "/bank1.csv"));
+      Files.deleteIfExists(folder.resolve(load + "/bank2.csv"));
+      try (Ingest again = Ingest.check(unpacked(scene, load), "", Reporter.SILENT)) {
+        Failure refusal = assertThrows(Failure.class, () -> again.send(scene.client(), Doubts.NEW));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("release loaded from"), load);
+      }
+    }
+  }
+
+  /** A new file loads once under {@code --as-new}, and an old one with a new id beside that. */
+  private void assertTheAdviceWorks(Scene scene) throws IOException {
+    Files.write(Files.createDirectory(folder.resolve("new")).resolve("bank1.csv"), POSTED);
+    try (Ingest fresh = Ingest.check(unpacked(scene, "new"), "", Reporter.SILENT);
+        Ingest old = Ingest.check(unpacked(scene, "night3"), "further", Reporter.SILENT)) {
+      assertEquals(1, fresh.send(scene.client(), Doubts.NEW).added());
+      assertEquals(0, fresh.send(scene.client(), Doubts.NEW).added());
+      assertEquals(old.rows(), old.send(scene.client(), Doubts.NEW).added());
+    }
+  }
+
   private Manifest assertNextRoundHoldsAll(FileSystem zip, Scene scene) throws IOException {
     Manifest next = scene.client().round(RoundRequest.of(5), Reporter.SILENT);
     Report report =
@@ -269,6 +301,10 @@ class ReleasedDataTest {
 
   private TransferInput input(FileSystem zip, Scene scene, String name) throws IOException {
     Trees.copy(zip.getPath(name), folder.resolve(name));
+    return unpacked(scene, name);
+  }
+
+  private TransferInput unpacked(Scene scene, String name) {
     return TransferInput.open(folder.resolve(name), InputOptions.DEFAULT, scene.cluster().spec().orElseThrow().banks());
   }
 

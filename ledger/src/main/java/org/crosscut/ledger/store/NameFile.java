@@ -12,6 +12,7 @@ import static org.crosscut.ledger.store.NameLayout.PLACE_SHIFT;
 import static org.crosscut.ledger.store.NameLayout.PRINTS_AT;
 import static org.crosscut.ledger.store.NameLayout.PRINT_BYTES;
 
+import org.crosscut.base.codec.UnsupportedFormat;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
@@ -66,7 +67,8 @@ final class NameFile {
     arena = Arena.ofShared();
     try {
       mapped = BlockFile.map(path, arena);
-      layout = NameLayout.read(BlockFile.sealedIndex(path.toString(), mapped));
+      byte[] footer = BlockFile.sealedIndex(path.toString(), mapped);
+      layout = UnsupportedFormat.at(path, () -> NameLayout.read(footer));
       while (readers.size() < Math.clamp(mapped.byteSize() / BYTES_A_LANE, 1, LANES)) {
         readers.add(new RandomAccessFile(path.toFile(), "r"));
       }

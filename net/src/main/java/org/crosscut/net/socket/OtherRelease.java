@@ -65,9 +65,7 @@ public final class OtherRelease extends ProtocolException {
   }
 
   private static String releaseOf(String protocol) {
-    int space = protocol.indexOf(' ');
-    if (space < 0) return "a release of Crosscut before 0.3.0";
-    String version = protocol.substring(space + 1).replaceAll("[^\\w.+-]", "?");
+    String version = protocol.substring(protocol.indexOf(' ') + 1).replaceAll("[^\\w.+-]", "?");
     return (version.equals(Release.VERSION) ? "another build of Crosscut " : "Crosscut ") + version;
   }
 }

@@ -15,13 +15,7 @@ public record Dealings(String bank, List<Peer> peers) {
       long mirroredRows,
       BigDecimal mirroredAmount,
       Payees ownedPayees,
-      Payees mirroredPayees) {
-    /** During an upgrade, a bank may not have digests yet. */
-    public Peer {
-      ownedPayees = Objects.requireNonNullElse(ownedPayees, Payees.of(0, 0));
-      mirroredPayees = Objects.requireNonNullElse(mirroredPayees, Payees.of(0, 0));
-    }
-  }
+      Payees mirroredPayees) {}
 
   /**
    * A digest of who was paid, which is the same at both banks if they spell the payees alike.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply to {@code GET /v1/status}.
  *
- * @param version the release that it runs; those before 0.3.0 do not say
+ * @param version the release that it runs
  * @param ready whether this node has caught up, holds the latest clustering and hears a leader
  * @param leader that node's name
  * @param staleBecause the first cause of the stale mark, as the OpenAPI description lists them
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
     String site,
     String node,
-    @Nullable String version,
+    String version,
     boolean ready,
     @Nullable String leader,
     boolean stale,
@@ -36,11 +36,6 @@ public record NodeStatus(
     String stage,
     List<String> team,
     @Nullable Long latest) {
-  public NodeStatus {
-    // An upgrade leaves some nodes of the last release for a while, and status must show them.
-    troubles = Objects.requireNonNullElse(troubles, List.of());
-  }
-
   public boolean healthy() {
     return ready && unreachable.isEmpty() && troubles.isEmpty();
   }
