@@ -11,6 +11,7 @@ import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.site.http.NodeStatus;
+import org.crosscut.upgrade.OldData;
 import org.jspecify.annotations.Nullable;
 
 /** Waits for local nodes, and gives up at once if one of them ends. */
@@ -58,13 +59,23 @@ record Readiness(ClusterClient client, Processes processes, Reporter reporter) {
             }
             return found;
           };
-      Duration left = Duration.ofNanos(deadline - System.nanoTime());
-      if (!Tasks.await(left, () -> obstacle.get() == null)) {
-        throw new Failure(
-            "%s is running, but after %d s %s. See %s."
-                .formatted(node, patience.toSeconds(), obstacle.get(), processes.log(node)));
+      while (!Tasks.await(
+          Duration.ofNanos(deadline - System.nanoTime()), () -> obstacle.get() == null)) {
+        if (nodes.stream().noneMatch(this::converts)) {
+          throw new Failure(
+              "%s is running, but after %d s %s. See %s."
+                  .formatted(node, patience.toSeconds(), obstacle.get(), processes.log(node)));
+        }
+        deadline = System.nanoTime() + patience.toNanos();
       }
     }
+  }
+
+  /** That takes as long as the ledger is large, and would begin anew if the node were stopped. */
+  private boolean converts(String node) {
+    SiteClient site = client.site(client.file().siteOf(node));
+    return site.nodes().contains(node)
+        && site.status(node).filter(status -> status.log().equals(OldData.CONVERTING)).isPresent();
   }
 
   void requireRunning(ClusterFile.Node node) {

@@ -174,7 +174,7 @@ public final class LabelTable {
 
   /** Only a table from before 0.4, which has no checksums, has any. It is read whole, once. */
   private synchronized Map<Integer, List<Label>> respelled() {
-    if (checksums().length > 0) return Map.of();
+    if (respelled == null && checksums().length > 0) respelled = Map.of();
     Map<Integer, List<Label>> known = respelled;
     if (known == null) {
       Map<String, Label> byId = new HashMap<>();

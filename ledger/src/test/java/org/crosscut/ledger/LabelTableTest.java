@@ -127,8 +127,7 @@ class LabelTableTest {
     LabelTable table = LabelTable.of(encode(before, List.of()));
     Int2IntOpenHashMap candidates = new Int2IntOpenHashMap();
     assertArrayEquals(
-        new int[] {3, 4, 6, -1},
-        new LabelPart(4, ids).clustersIn(table::excerpt, candidates));
+        new int[] {3, 4, 6, -1}, new LabelPart(4, ids).clustersIn(table::excerpt, candidates));
     assertEquals(4, table.findAsTyped("NL91 ABNA 0417 1643 00").orElseThrow().cluster());
     assertEquals(Map.of(0, 1), candidates);
   }

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * the next start does the same again. The log's thread calls all but {@link #isWaiting}.
  */
 public final class OldData {
+  /** What a voter says of its log until it is done. */
+  public static final String CONVERTING = "converting the data of an earlier release";
+
   private static final Logger LOG = LoggerFactory.getLogger(OldData.class);
 
   /** The files that are converted. Others held marks of rows, or belong to rounds. */
@@ -106,7 +109,7 @@ public final class OldData {
   public void convertInto(Ledger ledger) throws IOException {
     Tail whole = tail;
     if (whole == null) return;
-    LOG.info("converting the ledger of an earlier release");
+    LOG.info(CONVERTING);
     long beganNanos = System.nanoTime();
     OldLedger old = new OldLedger(folder, banks, bank);
     new Conversion(old, whole, bank, ledger.carryOver()).run();

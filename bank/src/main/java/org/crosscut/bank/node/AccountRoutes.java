@@ -7,7 +7,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.ledger.rows.Ids;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;

@@ -94,7 +94,7 @@ final class Upgrade {
   }
 
   Optional<String> unreadable() {
-    return Optional.of("converting the data of an earlier release").filter(_ -> old.isWaiting());
+    return Optional.of(OldData.CONVERTING).filter(_ -> old.isWaiting());
   }
 
   void checkpoint(Path emptyFolder) throws IOException {

@@ -43,14 +43,15 @@ class UpgradeTest {
             folder.toString(),
             "127.0.0.1",
             BANKS,
-            List.of(),
+            List.of(new NodeConfig.Member("a-1", "127.0.0.1", null, true, 0, 0, 0)),
             Map.of(),
             null,
             false,
             false,
             NodeConfig.Policy.DEFAULT);
     ledger = new Ledger(folder.resolve("ledger"), BANKS, 0);
-    role = new BankRole(config, ledger, new SharedCurrency(config, ledger), folder.resolve("origin"));
+    role =
+        new BankRole(config, ledger, new SharedCurrency(config, ledger), folder.resolve("origin"));
     role.restore(null);
   }
 

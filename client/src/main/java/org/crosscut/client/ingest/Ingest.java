@@ -1,6 +1,5 @@
 package org.crosscut.client.ingest;
 
-import org.crosscut.ledger.rows.Profile;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Terms;
+import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 
 /** An INPUT whose every row has been checked, and which can now be sent. */

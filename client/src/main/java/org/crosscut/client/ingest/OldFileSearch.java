@@ -27,7 +27,8 @@ final class OldFileSearch {
   }
 
   /** Reads the input once more, unless none of its banks has such a file. */
-  static void refuseIfLoaded(InputFile input, List<Share> shares, List<String> banks, String loadId) {
+  static void refuseIfLoaded(
+      InputFile input, List<Share> shares, List<String> banks, String loadId) {
     List<OldFile> loaded =
         shares.stream()
             .flatMap(share -> share.holdings.loads().stream())
@@ -57,7 +58,11 @@ final class OldFileSearch {
     if (row.isOutside()) return;
     String accounts =
         String.join(
-            ",", banks.get(row.fromBank()), row.fromAccount(), banks.get(row.toBank()), row.toAccount());
+            ",",
+            banks.get(row.fromBank()),
+            row.fromAccount(),
+            banks.get(row.toBank()),
+            row.toAccount());
     LongSet found = places.get(OldFile.rowDigest(accounts, row.amount()));
     if (found != null) found.add(rows);
     rows++;

@@ -5,27 +5,27 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.nio.file.StandardOpenOption;
-import org.crosscut.protocol.Json;
-import org.crosscut.client.http.SiteClient;
-import org.crosscut.client.http.Reply;
-import org.crosscut.client.Tasks;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.crosscut.base.Weighting;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.export.Export;
+import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.http.SiteClient;
 import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.InputOptions;
@@ -35,6 +35,7 @@ import org.crosscut.cluster.Link;
 import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.verify.Report;
 import org.crosscut.lab.verify.Verifier;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Policy;
@@ -133,7 +134,9 @@ class ReleasedDataTest {
         Reply again = bank0.send(batch(zip, "bank0", key, key)).orFail();
         assertIsTheReply(zip.getPath("keys", key), again);
       }
-      bank0.send(batch(zip, "bank0", "feed-2", "rekeyed").withHeader("Load", "feed 41 1240 n")).orFail();
+      bank0
+          .send(batch(zip, "bank0", "feed-2", "rekeyed").withHeader("Load", "feed 41 1240 n"))
+          .orFail();
       scene.client().site("bank1").send(batch(zip, "bank1", "unanswered", "unanswered")).orFail();
       assertAreRefused(zip, scene, "night1", "night2", "night3");
       assertAreKnown(scene, "night1", "night2", "night3");
@@ -154,11 +157,14 @@ class ReleasedDataTest {
       for (String node : scene.cluster().nodes()) {
         assertTrue(scene.log(node).split("converted ", -1).length <= 2, node);
       }
-      Request late = Request.transfers("late", Files.readAllBytes(zip.getPath("night3", "bank0.csv")));
+      Request late =
+          Request.transfers("late", Files.readAllBytes(zip.getPath("night3", "bank0.csv")));
       int owned = scene.client().site("bank0").send(late).orFail().json().path("owned").asInt();
       Manifest windowed = scene.client().round(RoundRequest.of(2), Reporter.SILENT);
       // The first two days have left. The third is as young as its publication, a moment ago.
-      assertEquals(1200 + owned + 10 + owned, windowed.cuts().get("bank0").transfers());
+      assertEquals(
+          1200 + owned + 10 + owned,
+          Objects.requireNonNull(windowed.cuts().get("bank0")).transfers());
       assertTheAdviceWorks(scene);
     }
   }
@@ -205,7 +211,8 @@ class ReleasedDataTest {
 
   private static ClusterSpec withWindow(ClusterSpec banks, ClusterSpec.Size hub, String window) {
     Policy policy = new Policy(Policy.DEFAULT.keptClusterings(), Weighting.AMOUNT, window, null);
-    return new ClusterSpec(banks.banks(), banks.bank(), hub, 0, true, false, policy, true, Set.of());
+    return new ClusterSpec(
+        banks.banks(), banks.bank(), hub, 0, true, false, policy, true, Set.of());
   }
 
   private static void startOn(FileSystem zip, Scene scene, ClusterSpec spec) throws IOException {
@@ -258,7 +265,10 @@ class ReleasedDataTest {
     for (String load : loads) {
       Files.writeString(
           folder.resolve(load + "/bank0.csv"),
-          Files.readAllLines(folder.resolve(load + "/bank0.csv")).get(1).replaceAll(",T\\d+,", ",U,") + "\n",
+          Files.readAllLines(folder.resolve(load + "/bank0.csv"))
+                  .get(1)
+                  .replaceAll(",T\\d+,", ",U,")
+              + "\n",
           StandardOpenOption.APPEND);
       Files.delete(folder.resolve(load + "/bank1.csv"));
       Files.deleteIfExists(folder.resolve(load + "/bank2.csv"));
@@ -305,7 +315,8 @@ class ReleasedDataTest {
   }
 
   private TransferInput unpacked(Scene scene, String name) {
-    return TransferInput.open(folder.resolve(name), InputOptions.DEFAULT, scene.cluster().spec().orElseThrow().banks());
+    return TransferInput.open(
+        folder.resolve(name), InputOptions.DEFAULT, scene.cluster().spec().orElseThrow().banks());
   }
 
   private static List<String> sortedLines(Path file) throws IOException {

@@ -12,7 +12,6 @@ import static org.crosscut.ledger.store.NameLayout.PLACE_SHIFT;
 import static org.crosscut.ledger.store.NameLayout.PRINTS_AT;
 import static org.crosscut.ledger.store.NameLayout.PRINT_BYTES;
 
-import org.crosscut.base.codec.UnsupportedFormat;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
  * An immutable part of a {@link NameTable}, as {@link NameLayout} describes it. Opening it reads

@@ -3,7 +3,6 @@ package org.crosscut.site.http;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 
 /** The reply to {@code GET /v1/reconciliation}: one bank's side of its dealings with each bank. */
 public record Dealings(String bank, List<Peer> peers) {

@@ -1,7 +1,6 @@
 package org.crosscut.site.http;
 
 import java.util.List;
-import java.util.Objects;
 import org.crosscut.base.Troubles.Trouble;
 import org.jspecify.annotations.Nullable;
 
