@@ -43,6 +43,11 @@ final class ClusterFlags {
   private @Nullable Integer hubWorkers;
 
   @Option(
+      names = "--standby",
+      description = "Add a second hub, the site 'standby', of the hub's size.")
+  private boolean standby;
+
+  @Option(
       names = "--wan",
       negatable = true,
       description = "Shape each link to 200 Mbps, with round trips of 80, 160 or 250 ms.")
@@ -82,7 +87,8 @@ final class ClusterFlags {
         requireNonNullElse(capture, old.capture()),
         policy.applyTo(old.policy()),
         small || old.small(),
-        old.apart());
+        old.apart(),
+        standby || old.standby());
   }
 
   private static Size resize(Size old, @Nullable Integer voters, @Nullable Integer workers) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.crosscut.cluster.ClusterFolder;
 import org.crosscut.cluster.HostList;
+import org.crosscut.cluster.NewStandby;
 import org.crosscut.cluster.SiteKeys;
 import org.crosscut.cluster.Topology;
 import org.crosscut.site.NodeConfig;
@@ -22,7 +23,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Makes configuration, certificates and tokens for a list of real hosts.",
       "With --site it makes only that site's, and 'trust' takes the others' certificates.",
-      "Copy DIR/nodes/NODE to each node's host, and run 'node' there."
+      "Copy DIR/nodes/NODE to each node's host, and run 'node' there.",
+      "On an existing DIR it adds the standby hub that the list now has."
     },
     footer = {
       "  printf 'hub h1\\nnorth h2\\nsouth h3\\n' > hosts.txt",
@@ -33,7 +35,8 @@ final class HostsCommand extends FolderAction {
   @Parameters(
       index = "1",
       paramLabel = "LIST",
-      description = "A file with a line 'SITE HOST' for each node. A site's first nodes vote.")
+      description =
+          "A file with a line 'SITE HOST' for each node. A site's first nodes vote. The sites hub and standby are the hubs.")
   private Path list;
 
   @Option(
@@ -80,6 +83,10 @@ final class HostsCommand extends FolderAction {
     Topology topology = HostList.parse(Files.readAllLines(list), voters, port);
     String address = Objects.requireNonNullElse(bind, topology.defaultBind());
     ClusterFolder made = new ClusterFolder(folder);
+    if (made.isMade() && topology.sites().containsKey(NodeConfig.STANDBY)) {
+      addStandby(made, topology, terminal);
+      return;
+    }
     Set<String> own = site == null ? topology.sites().keySet() : Set.of(site);
     made.make(
         topology,
@@ -93,6 +100,16 @@ final class HostsCommand extends FolderAction {
           "Send %s to the other sites, and give theirs to 'crosscut trust'. Its SHA-256 is%n%s",
           made.certificate(site), SiteKeys.fingerprint(made, site));
     }
+  }
+
+  private static void addStandby(ClusterFolder made, Topology topology, Terminal terminal) {
+    if (NewStandby.onHosts(made, topology)) {
+      printNodes(made, topology.members(NodeConfig.STANDBY), terminal);
+    } else {
+      terminal.print("Added the standby's addresses. Give its standby.pem to 'crosscut trust'.");
+    }
+    terminal.print(
+        "Then copy each bank's node.json and keys to its voters, and restart them one at a time.");
   }
 
   static void printNodes(ClusterFolder made, List<NodeConfig.Member> nodes, Terminal terminal) {

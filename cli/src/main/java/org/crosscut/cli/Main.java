@@ -49,6 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StartCommand.class,
       LinkCommand.class,
       ReplaceCommand.class,
+      PromoteCommand.class,
       OverruleCommand.class,
       AcceptLossCommand.class,
       RotateTokenCommand.class,

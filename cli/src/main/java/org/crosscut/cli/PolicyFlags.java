@@ -59,6 +59,13 @@ final class PolicyFlags {
   @Option(names = "--no-schedule", description = "Remove the schedule.")
   private boolean noSchedule;
 
+  @Option(
+      names = "--takeover-after",
+      paramLabel = "TIME",
+      description =
+          "When the standby takes over by itself from a hub that a bank cannot reach. Default: 5m. 0s is never.")
+  private @Nullable Duration takeoverAfter;
+
   Policy applyTo(Policy old) {
     if (keep != null && keep < 1) {
       throw new Failure("--keep must be at least 1, got " + keep + ".");
@@ -68,7 +75,8 @@ final class PolicyFlags {
         requireNonNullElse(weights, old.weights()),
         window(old.window()),
         noSchedule ? null : schedule(old.schedule()),
-        old.largeRoundAccounts());
+        old.largeRoundAccounts(),
+        takeoverAfter == null ? old.takeoverAfter() : takeoverAfter.toString());
   }
 
   private @Nullable String window(@Nullable String old) {

@@ -1,6 +1,7 @@
 package org.crosscut.cli;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.Probe;
 import org.crosscut.cluster.Link;
 import org.crosscut.cluster.LocalCluster;
+import org.crosscut.protocol.control.HubSite;
 import org.crosscut.site.http.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,6 +61,9 @@ final class StatusCommand extends FolderAction {
       if (isLocal) {
         printLink(local, terminal);
       }
+      if (cluster.file().hubs().size() > 1) {
+        printPublisher(probes, terminal);
+      }
       terminal.print("%d of %d nodes are healthy.", healthy, nodes.size());
       if (check && healthy < nodes.size()) {
         throw new Failure("the cluster is not healthy.");
@@ -102,6 +107,9 @@ final class StatusCommand extends FolderAction {
 
   private static String notes(NodeStatus status) {
     List<String> notes = new ArrayList<>();
+    if (status.takingOver()) {
+      notes.add("is taking over");
+    }
     status.troubles().forEach(trouble -> notes.add(trouble.detail()));
     if (!Release.VERSION.equals(status.version())) {
       notes.add("runs " + Objects.requireNonNullElse(status.version(), "a release before 0.3.0"));
@@ -116,6 +124,17 @@ final class StatusCommand extends FolderAction {
       notes.add("cannot reach " + String.join(", ", status.unreachable()));
     }
     return String.join("; ", notes);
+  }
+
+  private static void printPublisher(Map<String, Probe> probes, Terminal terminal) {
+    probes.values().stream()
+        .flatMap(probe -> probe.status().stream())
+        .map(NodeStatus::hubEpoch)
+        .max(Comparator.naturalOrder())
+        .map(HubSite::of)
+        .ifPresent(hub ->
+            terminal.print(
+                "%s publishes, and %s stands by.", hub.siteName(), hub.other().siteName()));
   }
 
   private static void printLink(LocalCluster local, Terminal terminal) {

@@ -16,8 +16,9 @@ final class Steps {
     long start = System.nanoTime();
     cluster.up(spec, terminal);
     terminal.print(
-        "%s and the hub are up: %d nodes, in %.1f s.",
+        "%s and %s are up: %d nodes, in %.1f s.",
         spec.banks().size() == 1 ? "1 bank" : spec.banks().size() + " banks",
+        spec.standby() ? "both hubs" : "the hub",
         spec.nodes(),
         secondsSince(start));
   }

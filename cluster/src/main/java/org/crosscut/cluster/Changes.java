@@ -2,7 +2,10 @@ package org.crosscut.cluster;
 
 import org.crosscut.client.Failure;
 
-/** Says how an existing cluster may change: its links, audit and policy, and only while down. */
+/**
+ * Says how an existing cluster may change: its links, audit and policy, or by a standby, and only
+ * while down.
+ */
 final class Changes {
   private Changes() {}
 
@@ -16,6 +19,9 @@ final class Changes {
       throw new Failure(
           "this cluster has %s at each bank and %s at the hub. Other numbers need a new folder, or 'add-workers'."
               .formatted(describe(old.bank()), describe(old.hub())));
+    }
+    if (old.standby() && !wanted.standby()) {
+      throw new Failure("this cluster has a standby, which it cannot lose.");
     }
     if (running && !old.equals(wanted)) {
       throw new Failure("the cluster is running with other options. Run 'crosscut down' first.");

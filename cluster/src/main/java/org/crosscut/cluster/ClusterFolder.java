@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -86,7 +87,7 @@ public record ClusterFolder(Path path) {
     Disk.list(path).stream().filter(ClusterFolder::isMadeHere).forEach(Folders::delete);
     Map<String, SiteTokens> tokens = new LinkedHashMap<>();
     for (String site : own) {
-      tokens.put(site, makeSecrets(site, topology.members(site)));
+      tokens.put(site, makeSecrets(site, topology));
     }
     write(topology, settings, tokens);
     SiteKeys.trust(this, List.of());
@@ -140,14 +141,15 @@ public record ClusterFolder(Path path) {
     });
   }
 
-  private SiteTokens makeSecrets(String site, List<Member> members) throws IOException {
+  SiteTokens makeSecrets(String site, Topology topology) throws IOException {
+    List<Member> members = topology.members(site);
     KeyFolders.createAlone(
         new KeyFolders.Site(site, authority(site), members.stream().map(this::keyPlan).toList()));
     KeyFolders.copyAuthority(
         authority(site).resolve(KeyFolders.AUTHORITY_CERTIFICATE), certificate(site));
     List<Path> voterKeys =
         members.stream().filter(Member::voter).map(node -> keys(node.name())).toList();
-    if (!site.equals(NodeConfig.HUB)) {
+    if (topology.banks().contains(site)) {
       byte[] secret = BankSecret.draw();
       voterKeys.forEach(keys -> Folders.writePrivate(keys.resolve(NodeConfig.SECRET_FILE), secret));
     }
@@ -225,27 +227,31 @@ public record ClusterFolder(Path path) {
   /** Only the sites with tokens get configuration, but cluster.json lists all. */
   private void write(Topology topology, Settings settings, Map<String, SiteTokens> tokens) {
     Map<String, ClusterFile.Site> sites = new LinkedHashMap<>();
-    boolean local = settings.link != null;
-    topology
-        .sites()
-        .forEach((site, members) -> {
-          List<ClusterFile.Node> voters = new ArrayList<>();
-          List<ClusterFile.Node> workers = new ArrayList<>();
-          for (Member member : members) {
-            NodeConfig config = configOf(site, member, topology, settings);
-            if (tokens.containsKey(site)) {
-              Folders.writeJson(config(member.name()), config);
-            }
-            (member.voter() ? voters : workers).add(listing(config));
-          }
-          // A folder for real hosts travels, so its paths stay relative.
-          String ca = local ? certificate(site).toString() : certificateName(site);
-          SiteTokens own = tokens.getOrDefault(site, SiteTokens.NONE);
-          sites.put(site, new ClusterFile.Site(ca, own.operator(), own.byRole(), voters, workers));
-        });
+    for (String site : topology.sites().keySet()) {
+      sites.put(site, writeSite(site, topology, settings, tokens.get(site)));
+    }
     String linkFolder = path.resolve(Link.NAME).toString();
-    var link = local ? new ClusterFile.Node(Link.NAME, null, null, linkFolder) : null;
+    var link =
+        settings.link != null ? new ClusterFile.Node(Link.NAME, null, null, linkFolder) : null;
     new ClusterFile(sites, link).write(path);
+  }
+
+  /** Configures a site's nodes if it has tokens here, and returns its entry in cluster.json. */
+  ClusterFile.Site writeSite(
+      String site, Topology topology, Settings settings, @Nullable SiteTokens tokens) {
+    List<ClusterFile.Node> voters = new ArrayList<>();
+    List<ClusterFile.Node> workers = new ArrayList<>();
+    for (Member member : topology.members(site)) {
+      NodeConfig config = configOf(site, member, topology, settings);
+      if (tokens != null) {
+        Folders.writeJson(config(member.name()), config);
+      }
+      (member.voter() ? voters : workers).add(listing(config));
+    }
+    // A folder for real hosts travels, so its paths stay relative.
+    String ca = settings.link != null ? certificate(site).toString() : certificateName(site);
+    SiteTokens own = Objects.requireNonNullElse(tokens, SiteTokens.NONE);
+    return new ClusterFile.Site(ca, own.operator(), own.byRole(), voters, workers);
   }
 
   private static NodeConfig configOf(

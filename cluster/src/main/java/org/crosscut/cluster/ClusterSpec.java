@@ -14,6 +14,7 @@ import org.crosscut.site.NodeConfig.Policy;
  * What a local cluster should be. It is kept as JSON in the cluster's folder.
  *
  * @param bank the nodes of each bank
+ * @param standby whether there is a second hub, of the same size
  * @param wanMbps each link's rate, with the round trips of three continents; 0 leaves it unshaped
  * @param audit see {@link NodeConfig}
  * @param capture see {@link NodeConfig}
@@ -33,7 +34,8 @@ public record ClusterSpec(
     boolean capture,
     Policy policy,
     boolean small,
-    Set<String> apart) {
+    Set<String> apart,
+    boolean standby) {
   public static final double DEFAULT_WAN_MBPS = 200;
 
   /** How many nodes of a site keep its log, and how many more only compute. */
@@ -60,9 +62,24 @@ public record ClusterSpec(
     banks = List.copyOf(banks);
     apart = Set.copyOf(Objects.requireNonNullElse(apart, Set.of()));
     Topology.checkBanks(banks);
+    if (standby) Topology.checkStandby(banks);
     if (!(wanMbps >= 0 && Double.isFinite(wanMbps))) {
       throw new Failure("the link rate must be a positive number, got " + wanMbps + ".");
     }
+  }
+
+  /** With one hub. */
+  public ClusterSpec(
+      List<String> banks,
+      Size bank,
+      Size hub,
+      double wanMbps,
+      boolean audit,
+      boolean capture,
+      Policy policy,
+      boolean small,
+      Set<String> apart) {
+    this(banks, bank, hub, wanMbps, audit, capture, policy, small, apart, false);
   }
 
   /** Unshaped links, no workers and the default policy. */
@@ -72,23 +89,28 @@ public record ClusterSpec(
   }
 
   public ClusterSpec withSizes(Size eachBank, Size theHub) {
-    return new ClusterSpec(banks, eachBank, theHub, wanMbps, audit, capture, policy, small, apart);
+    return new ClusterSpec(
+        banks, eachBank, theHub, wanMbps, audit, capture, policy, small, apart, standby);
   }
 
   public ClusterSpec withWan(double mbps) {
-    return new ClusterSpec(banks, bank, hub, mbps, audit, capture, policy, small, apart);
+    return new ClusterSpec(banks, bank, hub, mbps, audit, capture, policy, small, apart, standby);
   }
 
   public ClusterSpec withAudit(boolean keep) {
-    return new ClusterSpec(banks, bank, hub, wanMbps, keep, capture, policy, small, apart);
+    return new ClusterSpec(banks, bank, hub, wanMbps, keep, capture, policy, small, apart, standby);
+  }
+
+  public ClusterSpec withStandby() {
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, capture, policy, small, apart, true);
   }
 
   public ClusterSpec withCapture() {
-    return new ClusterSpec(banks, bank, hub, wanMbps, audit, true, policy, small, apart);
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, true, policy, small, apart, standby);
   }
 
   public ClusterSpec forSmallGraphs() {
-    return new ClusterSpec(banks, bank, hub, wanMbps, audit, capture, policy, true, apart);
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, capture, policy, true, apart, standby);
   }
 
   /** Puts every second site {@link #apart}, beginning with the first if {@code turn} is even. */
@@ -96,26 +118,30 @@ public record ClusterSpec(
     List<String> sites = sites();
     Set<String> half =
         sites.stream().filter(site -> (sites.indexOf(site) + turn) % 2 == 0).collect(toSet());
-    return new ClusterSpec(banks, bank, hub, wanMbps, audit, capture, policy, small, half);
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, capture, policy, small, half, standby);
   }
 
-  /** The banks, then the hub. */
+  /** The banks, then the hubs. */
   List<String> sites() {
-    return Stream.concat(banks.stream(), Stream.of(NodeConfig.HUB)).toList();
+    Stream<String> hubs =
+        standby ? Stream.of(NodeConfig.HUB, NodeConfig.STANDBY) : Stream.of(NodeConfig.HUB);
+    return Stream.concat(banks.stream(), hubs).toList();
   }
 
   Size size(String site) {
-    return site.equals(NodeConfig.HUB) ? hub : bank;
+    return banks.contains(site) ? bank : hub;
   }
 
   /** How many nodes may compute at once. */
   int computingNodes() {
+    // Only one hub computes at a time.
     return sites().stream()
+        .limit(banks.size() + 1L)
         .mapToInt(site -> apart.contains(site) ? size(site).nodes() : 1 + size(site).workers())
         .sum();
   }
 
   public int nodes() {
-    return banks.size() * bank.nodes() + hub.nodes();
+    return banks.size() * bank.nodes() + (standby ? 2 : 1) * hub.nodes();
   }
 }

@@ -15,8 +15,8 @@ import org.crosscut.site.NodeConfig;
  * Line = [site (space | tab | ",")+ host] ["#" comment]
  * </pre>
  *
- * <p>Banks take the order in which they first appear. A site's first lines are its voters. A host
- * may appear more than once.
+ * <p>The site {@code hub} is the hub, and {@code standby} a second one. Banks take the order in
+ * which they first appear. A site's first lines are its voters. A host may appear more than once.
  */
 public final class HostList {
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9.:-]*");
@@ -34,8 +34,14 @@ public final class HostList {
     if (hub == null) {
       throw new Failure("the list has no line for the hub, such as \"hub host1.example\".");
     }
-    Topology.checkBanks(List.copyOf(hosts.keySet()));
+    List<String> standby = hosts.remove(NodeConfig.STANDBY);
+    List<String> banks = List.copyOf(hosts.keySet());
+    Topology.checkBanks(banks);
     hosts.put(NodeConfig.HUB, hub);
+    if (standby != null) {
+      Topology.checkStandby(banks);
+      hosts.put(NodeConfig.STANDBY, standby);
+    }
     Map<String, Topology.Placement> placements = new LinkedHashMap<>();
     hosts.forEach((site, own) -> {
       int voting = own.size() >= wanted ? wanted : (own.size() - 1) | 1;

@@ -297,6 +297,9 @@ public final class LocalCluster implements AutoCloseable {
     if (settings.basePort() != old.basePort()) {
       reporter.note("The cluster's ports were taken, so it has new ones: see cluster.json.");
     }
+    if (spec.standby() && !old.spec().standby()) {
+      NewStandby.add(folder, settings.topology(), true);
+    }
     folder.reconfigure(settings.topology(), settings.shared());
     settings.write(folder.path());
   }
@@ -328,7 +331,7 @@ public final class LocalCluster implements AutoCloseable {
     if (name.equals(Link.NAME)) {
       return Jvm.Kind.LINK;
     }
-    return file().siteOf(name).equals(NodeConfig.HUB) ? Jvm.Kind.HUB : Jvm.Kind.BANK;
+    return file().hubs().contains(file().siteOf(name)) ? Jvm.Kind.HUB : Jvm.Kind.BANK;
   }
 
   private boolean linkAnswers(Readiness readiness) {

@@ -152,7 +152,7 @@ public final class NewWorkers {
     return last;
   }
 
-  private static Stream<NodeConfig> configs(ClusterFolder folder, List<ClusterFile.Node> nodes) {
+  static Stream<NodeConfig> configs(ClusterFolder folder, List<ClusterFile.Node> nodes) {
     return nodes.stream()
         .map(node -> folder.config(node.name()))
         .filter(Files::exists)

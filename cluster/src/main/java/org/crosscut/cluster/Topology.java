@@ -17,7 +17,7 @@ import org.crosscut.site.NodeConfig.Member;
 /**
  * Every node's name, host and ports.
  *
- * @param sites the banks in configured order, then the hub
+ * @param sites the banks in configured order, then the hub and any standby
  */
 public record Topology(Map<String, List<Member>> sites) {
   public static final int MOST_BANKS = 64;
@@ -98,8 +98,15 @@ public record Topology(Map<String, List<Member>> sites) {
     }
   }
 
+  static void checkStandby(List<String> banks) {
+    if (banks.stream().anyMatch(NodeConfig.STANDBY::equalsIgnoreCase)) {
+      throw new Failure("a cluster with a bank named standby cannot have a standby hub.");
+    }
+  }
+
   public List<String> banks() {
-    return sites.keySet().stream().filter(site -> !site.equals(NodeConfig.HUB)).toList();
+    List<String> hubs = ClusterFile.hubsAmong(sites.keySet());
+    return sites.keySet().stream().filter(site -> !hubs.contains(site)).toList();
   }
 
   /** Loopback if that is where all nodes are, and otherwise every interface. */

@@ -7,7 +7,6 @@ import java.util.function.BooleanSupplier;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Room;
 import org.crosscut.node.inprocess.Rehearsal;
-import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Heap;
 import org.crosscut.site.node.Node;
 import org.slf4j.Logger;
@@ -42,7 +41,7 @@ public final class Preparation {
 
   private Preparation(Node node) {
     this.node = node;
-    this.hub = node.config().site().equals(NodeConfig.HUB);
+    this.hub = node.config().hub().isPresent();
   }
 
   static void schedule(Node node) {

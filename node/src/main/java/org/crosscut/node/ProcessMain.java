@@ -66,7 +66,7 @@ public final class ProcessMain {
     // fails.
     Thread.startVirtualThread(() -> {}).join();
     NodeConfig config = NodeConfig.read(configFile);
-    boolean hub = config.site().equals(NodeConfig.HUB);
+    boolean hub = config.hub().isPresent();
     BankSecret secret = hub || !config.self().voter() ? null : BankSecret.read(config);
     Node node = closeAtExit(hub ? HubNode.start(config) : BankNode.start(config));
     Preparation.schedule(node);

@@ -9,21 +9,26 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.Charter;
+import org.crosscut.protocol.control.HubSite;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
  * One node's configuration file: this record as JSON, version 1.
  *
- * @param site a bank's name, or {@code hub}
+ * @param site a bank's name, {@code hub} or {@code standby}
  * @param data this node's own folder; if relative, to the configuration file
  * @param keys the folder with its certificates, {@link Tokens} and, at a bank, {@link #SECRET_FILE}
  * @param bind the address to listen on
  * @param banks the consortium, in the same order at every site
  * @param members this site's nodes, this one included
- * @param gateways for each other site, its voters' gateway addresses
+ * @param gateways for each other site, its voters' gateway addresses. There is a standby if it is
+ *     listed here, and is no bank.
  * @param link the link process through which other sites are reached, on a local cluster
  * @param audit whether to keep what {@code export --audit} needs. That lets {@code verify} measure
  *     the whole sparsifier. It is off because the pseudonym maps that it keeps would undo the hub's
@@ -49,6 +54,7 @@ public record NodeConfig(
     Policy policy) {
   public static final int VERSION = 1;
   public static final String HUB = "hub";
+  public static final String STANDBY = "standby";
 
   /** In the data folder: the replicated log. */
   public static final String LOG_FOLDER = "log";
@@ -99,13 +105,18 @@ public record NodeConfig(
    *     second, and the porters' handshakes would be wasted. Lower it if the hub's voters are weak,
    *     or to rehearse faults on a small graph (journal/porters.md). A bank that knows so many
    *     accounts sends early pairs, as it does anyway from 20 million pairs.
+   * @param takeoverAfter at both hubs, for how long a bank must lack the one that publishes before
+   *     the other takes over: an ISO-8601 duration, of which zero means never. By default it is
+   *     five minutes, which outlasts a restart of a whole site.
    */
   public record Policy(
       int keptClusterings,
       Weighting weights,
       @Nullable String window,
       @Nullable Schedule schedule,
-      @Nullable Long largeRoundAccounts) {
+      @Nullable Long largeRoundAccounts,
+      @Nullable String takeoverAfter) {
+    private static final Duration TAKEOVER_AFTER = Duration.ofMinutes(5);
     private static final long LARGE_ROUND_ACCOUNTS = 20_000_000;
 
     public static final Policy DEFAULT = new Policy(7, Weighting.AMOUNT, null, null);
@@ -115,7 +126,13 @@ public record NodeConfig(
         Weighting weights,
         @Nullable String window,
         @Nullable Schedule schedule) {
-      this(keptClusterings, weights, window, schedule, null);
+      this(keptClusterings, weights, window, schedule, null, null);
+    }
+
+    /** {@link Long#MAX_VALUE} for never. */
+    public long takeoverMillis() {
+      Duration after = takeoverAfter == null ? TAKEOVER_AFTER : Duration.parse(takeoverAfter);
+      return after.isZero() ? Long.MAX_VALUE : after.toMillis();
     }
 
     public boolean callsLarge(long accounts) {
@@ -134,6 +151,12 @@ public record NodeConfig(
       }
       if (largeRoundAccounts != null && largeRoundAccounts < 1) {
         throw new IllegalArgumentException("large_round_accounts must be at least 1");
+      }
+      if (takeoverAfter != null
+          && !takeoverAfter.matches("PT(?=\\d)(\\d{1,6}H)?(\\d{1,6}M)?(\\d{1,6}S)?")) {
+        throw new IllegalArgumentException(
+            "takeover_after must be hours, minutes and whole seconds, such as PT5M, got "
+                + takeoverAfter);
       }
       if (keptClusterings < 1) {
         throw new IllegalArgumentException("kept_clusterings must be at least 1");
@@ -154,8 +177,9 @@ public record NodeConfig(
     if (version != VERSION) {
       throw new IllegalArgumentException("expected version " + VERSION + ", found " + version);
     }
-    if (!site.equals(HUB) && !banks.contains(site)) {
-      throw new IllegalArgumentException("site " + site + " is neither hub nor one of " + banks);
+    if (!site.equals(HUB) && !site.equals(STANDBY) && !banks.contains(site)) {
+      throw new IllegalArgumentException(
+          "site " + site + " is neither hub, standby nor one of " + banks);
     }
     if (members.stream().noneMatch(member -> member.name.equals(name))) {
       throw new IllegalArgumentException("node " + name + " is not among the members");
@@ -196,12 +220,34 @@ public record NodeConfig(
     return members.stream().filter(Member::voter).toList();
   }
 
-  /** This site's number: a bank's place in {@link #banks}, or their count for the hub. */
+  /** Which hub this site is, unless it is a bank. */
+  public Optional<HubSite> hub() {
+    return banks.contains(site)
+        ? Optional.empty()
+        : Optional.of(site.equals(HUB) ? HubSite.HUB : HubSite.STANDBY);
+  }
+
+  /** The names of all sites, by their numbers on the links. */
+  public List<String> sites() {
+    Stream<String> hubs = knowsStandby() ? Stream.of(HUB, STANDBY) : Stream.of(HUB);
+    return Stream.concat(banks.stream(), hubs).toList();
+  }
+
+  public boolean knowsStandby() {
+    return !banks.contains(STANDBY) && (site.equals(STANDBY) || gateways.containsKey(STANDBY));
+  }
+
   public int siteNumber() {
-    return site.equals(HUB) ? banks.size() : banks.indexOf(site);
+    return sites().indexOf(site);
   }
 
   public String siteName(int number) {
-    return number == banks.size() ? HUB : banks.get(number);
+    return number < banks.size() ? banks.get(number) : HubSite.at(number, banks.size()).siteName();
+  }
+
+  /** What this site's leader goes by in rounds. */
+  public Charter charter() {
+    return new Charter(
+        banks, siteNumber(), knowsStandby(), policy.keptClusterings(), policy.takeoverMillis());
   }
 }

@@ -110,7 +110,7 @@ class ConsoleNightsTest {
               .page()
               .evaluate(
                   "async stages => { const { stepOf } = await import('./console/notices.js');"
-                      + " return stages.map(stage => stepOf({ site: 'north', stage })); }",
+                      + " return stages.map(stage => stepOf({ bank: true, stage })); }",
                   List.of("forming a team", "names", "align", "measure", "label table", "refine"));
       assertEquals(List.of(0, 1, 1, 1, 2, 3), steps);
     }

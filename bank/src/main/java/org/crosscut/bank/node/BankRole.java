@@ -172,10 +172,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public Decider<BankState> decider(
       Tenure<BankState, BankEvent, Participant.Result> tenure, FileStore files, long nowMillis) {
     return new Participant(
-            config.siteNumber(),
-            config.banks().size(),
+            config.charter(),
             tenure.id(),
-            config.policy().keptClusterings(),
             tenure,
             new Handover(files, tenure, config.banks().size()),
             round -> ledger.snapshot(round).accounts().size(),

@@ -24,7 +24,9 @@ final class NamedSparsifier {
 
   static void write(ClusterClient cluster, long id, Path draft, Reporter reporter)
       throws IOException {
-    Path edges = download(cluster.hub(), id, "sparsifier", draft);
+    Path edges =
+        download(
+            cluster.hubs().withSparsifier(id).orElseGet(cluster::hub), id, "sparsifier", draft);
     List<List<String>> accounts =
         Tasks.map(
             cluster.banks(),

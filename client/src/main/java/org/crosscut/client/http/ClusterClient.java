@@ -14,7 +14,6 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.protocol.Manifest;
-import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.NodeStatus;
 import tools.jackson.databind.JsonNode;
 
@@ -28,11 +27,15 @@ public final class ClusterClient implements AutoCloseable {
 
   private static final Duration ROUND_POLL = Duration.ofMillis(100);
   private static final Duration FIGURES_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration HUB_PATIENCE = Duration.ofSeconds(2);
   private static final int NOT_FOUND = 404;
+  private static final int UNAVAILABLE = 503;
 
   private final Path folder;
   private final ClusterFile file;
   private final Map<String, SiteClient> sites = new ConcurrentHashMap<>();
+
+  private final Hubs hubs = new Hubs(this);
 
   private ClusterClient(Path folder, ClusterFile file) {
     this.folder = folder;
@@ -71,13 +74,22 @@ public final class ClusterClient implements AutoCloseable {
    * no token here, give no reply, or have lost the clustering with its data.
    */
   public SiteClient overview(long id) {
-    boolean atHub =
-        ownBanks().isEmpty() || (hubIsReady() && hub().send(clustering(id)).status() != NOT_FOUND);
-    return atHub ? hub() : site(ownBanks().getFirst());
+    return readableHub()
+        .filter(hub -> ownBanks().isEmpty() || hub.send(clustering(id)).status() != NOT_FOUND)
+        .orElseGet(() -> site(ownBanks().getFirst()));
   }
 
-  private boolean hubIsReady() {
-    return hasToken(NodeConfig.HUB) && hub().isReady();
+  /** The hub that publishes, if it is ready. With no bank's token, it is any hub that has one. */
+  private Optional<SiteClient> readableHub() {
+    String hub = hubs.publisher();
+    if (ownBanks().isEmpty()) {
+      return Optional.of(
+          site(
+              hasToken(hub)
+                  ? hub
+                  : file.hubs().stream().filter(this::hasToken).findFirst().orElse(hub)));
+    }
+    return Optional.of(hub).filter(this::hasToken).map(this::site).filter(SiteClient::isReady);
   }
 
   private static Request clustering(Object id) {
@@ -92,8 +104,13 @@ public final class ClusterClient implements AutoCloseable {
     return sites.computeIfAbsent(name, _ -> new SiteClient(folder, name, file.site(name)));
   }
 
+  /** The hub that publishes now. */
   public SiteClient hub() {
-    return site(NodeConfig.HUB);
+    return site(hubs.publisher());
+  }
+
+  public Hubs hubs() {
+    return hubs;
   }
 
   /** The health of each voter that there is a token for; empty for one that does not answer. */
@@ -144,10 +161,11 @@ public final class ClusterClient implements AutoCloseable {
   /** Waits for a round that has been started, and returns or throws as {@link #round} does. */
   public Manifest awaitRound(long id, Reporter reporter) {
     while (true) {
-      JsonNode round = hub().send(Request.get("/v1/rounds/" + id), ENDING_PATIENCE).orFail().json();
+      Reply reply = standing(id).orFail();
+      JsonNode round = reply.json();
       switch (round.path("state").asString()) {
         case "published" -> {
-          return finishedManifest(NodeConfig.HUB, id);
+          return finishedManifest(file.siteOf(reply.node()), id);
         }
         case "refused" ->
             throw new Failure("round " + id + " was refused: " + round.path("reason").asString());
@@ -158,13 +176,30 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Asks whichever hub publishes, until one can tell. That may change meanwhile. */
+  private Reply standing(long id) {
+    Request request = Request.get("/v1/rounds/" + id);
+    long deadline = System.nanoTime() + ENDING_PATIENCE.toNanos();
+    while (true) {
+      SiteClient hub = hub();
+      boolean last = System.nanoTime() - deadline > 0;
+      try {
+        Reply reply = hub.send(request, HUB_PATIENCE);
+        boolean replaced = reply.status() == NOT_FOUND && !hub.site().equals(hubs.publisher());
+        if (last || !(replaced || reply.status() == UNAVAILABLE)) return reply;
+      } catch (Failure silent) {
+        if (last || Thread.currentThread().isInterrupted()) throw silent;
+      }
+    }
+  }
+
   /** The id of the newest clustering that is committed. */
   public long latestId() {
-    boolean asksHub = ownBanks().isEmpty() || hubIsReady();
-    Optional<Manifest> first = latestAt(asksHub ? hub() : site(ownBanks().getFirst()));
+    Optional<SiteClient> hub = readableHub();
+    Optional<Manifest> first = latestAt(hub.orElseGet(() -> site(ownBanks().getFirst())));
     // A hub that has lost data has none, or an older one, which it marks stale.
     Stream<SiteClient> others =
-        asksHub && first.map(Manifest::stale).orElse(true)
+        hub.isPresent() && first.map(Manifest::stale).orElse(true)
             ? ownBanks().stream().map(this::site).filter(SiteClient::isReady).limit(1)
             : Stream.empty();
     return Stream.concat(first.stream(), others.flatMap(bank -> latestAt(bank).stream()))

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code cluster.json}: this record as JSON, with mode 0600.
  *
- * @param sites the banks in configured order, then the hub
+ * @param sites the banks in configured order, then the hub and any standby
  * @param link the link process, which only a local cluster has
  */
 public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
@@ -67,7 +67,20 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
   }
 
   public List<String> banks() {
-    return sites.keySet().stream().filter(site -> !site.equals(NodeConfig.HUB)).toList();
+    return sites.keySet().stream().filter(site -> !hubs().contains(site)).toList();
+  }
+
+  /** The hub, and the standby if there is one. */
+  public List<String> hubs() {
+    return hubsAmong(sites.keySet());
+  }
+
+  /** Of sites in their order, in which a bank that is named standby comes before the hub. */
+  public static List<String> hubsAmong(Collection<String> sites) {
+    return sites.stream()
+        .dropWhile(site -> !site.equals(NodeConfig.HUB))
+        .filter(site -> site.equals(NodeConfig.HUB) || site.equals(NodeConfig.STANDBY))
+        .toList();
   }
 
   public Site site(String name) {

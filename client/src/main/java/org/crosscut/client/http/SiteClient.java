@@ -156,6 +156,26 @@ public final class SiteClient implements AutoCloseable {
     return nodes.stream().anyMatch(node -> status(node).filter(NodeStatus::ready).isPresent());
   }
 
+  /**
+   * The health of whichever node is first to say that it is ready. A silent one delays no other.
+   */
+  Optional<NodeStatus> readyStatus() {
+    CompletableFuture<Optional<NodeStatus>> first = new CompletableFuture<>();
+    CompletableFuture<?>[] asked =
+        nodes.stream()
+            .map(node ->
+                CompletableFuture.runAsync(
+                    () ->
+                        probe(node)
+                            .status()
+                            .filter(NodeStatus::ready)
+                            .ifPresent(ready -> first.complete(Optional.of(ready))),
+                    Thread::startVirtualThread))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> first.complete(Optional.empty()));
+    return first.join();
+  }
+
   /** The node that says that it leads. Later requests go there first, which saves them a hop. */
   public Optional<String> findLeader() {
     Optional<String> leader =

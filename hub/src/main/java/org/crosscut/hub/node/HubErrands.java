@@ -1,13 +1,10 @@
 package org.crosscut.hub.node;
 
-import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Unavailable;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;
@@ -16,20 +13,17 @@ import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Custody;
 import org.crosscut.protocol.control.HubEvent;
-import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Stored;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.site.node.OutcomeKeeper;
 import org.crosscut.site.node.Tenure;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the hub's leader does for its coordinator, on other threads. */
-final class HubErrands implements Coordinator.Errands {
+final class HubErrands extends OutcomeKeeper implements Coordinator.Errands {
   private static final Logger LOG = LoggerFactory.getLogger(HubErrands.class);
-
-  /** Signals wait behind a piece, and at 2 Mbps this much holds them up for about a second. */
-  private static final int PIECE_BYTES = 192 << 10;
 
   private record Proof(AttemptId attempt, CompletableFuture<?> confirmed) {}
 
@@ -39,37 +33,10 @@ final class HubErrands implements Coordinator.Errands {
   private @Nullable Proof proof;
 
   HubErrands(FileStore files, Tenure<?, ?, ?> tenure, Juror juror) {
+    super(files, tenure);
     this.files = files;
     this.tenure = tenure;
     this.juror = juror;
-  }
-
-  @Override
-  public void supply(int bank, Signal.Fetch asked, boolean urgent) {
-    Threads.POOL.execute(() -> {
-      String name = asked.outcome();
-      // A bank that was sent a damaged file begins again.
-      if (asked.offset() == 0) files.doubt(name);
-      boolean settled = files.fetch(name);
-      if (files.holds(name)) {
-        send(bank, asked);
-      } else if (settled || urgent) {
-        LOG.warn("site {} must do without the outcome {}, which no voter gives", bank, name);
-        tenure.signal(bank, new Signal.Lacking(name));
-      }
-    });
-  }
-
-  private void send(int bank, Signal.Fetch asked) {
-    try (RandomAccessFile file = new RandomAccessFile(files.get(asked.outcome()).toFile(), "r")) {
-      byte[] bytes = new byte[Math.clamp(file.length() - asked.offset(), 0, PIECE_BYTES)];
-      file.seek(asked.offset());
-      file.readFully(bytes);
-      tenure.signal(bank, new Signal.Piece(asked, Math.toIntExact(file.length()), bytes));
-    } catch (IOException | Unavailable e) {
-      LOG.warn("cannot send the outcome to site {}: {}", bank, e.getMessage());
-      files.doubt(asked.outcome());
-    }
   }
 
   @Override

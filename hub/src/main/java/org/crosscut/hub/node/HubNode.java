@@ -20,7 +20,7 @@ public final class HubNode {
     Node node = new Node(config);
     Worker worker = new Worker(node, HubRole::computation);
     if (config.self().voter()) {
-      MarkBook marks = new MarkBook(node.path("watermarks"));
+      MarkBook marks = new MarkBook(node.path("watermarks"), config.banks().size());
       Diary diary = new Diary(node.path("jury"), Instant.now());
       HubRole role = new HubRole(config, marks, new Juror(diary, InstantSource.system()));
       var voter = Voter.start(node, worker, role);
@@ -33,6 +33,7 @@ public final class HubNode {
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings);
       HubRoutes.add(api, servedClusterings, desk);
+      Promotion.add(api, voter);
       RoundWatch.start(voter, api);
       api.start();
       if (config.policy().schedule() != null) {

@@ -17,6 +17,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.HubLeader;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
@@ -37,12 +38,13 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   private final MarkBook marks;
   private final Juror juror;
   private final CompletableFuture<Jury> jury = new CompletableFuture<>();
-  private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
+  private final RoundState<HubState> rounds;
 
   HubRole(NodeConfig config, MarkBook marks, Juror juror) {
     this.juror = juror;
     this.marks = marks;
     this.config = config;
+    this.rounds = new RoundState<>(HubState.class, HubState.empty(config.hub().orElseThrow()));
   }
 
   @Override
@@ -95,15 +97,15 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
       Tenure<HubState, HubEvent, Coordinator.Result> tenure, FileStore files, long nowMillis) {
     // There is no round 0. A first entry loads the log's code, which a request would wait for.
     tenure.propose(new HubEvent.Refused(0, "", Instant.EPOCH));
-    return new Coordinator(
-            config.banks(),
-            tenure.id(),
-            config.policy().keptClusterings(),
-            tenure,
-            new HubErrands(files, tenure, juror),
-            InstantSource.system(),
-            nowMillis)
-        .witnessing(marks);
+    return new HubLeader(
+        config.charter(),
+        tenure.id(),
+        rounds.get(),
+        tenure,
+        new HubErrands(files, tenure, juror),
+        marks,
+        InstantSource.system(),
+        nowMillis);
   }
 
   @Override

@@ -86,6 +86,9 @@ final class Jury {
 
   /** Completes with whether the leader may propose the event. */
   CompletableFuture<Boolean> allows(HubEvent event) {
+    if (event instanceof HubEvent.Offered(HubEvent.Published commit)) {
+      return allows(commit);
+    }
     if (event instanceof HubEvent.Published published) {
       Manifest manifest = published.clustering().manifest();
       return poll(CONSENT, Json.write(new Open(manifest.id(), manifest.requestedAt())));

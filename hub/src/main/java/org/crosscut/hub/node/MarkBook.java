@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.control.Witness;
 import org.crosscut.site.NodeConfig.Member;
@@ -26,30 +28,53 @@ import org.slf4j.LoggerFactory;
  * and keeps them in the file {@code watermarks}. A {@code hub.watermarks} call returns the same:
  *
  * <pre>
- * Book = Envelope("crosscut.watermarks", 1, (bank:varint serial:varint sealed:string)*)
+ * Book = Envelope("crosscut.watermarks", 2, currency:Kept (bank:varint Kept)*)
+ * Kept = serial:varint text:string
  * </pre>
  *
- * <p>Under the hub's own number it has the cluster's currency, unsealed.
+ * <p>Version 1 had the currency among the marks, under the number of banks.
  */
 final class MarkBook implements Witness.Book {
   private static final Logger LOG = LoggerFactory.getLogger(MarkBook.class);
   private static final String FORMAT = "crosscut.watermarks";
+  private static final int VERSION = 2;
   private static final String METHOD = "hub.watermarks";
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
 
   /** Its serial is one more than that of the mark that it replaced. */
-  private record Kept(long serial, String sealed) {}
+  private record Kept(long serial, String text) {
+    static final Kept NONE = new Kept(0, "");
+
+    static Kept read(ByteReader in) {
+      return new Kept(in.readVarLong(), in.readString());
+    }
+
+    ByteWriter write(ByteWriter out) {
+      return out.writeVarLong(serial).writeString(text);
+    }
+
+    Kept orNewer(Kept other) {
+      return other.serial > serial ? other : this;
+    }
+  }
 
   private final Path file;
   private final Map<Integer, Kept> marks = new TreeMap<>();
+  private Kept currency = Kept.NONE;
   private byte[] saved;
   private boolean failing;
 
-  MarkBook(Path file) {
+  MarkBook(Path file, int banks) {
     this.file = file;
     try {
-      merge(Envelope.read(file, FORMAT, 1, Files.readAllBytes(file)));
+      byte[] book = Files.readAllBytes(file);
+      if (UnsupportedFormat.at(file, () -> Envelope.version(FORMAT, 1, VERSION, book)) == VERSION) {
+        merge(book);
+      } else {
+        mergeMarks(Envelope.read(FORMAT, 1, book));
+        currency = Objects.requireNonNullElse(marks.remove(banks), Kept.NONE);
+      }
     } catch (NoSuchFileException _) {
       // A new disk.
     } catch (IOException | FormatException e) {
@@ -81,31 +106,41 @@ final class MarkBook implements Witness.Book {
 
   @Override
   public synchronized String kept(int bank) {
-    return marks.getOrDefault(bank, new Kept(0, "")).sealed;
+    return marks.getOrDefault(bank, Kept.NONE).text;
+  }
+
+  @Override
+  public synchronized void keepCurrency(String code) {
+    if (!code.equals(currency.text)) currency = new Kept(currency.serial + 1, code);
+  }
+
+  @Override
+  public synchronized String currency() {
+    return currency.text;
   }
 
   /** What the other voters get. */
   byte[] offer(boolean isAdmitted) {
-    return isAdmitted ? encode() : Envelope.seal(FORMAT, 1, new byte[0]);
+    return isAdmitted
+        ? encode()
+        : Envelope.seal(FORMAT, VERSION, Kept.NONE.write(new ByteWriter()).toArray());
   }
 
   synchronized byte[] encode() {
-    ByteWriter out = new ByteWriter();
-    marks.forEach(
-        (bank, kept) -> out.writeVarInt(bank).writeVarLong(kept.serial).writeString(kept.sealed));
-    return Envelope.seal(FORMAT, 1, out.toArray());
+    ByteWriter out = currency.write(new ByteWriter());
+    marks.forEach((bank, kept) -> kept.write(out.writeVarInt(bank)));
+    return Envelope.seal(FORMAT, VERSION, out.toArray());
   }
 
-  void merge(byte[] book) {
-    merge(Envelope.read(FORMAT, 1, book));
+  synchronized void merge(byte[] book) {
+    ByteReader in = Envelope.read(FORMAT, VERSION, book);
+    currency = currency.orNewer(Kept.read(in));
+    mergeMarks(in);
   }
 
-  private synchronized void merge(ByteReader in) {
+  private synchronized void mergeMarks(ByteReader in) {
     while (in.remaining() > 0) {
-      marks.merge(
-          in.readVarInt(),
-          new Kept(in.readVarLong(), in.readString()),
-          (own, other) -> other.serial > own.serial ? other : own);
+      marks.merge(in.readVarInt(), Kept.read(in), Kept::orNewer);
     }
   }
 

@@ -16,7 +16,9 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Ended;
 import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.HubState;
+import org.crosscut.protocol.control.Office;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.CatchingUp;
@@ -43,6 +45,8 @@ final class RoundDesk {
       "round %s has stopped (%s). The whole hub was down or restored since it began, so only the banks can"
           + " tell whether it had been published; ask again once they are reachable";
 
+  private static final String OFFERED =
+      "round %s is published only if a bank has heard of its commit, and this hub reaches none; ask again once it does, or ask the hub that takes over";
   private static final Duration LOOK = Duration.ofMillis(50);
   private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
@@ -147,7 +151,7 @@ final class RoundDesk {
     HubState state = voter.state();
     RoundSpec spec;
     try {
-      spec = ask.request.spec(state.attempt().round() + 1, config);
+      spec = ask.request.spec(state.nextRound(), config);
     } catch (IllegalArgumentException e) {
       return new Answer(0, 400, String.valueOf(e.getMessage()));
     }
@@ -155,6 +159,9 @@ final class RoundDesk {
     Optional<Bulletin> told = voter.bulletin();
     if (tenure.isEmpty() || told.isEmpty()) {
       return NO_LEADER;
+    }
+    if (state.office().duty() == Office.Duty.STANDING_BY) {
+      return new Answer(0, 503, "this hub stands by, and " + publisher(state) + " publishes");
     }
     if (awaitsLog(state)) {
       return new Answer(0, 503, "the hub has yet to log its last refusal; see its status");
@@ -165,6 +172,9 @@ final class RoundDesk {
     List<Integer> unreachable = List.copyOf(told.get().health().unreachable());
     if (!unreachable.isEmpty()) {
       return new Answer(0, 503, voter.node().keys().whyUnreachable(unreachable));
+    }
+    if (told.get().health().nextRound() != spec.round()) {
+      return new Answer(0, 503, "the hub has yet to catch up with the banks; see their status");
     }
     jury.beganAfter(state.attempt().round());
     String overrule = voter.log().lastOverrule().orElse(null);
@@ -179,9 +189,18 @@ final class RoundDesk {
   }
 
   private boolean awaitsBanks() {
-    return voter.state().current() == null
-        && (voter.state().awaitsEnding()
-            || voter.bulletin().filter(told -> !told.health().unreachable().isEmpty()).isPresent());
+    HubState state = voter.state();
+    return state.current() == null
+        && state.office().duty() != Office.Duty.STANDING_BY
+        && (state.awaitsEnding()
+            || voter
+                .bulletin()
+                .filter(told -> told.health().nextRound() != state.nextRound())
+                .isPresent());
+  }
+
+  private static String publisher(HubState state) {
+    return HubSite.of(state.epoch()).siteName();
   }
 
   /** Refuses the round, unless it has ended or is committed. Any voter's log takes the entry. */
@@ -243,6 +262,23 @@ final class RoundDesk {
     if (found.isEmpty() && behind) {
       throw new CatchingUp();
     }
+    HubState state = voter.state();
+    if (found.isEmpty() && state.office().duty() == Office.Duty.STANDING_BY) {
+      throw new ApiError(
+          404,
+          "this hub stands by, and cannot tell how round %s ended; ask %s"
+              .formatted(id, publisher(state)));
+    }
+    if (found.isEmpty() && state.office().duty() == Office.Duty.TAKING_OVER) {
+      throw new Unavailable(
+          "this hub is taking over, and has yet to hear from every bank how round "
+              + id
+              + " ended");
+    }
+    if (state.offered().filter(offer -> Long.toString(offer.manifest().id()).equals(id)).isPresent()
+        && reachesNoBank()) {
+      throw new Unavailable(OFFERED.formatted(id));
+    }
     Optional<Ended> unconfirmed =
         voter.state().unconfirmed().filter(round -> Long.toString(round.round()).equals(id));
     if (found.isEmpty() && unconfirmed.isPresent()) {
@@ -253,6 +289,13 @@ final class RoundDesk {
             .anyMatch(round -> round.forgotten() && Long.toString(round.round()).equals(id));
     return found.orElseThrow(
         () -> new ApiError(404, forgotten ? Ended.FORGOTTEN : "the hub remembers no round " + id));
+  }
+
+  private boolean reachesNoBank() {
+    return voter
+        .bulletin()
+        .filter(told -> told.health().unreachable().size() == config.banks().size())
+        .isPresent();
   }
 
   private Standing standing(HubState.Current round) {

@@ -46,7 +46,7 @@ final class RoundWatch {
     metrics.flag(
         "round_refused",
         "1 if a round has been refused since the last publication.",
-        () -> voter.state().refusedSincePublication());
+        () -> voter.state().office().publishes() && voter.state().refusedSincePublication());
     metrics.gauge(
         "round_running_seconds",
         "The age of the running round, or 0.",
@@ -58,7 +58,14 @@ final class RoundWatch {
     voter
         .node()
         .troubles()
-        .watch("round", () -> voter.state().exhausted().map(RoundWatch::trouble));
+        .watch(
+            "round",
+            () ->
+                voter
+                    .state()
+                    .exhausted()
+                    .filter(_ -> voter.state().office().publishes())
+                    .map(RoundWatch::trouble));
   }
 
   private static String trouble(Ended round) {

@@ -44,7 +44,12 @@ final class Scheduler {
   }
 
   static void start(Voter<HubState, ?, ?> voter, RoundDesk desk, NodeConfig.Schedule schedule) {
-    voter.node().troubles().watch("round", () -> failing(voter.state().ended()));
+    voter
+        .node()
+        .troubles()
+        .watch(
+            "round",
+            () -> failing(voter.state().ended()).filter(_ -> voter.state().office().publishes()));
     voter.node().repeat("schedule", LOOK, new Scheduler(voter, desk, schedule)::look);
   }
 
@@ -85,6 +90,7 @@ final class Scheduler {
     }
     HubState state = voter.state();
     if (voter.tenure().isEmpty()
+        || !state.office().publishes()
         || state.current() != null
         || !nightly.due(now, upSince, state.ended())) {
       return;

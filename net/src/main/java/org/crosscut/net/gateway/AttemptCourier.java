@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntFunction;
 import org.crosscut.base.Aborted;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.control.AttemptId;
@@ -23,16 +22,16 @@ public final class AttemptCourier implements Courier {
   private static final long STARVED_MILLIS = 10_000;
 
   private final AttemptId attempt;
-  private final IntFunction<Peer> peer;
+  private final Map<Integer, Peer> bySite;
   private final Collection<Peer> peers;
   private final Capture capture;
   private final AtomicReference<@Nullable String> abortReason = new AtomicReference<>();
 
-  AttemptCourier(
-      AttemptId attempt, IntFunction<Peer> peer, Collection<Peer> peers, Capture capture) {
+  /** The other sites are under their numbers in the round, of which the hub's stands for either. */
+  AttemptCourier(AttemptId attempt, Map<Integer, Peer> bySite, Capture capture) {
     this.attempt = attempt;
-    this.peer = peer;
-    this.peers = peers;
+    this.bySite = bySite;
+    this.peers = bySite.values();
     this.capture = capture;
   }
 
@@ -41,8 +40,8 @@ public final class AttemptCourier implements Courier {
   public void send(int site, String topic, byte[] body) {
     if (abortReason.get() != null) throw aborted();
     try {
-      if (peer.apply(site).mail().send(attempt, topic, body)) {
-        capture.message(true, site, attempt, topic, () -> body);
+      if (peer(site).mail().send(attempt, topic, body)) {
+        capture.message(true, peer(site).site(), attempt, topic, () -> body);
       }
     } catch (IOException e) {
       throw abortReason.get() != null ? aborted() : Spool.failure(e);
@@ -52,14 +51,14 @@ public final class AttemptCourier implements Courier {
   /** A body that went to a porter has to cross the link again for this. */
   @Override
   public byte[] receive(int site, String topic) {
-    Peer sender = peer.apply(site);
+    Peer sender = peer(site);
     return await(site, inbox -> inbox.receive(attempt.number(), topic, sender::askFor));
   }
 
   /** Waits for the message, and says where its body is. Ranks call this first. */
   public Ticket locate(int site, String topic) {
     Packet.Fingerprint body = await(site, inbox -> inbox.take(attempt.number(), topic));
-    Inbox inbox = peer.apply(site).mail().inbox(attempt.round());
+    Inbox inbox = peer(site).mail().inbox(attempt.round());
     if (inbox == null) throw aborted();
     String porter = inbox.assembler().porterOf(body);
     return Ticket.of(Detours.NOBODY.equals(porter) ? null : porter, attempt.round(), site, body);
@@ -79,7 +78,7 @@ public final class AttemptCourier implements Courier {
 
   private <T> T await(int site, Reading<T> reading) {
     try {
-      Inbox inbox = peer.apply(site).mail().inbox(attempt.round());
+      Inbox inbox = peer(site).mail().inbox(attempt.round());
       T body = inbox == null ? null : reading.from(inbox);
       if (body == null) throw aborted();
       return body;
@@ -94,7 +93,7 @@ public final class AttemptCourier implements Courier {
   /** What the attempt has taken, until another is opened. It is starved if no data is coming. */
   public Basis basis() {
     Map<Integer, Letters.Use> uses = new TreeMap<>();
-    peers.forEach(other -> uses.put(other.site(), other.mail().use(attempt)));
+    bySite.forEach((site, other) -> uses.put(site, other.mail().use(attempt)));
     boolean quiet =
         peers.stream().allMatch(other -> other.mail().millisSinceChunk() > STARVED_MILLIS);
     return Basis.of(uses, quiet);
@@ -116,6 +115,12 @@ public final class AttemptCourier implements Courier {
 
   public boolean isAborted() {
     return abortReason.get() != null;
+  }
+
+  private Peer peer(int site) {
+    Peer peer = bySite.get(site);
+    if (peer == null) throw new IllegalArgumentException("there is no other site " + site);
+    return peer;
   }
 
   private Aborted aborted() {

@@ -28,7 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens the sessions between leaders. The lower-numbered site dials, but for a {@link Porter}.
+ * Opens the sessions between leaders. The lower-numbered site dials, but for a {@link Porter}. The
+ * two hubs have no session.
  *
  * <p>A leader calls every voter of such a site. One that does not lead leaves the call ringing, its
  * TLS greeting unanswered, and takes it up the moment that it does. So a voter that restarts costs
@@ -63,7 +64,9 @@ final class Connector implements AutoCloseable {
     this.peers = peers;
     listener = new Listener(config.bind());
     listener.start(Threads.POOL, this::accept);
-    for (int site = credentials.site() + 1; site < credentials.siteCount(); site++) {
+    for (int site = credentials.site() + 1;
+        site < credentials.siteCount() && !isHub(credentials.site());
+        site++) {
       routesTo(site)
           .forEach(route -> diallers.add(Threads.POOL.submit(() -> keepConnected(route))));
     }
@@ -75,7 +78,7 @@ final class Connector implements AutoCloseable {
 
   /** From this site to each voter of each bank. */
   List<LinkRequest.Dial> routesToBanks() {
-    return IntStream.range(0, hub()).boxed().flatMap(this::routesTo).toList();
+    return IntStream.range(0, config.banks()).boxed().flatMap(this::routesTo).toList();
   }
 
   private Stream<LinkRequest.Dial> routesTo(int site) {
@@ -95,8 +98,8 @@ final class Connector implements AutoCloseable {
     listener.close();
   }
 
-  private int hub() {
-    return credentials.siteCount() - 1;
+  private boolean isHub(int site) {
+    return site >= config.banks();
   }
 
   private void accept(RawSocket socket) throws IOException, InterruptedException {
@@ -109,8 +112,10 @@ final class Connector implements AutoCloseable {
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
     }
-    boolean porter = hello.lane() == Packet.PORTER_LANE && site == hub();
-    if (site == credentials.site() || (site > credentials.site() && !porter)) {
+    boolean porter = hello.lane() == Packet.PORTER_LANE && isHub(site);
+    if (site == credentials.site()
+        || (isHub(site) && isHub(credentials.site()))
+        || (site > credentials.site() && !porter)) {
       throw new ProtocolException("site " + site + " may not dial");
     }
     meter.watch(socket, site, hello.session());
@@ -137,11 +142,11 @@ final class Connector implements AutoCloseable {
   }
 
   private void keepConnected(LinkRequest.Dial route) {
-    boolean striped = config.link() == null && route.to() == hub();
+    boolean striped = config.link() == null && isHub(route.to());
     int lanes = 1 + (striped ? BULK_LANES_TO_HUB : 1);
     try {
       while (true) {
-        (route.to() == hub() ? toHub : toBanks).await();
+        (isHub(route.to()) ? toHub : toBanks).await();
         // A handshake costs kilobytes, so wrong keys must not be retried at full speed.
         Thread.sleep(runSession(route, lanes) ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
       }

@@ -17,6 +17,7 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Periodic;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.HubSite;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,8 @@ public final class Gateway implements AutoCloseable {
 
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final Allowance allowance = new Allowance();
+  private final int banks;
+  private final int ownSite;
   private final Path folder;
   private final Meter meter;
   private final Capture capture;
@@ -44,6 +47,7 @@ public final class Gateway implements AutoCloseable {
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
 
+  private HubSite publisher = HubSite.HUB;
   private boolean active;
   private boolean banksAdmitted = true;
   private long term;
@@ -54,12 +58,15 @@ public final class Gateway implements AutoCloseable {
 
   /** Starts to listen and to dial. The credentials say which site this is. */
   public Gateway(GatewayConfig config, Credentials credentials) throws IOException {
-    int sites = credentials.siteCount();
-    if (config.gateways().size() != sites) {
+    if (config.gateways().size() != credentials.siteCount()) {
       throw new IOException(
           "the keys are for %d sites, but %d are configured"
-              .formatted(sites, config.gateways().size()));
+              .formatted(credentials.siteCount(), config.gateways().size()));
     }
+    banks = config.banks();
+    ownSite = credentials.site();
+    // A site that is not configured is as one that never answers.
+    int sites = HubSite.STANDBY.site(banks) + 1;
     ThreadFactory threads = Thread.ofPlatform().daemon().name("gateway-", 0).factory();
     dispatcher =
         new ThreadPoolExecutor(
@@ -148,6 +155,11 @@ public final class Gateway implements AutoCloseable {
     peers.forEach((site, peer) -> peer.expectSignalsEvery(millisBySite.applyAsLong(site)));
   }
 
+  /** At a bank: says which hub the attempts that are opened from now on deal with. */
+  public synchronized void obey(HubSite hub) {
+    publisher = hub;
+  }
+
   /** Says whether this node, while active, opens new sessions with banks. At first it does. */
   public synchronized void admitBanks(boolean admitted) {
     banksAdmitted = admitted;
@@ -198,8 +210,11 @@ public final class Gateway implements AutoCloseable {
     }
     if (courier != null) courier.abort("replaced by attempt " + attempt);
     newest = attempt;
-    peers.values().forEach(peer -> peer.open(attempt, since));
-    courier = new AttemptCourier(attempt, this::peer, peers.values(), capture);
+    Map<Integer, Peer> inRound = new TreeMap<>(peers);
+    inRound.keySet().removeIf(site -> site >= banks);
+    if (ownSite < banks) inRound.put(banks, peer(publisher.site(banks)));
+    inRound.values().forEach(peer -> peer.open(attempt, since));
+    courier = new AttemptCourier(attempt, inRound, capture);
     return courier;
   }
 

@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param port on loopback; 0 for any
  * @param token the secret that {@link LinkControl} must show
- * @param gateways for each site, hub last, the gateway address of each of its voters; the process
- *     connects nowhere else
+ * @param gateways for each site, banks first, the gateway address of each of its voters; the
+ *     process connects nowhere else
  * @param megabitsPerSecond of each link, each way; 0 for no limit and no delay
  * @param timelineFile keeps the count of bytes across restarts
  */

@@ -98,10 +98,14 @@ public final class Credentials {
     return OtherRelease.onTerms(protocol, banks);
   }
 
-  /** The protocol as sites speak it: only with those that also agree on who each site is. */
+  /**
+   * The protocol as sites speak it: only with those that also agree on who each bank and the hub
+   * are. A standby is left out, so that sites can learn of one at different times.
+   */
   public String betweenSites(String protocol) {
     return OtherRelease.onTerms(
-        protocol, Stream.concat(banks.stream(), authorityIds.stream()).toList());
+        protocol,
+        Stream.concat(banks.stream(), authorityIds.stream().limit(banks.size() + 1)).toList());
   }
 
   /**
@@ -228,12 +232,15 @@ public final class Credentials {
     return node;
   }
 
-  /** This node's site: a bank's place in the configured order, or the last for the hub. */
+  /**
+   * This node's site: a bank's place in the configured order, and after those the hub and the
+   * standby.
+   */
   public int site() {
     return site;
   }
 
-  /** The number of banks, plus one for the hub. */
+  /** The number of banks, and of hubs. */
   public int siteCount() {
     return authorities.size();
   }

@@ -35,9 +35,9 @@ import org.crosscut.base.files.Disk;
  * a node's key folder         node.key  node.pem  ca.pem  consortium.pem  retired
  * </pre>
  *
- * <p>{@code consortium.pem} lists every site's {@code ca.pem} in site order, the hub last. No
- * running node needs {@code ca.key}; it only signs new and renewed nodes. {@code retired}, if it is
- * there, has the name of one of the site's retired nodes on each line.
+ * <p>{@code consortium.pem} lists every site's {@code ca.pem} in site order: the banks, the hub,
+ * and any standby. No running node needs {@code ca.key}; it only signs new and renewed nodes.
+ * {@code retired}, if it is there, has the name of one of the site's retired nodes on each line.
  */
 public final class KeyFolders {
   /** The certificate that verifies a site's nodes, and so its {@code https} addresses. */
@@ -63,7 +63,7 @@ public final class KeyFolders {
   /**
    * Makes the keys of all sites, which then trust each other.
    *
-   * @param sites the banks in configured order, then the hub
+   * @param sites the banks in configured order, then the hub and any standby
    * @throws FileAlreadyExistsException if a site already has an authority; nothing is written
    */
   public static void create(List<Site> sites) throws IOException {

@@ -339,7 +339,8 @@ class GatewayTest {
       sites.leader(0).close();
       var swapped = new ArrayList<>(sites.addresses());
       Collections.swap(swapped, 1, other);
-      GatewayConfig config = new GatewayConfig(TestNetwork.ANY_PORT, swapped, null, folder, null);
+      GatewayConfig config =
+          new GatewayConfig(TestNetwork.ANY_PORT, swapped, false, null, folder, null);
       try (Gateway misled =
           new Gateway(config, Credentials.load(folder.resolve("0-0"), List.of()))) {
         misled.setActive(true, 2);
@@ -358,6 +359,7 @@ class GatewayTest {
           new GatewayConfig(
               sites.addresses().get(1).getFirst(),
               sites.addresses(),
+              false,
               null,
               folder.resolve("spool"),
               null);

@@ -121,6 +121,7 @@ final class Sites implements AutoCloseable {
         new GatewayConfig(
             addresses.get(site).get(voter),
             addresses,
+            false,
             link == null ? null : link.address(),
             spool(site, voter),
             capture(site, voter));

@@ -89,7 +89,8 @@ class StarvedLaneTest {
 
   private Gateway gateway(TestNetwork network, int site, InetSocketAddress hub) throws IOException {
     GatewayConfig config =
-        new GatewayConfig(ANY_PORT, List.of(List.of(ANY_PORT), List.of(hub)), null, folder, null);
+        new GatewayConfig(
+            ANY_PORT, List.of(List.of(ANY_PORT), List.of(hub)), false, null, folder, null);
     Gateway gateway = new Gateway(config, network.credentials(site, 0));
     gateway.setActive(true, 1);
     return gateway;

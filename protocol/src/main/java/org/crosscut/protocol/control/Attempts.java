@@ -15,6 +15,11 @@ public record Attempts(int since, Map<Integer, Integer> alone) {
     return new Attempts(number, Map.of());
   }
 
+  /** Stands for those of the newest clustering, where an older log does not list them. */
+  static Attempts behind(List<Clustering> clusterings) {
+    return together(clusterings.isEmpty() ? 0 : clusterings.getLast().manifest().attempts());
+  }
+
   int at(int site) {
     return alone.getOrDefault(site, since);
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Spending", value = BankEvent.Spending.class),
   @JsonSubTypes.Type(name = "Served", value = BankEvent.Served.class),
   @JsonSubTypes.Type(name = "Closed", value = BankEvent.Closed.class),
+  @JsonSubTypes.Type(name = "Fenced", value = BankEvent.Fenced.class),
   @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
   @JsonSubTypes.Type(name = "Lost", value = BankEvent.Lost.class),
   @JsonSubTypes.Type(name = "Doubted", value = BankEvent.Doubted.class),
@@ -25,11 +26,12 @@ public sealed interface BankEvent {
    *
    * @param requestedAt the round's, by the hub's clock, which checks the cut's date. Older logs
    *     lack it.
+   * @param epoch that of the hub which asked
    */
-  record Joined(AttemptId attempt, long tenure, @Nullable Instant requestedAt)
+  record Joined(AttemptId attempt, long tenure, @Nullable Instant requestedAt, long epoch)
       implements BankEvent {
     public Joined(AttemptId attempt, long tenure) {
-      this(attempt, tenure, null);
+      this(attempt, tenure, null, 0);
     }
   }
 
@@ -45,8 +47,16 @@ public sealed interface BankEvent {
    * @param outcome the name of its file, which is stored here unless the hub has lost it. Older
    *     logs have it in {@code Prepared}.
    * @param attempt this bank's that went into it. In older logs all sites' is the manifest's.
+   * @param by all sites' attempts, for a hub that takes over. Older logs lack them.
+   * @param epoch that of the hub which said so
    */
-  record Served(Manifest manifest, int kept, @Nullable String outcome, @Nullable AttemptId attempt)
+  record Served(
+      Manifest manifest,
+      int kept,
+      @Nullable String outcome,
+      @Nullable AttemptId attempt,
+      @Nullable Attempts by,
+      long epoch)
       implements BankEvent {}
 
   /**
@@ -54,6 +64,9 @@ public sealed interface BankEvent {
    * published}.
    */
   record Closed(long round, AttemptId published) implements BankEvent {}
+
+  /** Raises the bank's {@link Fence}. */
+  record Fenced(Fence fence) implements BankEvent {}
 
   /** This round was published with a cut that this log lacks: the log is an old copy, or new. */
   record Missed(long round) implements BankEvent {}

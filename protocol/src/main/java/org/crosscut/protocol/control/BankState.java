@@ -20,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Served, which appends times and bytes to the newest clustering
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * any              → the same  Spending, in the newest round joined
+ * any              → the same  Fenced, unless its epoch is older
  * </pre>
+ *
+ * <p>Joined and Served count only in the epoch that is logged, however late they come.
  *
  * @param attempt the newest that was joined
  * @param tenure the one that may compute it
  * @param open whether its round's cut is still pinned
  * @param loss if the log has ever been found to lack a published cut or a watermark, or been in
  *     doubt
+ * @param publishedBy each site's attempt that went into the newest clustering
  */
 public record BankState(
     long version,
@@ -36,14 +40,28 @@ public record BankState(
     Participant.@Nullable Result prepared,
     List<Clustering> clusterings,
     @Nullable Loss loss,
-    Reserved reserved)
+    Reserved reserved,
+    Fence fence,
+    Attempts publishedBy)
     implements SiteState {
   public static final BankState EMPTY =
-      new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null, Reserved.NONE);
+      new BankState(
+          0,
+          AttemptId.NONE,
+          0,
+          false,
+          null,
+          List.of(),
+          null,
+          Reserved.NONE,
+          Fence.NONE,
+          Attempts.together(0));
 
-  /** Older checkpoints have reserved nothing. */
+  /** Older checkpoints have reserved nothing, and know of one hub. */
   public BankState {
     reserved = Objects.requireNonNullElse(reserved, Reserved.NONE);
+    fence = Objects.requireNonNullElse(fence, Fence.NONE).taking(attempt.round());
+    publishedBy = Objects.requireNonNullElse(publishedBy, Attempts.behind(clusterings));
   }
 
   /**
@@ -97,6 +115,15 @@ public record BankState(
   }
 
   @Override
+  public long epoch() {
+    return fence.epoch();
+  }
+
+  boolean isRaisedBy(Fence next) {
+    return next.epoch() > epoch() || (next.epoch() == epoch() && next.taken() > fence.taken());
+  }
+
+  @Override
   public long newestRoundOver() {
     return attempt.round() - (open || publishing() ? 1 : 0);
   }
@@ -119,13 +146,45 @@ public record BankState(
   public BankState apply(BankEvent event, String bank) {
     return switch (event) {
       case BankEvent.Joined e
-          when e.attempt().isAfter(attempt) && open == (e.attempt().round() == attempt.round()) ->
+          when e.epoch() == epoch()
+              && e.attempt().isAfter(attempt)
+              && open == (e.attempt().round() == attempt.round()) ->
           new BankState(
-              version + 1, e.attempt(), e.tenure(), true, null, clusterings, loss, reserved);
+              version + 1,
+              e.attempt(),
+              e.tenure(),
+              true,
+              null,
+              clusterings,
+              loss,
+              reserved,
+              fence,
+              publishedBy);
       case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
           new BankState(
-              version + 1, attempt, tenure, true, e.result(), clusterings, loss, reserved);
-      case BankEvent.Served e -> served(e, bank);
+              version + 1,
+              attempt,
+              tenure,
+              true,
+              e.result(),
+              clusterings,
+              loss,
+              reserved,
+              fence,
+              publishedBy);
+      case BankEvent.Served e when e.epoch() == epoch() -> served(e, bank);
+      case BankEvent.Fenced(Fence next) when isRaisedBy(next) ->
+          new BankState(
+              version + 1,
+              attempt,
+              tenure,
+              open,
+              prepared,
+              clusterings,
+              loss,
+              reserved,
+              next.taking(fence.taken()),
+              publishedBy);
       case BankEvent.Spending e when e.round() == attempt.round() ->
           new BankState(
               version,
@@ -135,9 +194,11 @@ public record BankState(
               prepared,
               clusterings,
               loss,
-              reserved.with(e.round(), e.process(), e.bytes(), e.vertices()));
+              reserved.with(e.round(), e.process(), e.bytes(), e.vertices()),
+              fence,
+              publishedBy);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
-          closed(clusterings);
+          closed(clusterings, publishedBy);
       case BankEvent.Missed e when missed(e.round()) ->
           with(new Loss(e.round(), false, lostMark(), doubt()));
       case BankEvent.Lost e when !hasLost(e.mark()) ->
@@ -162,7 +223,8 @@ public record BankState(
       Stored own = prepared.files();
       Stored files = e.outcome() == null ? own : own.withOutcome(e.outcome());
       Clustering first = new Clustering(e.manifest().withCut(bank, prepared.cut()), files);
-      return closed(first.appendedTo(clusterings, e.kept()));
+      List<Clustering> kept = first.appendedTo(clusterings, e.kept());
+      return closed(kept, Objects.requireNonNullElse(e.by(), Attempts.behind(kept)));
     }
     if (committed.equals(latestAttempt()) && e.manifest().finishedAt() != null) {
       Clustering known = clusterings.getLast();
@@ -170,14 +232,16 @@ public record BankState(
         Clustering complete =
             new Clustering(e.manifest().withCut(bank, known.manifest().cutOf(bank)), known.files());
         List<Clustering> kept = complete.appendedTo(clusterings, e.kept());
-        return new BankState(version + 1, attempt, tenure, open, prepared, kept, loss, reserved);
+        return new BankState(
+            version + 1, attempt, tenure, open, prepared, kept, loss, reserved, fence, publishedBy);
       }
     }
     return this;
   }
 
-  private BankState closed(List<Clustering> kept) {
-    return new BankState(version + 1, attempt, tenure, false, null, kept, loss, reserved);
+  private BankState closed(List<Clustering> kept, Attempts by) {
+    return new BankState(
+        version + 1, attempt, tenure, false, null, kept, loss, reserved, fence, by);
   }
 
   private long lostRound() {
@@ -194,6 +258,15 @@ public record BankState(
 
   private BankState with(Loss found) {
     return new BankState(
-        version + 1, attempt, tenure, open, prepared, clusterings, found, reserved);
+        version + 1,
+        attempt,
+        tenure,
+        open,
+        prepared,
+        clusterings,
+        found,
+        reserved,
+        fence,
+        publishedBy);
   }
 }

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the hub's leader has heard from the banks. */
@@ -108,6 +111,50 @@ final class Banks {
     return report(bank).filter(report -> report.served().round() == round).isPresent();
   }
 
+  /** Whether the bank serves the clustering, but without its times and bytes. */
+  boolean awaitsFigures(int bank, Clustering clustering) {
+    return report(bank)
+        .filter(r -> r.served().equals(clustering.attempt()) && !r.servedFinished())
+        .isPresent();
+  }
+
+  /** The newest clustering in the log of each bank that is in reach. */
+  SortedMap<Integer, Held> held(long nowMillis) {
+    SortedMap<Integer, Held> held = new TreeMap<>();
+    newest.forEach((bank, report) -> held.put(bank, report.held()));
+    held.keySet().removeIf(bank -> hearing.unreachable(bank, nowMillis));
+    return held;
+  }
+
+  /** The round of the newest clustering in any bank's log. */
+  long newestLogged() {
+    return newest.values().stream().mapToLong(Report::latest).max().orElse(0);
+  }
+
+  /** Whether some bank knows of a second hub. */
+  boolean haveStandby() {
+    return newest.values().stream().anyMatch(report -> report.standby() != null);
+  }
+
+  /** Whether that holds of the other hub, by the word of some bank that is in reach. */
+  boolean sayOfStandby(Predicate<Report.Standby> fact, long nowMillis) {
+    return newest.entrySet().stream()
+        .filter(bank -> !hearing.unreachable(bank.getKey(), nowMillis))
+        .flatMap(bank -> Stream.ofNullable(bank.getValue().standby()))
+        .anyMatch(fact);
+  }
+
+  /** Whether no other hub can ever give a round this number: see {@link Fence}. */
+  boolean reserve(long round) {
+    return !haveStandby()
+        || newest.values().stream().anyMatch(report -> report.fence().taken() >= round - 1);
+  }
+
+  /** Whether they know more than the hub's log does. */
+  boolean areAhead(HubState state) {
+    return newest.values().stream().anyMatch(report -> isAhead(report, state));
+  }
+
   /** The newest round that some bank serves. */
   long newestServed() {
     return newest.values().stream().mapToLong(report -> report.served().round()).max().orElse(0);
@@ -164,6 +211,7 @@ final class Banks {
             && report.attempt().round() == state.attempt().round();
     return report.hubVersion() > state.version()
         || report.attempt().isAfter(state.attempt())
+        || (report.standby() != null && report.fence().taken() >= state.nextRound())
         || (closedIt && state.open().isPresent());
   }
 

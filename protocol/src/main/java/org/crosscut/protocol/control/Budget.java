@@ -114,7 +114,8 @@ record Budget(List<String> banks, Tally tally) {
   /** Whether a round is committed, and has no room for another election or fetch. */
   boolean isSpent(HubState state) {
     HubState.Current round = state.current();
-    if (round == null || state.open().isPresent()) {
+    // An offer cannot end until a bank has taken it up.
+    if (round == null || state.open().isPresent() || state.offered().isPresent()) {
       return false;
     }
     long used = Math.max(tally.traffic().total(), round.traffic().total());
@@ -135,16 +136,23 @@ record Budget(List<String> banks, Tally tally) {
         : Optional.of("the round needs %d bytes, and the bound is %d".formatted(needed, bound));
   }
 
-  /** For one bank to fetch the outcome again, as text, and for new leaders to connect. */
-  long recoveryBytes(long outcomeBytes) {
-    return outcomeBytes * 3 / 2 + ELECTION_BYTES_A_BANK * banks.size();
+  /**
+   * For one bank to fetch the outcome again, as text, and a standby its copy, and for new leaders
+   * to connect.
+   */
+  long recoveryBytes(long outcomeBytes, boolean standby) {
+    return (standby ? 2 : 1) * outcomeBytes * 3 / 2 + ELECTION_BYTES_A_BANK * banks.size();
   }
 
   Manifest.Bytes bytes(long bound) {
     Traffic traffic = tally.traffic();
     Map<String, Long> sentBy = new LinkedHashMap<>();
-    for (int site = 0; site <= banks.size(); site++) {
-      sentBy.put(site < banks.size() ? banks.get(site) : "hub", traffic.sentBy(site));
+    for (int site = 0; site < banks.size(); site++) {
+      sentBy.put(banks.get(site), traffic.sentBy(site));
+    }
+    for (HubSite hub : HubSite.values()) {
+      long sent = traffic.sentBy(hub.site(banks.size()));
+      if (hub == HubSite.HUB || sent > 0) sentBy.put(hub.siteName(), sent);
     }
     return new Manifest.Bytes(traffic.total(), null, bound, sentBy);
   }

@@ -20,7 +20,7 @@ import org.crosscut.protocol.control.HubState.Current;
 import org.crosscut.protocol.control.Survey.Setback;
 import org.jspecify.annotations.Nullable;
 
-/** The hub leader's side of the round: it decides when to try again, publish or refuse. */
+/** The publishing hub's side of the round: it decides when to try again, publish or refuse. */
 public final class Coordinator implements Decider<HubState> {
   /** Ends a round whose failure recurs. A storm of unrelated faults must stay well below it. */
   public static final int MOST_ATTEMPTS = 64;
@@ -40,15 +40,7 @@ public final class Coordinator implements Decider<HubState> {
       Stored files) {}
 
   /** The effects that only the hub has. No method blocks. */
-  public interface Errands {
-    /**
-     * Answers a bank with a {@link Signal.Piece} of a stored outcome, or with {@link
-     * Signal.Lacking} if it is lost.
-     *
-     * @param urgent whether a round waits, so that a copy out of reach is as good as lost
-     */
-    void supply(int bank, Signal.Fetch asked, boolean urgent);
-
+  public interface Errands extends OutcomeFiles {
     /**
      * Whether an attempt's files are still on a majority of disks, as shown since it first asked.
      */
@@ -76,7 +68,7 @@ public final class Coordinator implements Decider<HubState> {
   private final List<String> siteNames;
   private final int hub;
   private final long tenure;
-  private final int keptClusterings;
+  private final Charter charter;
   private final Effects<HubEvent, Result> effects;
   private final Errands errands;
   private final InstantSource clock;
@@ -84,12 +76,12 @@ public final class Coordinator implements Decider<HubState> {
   private final Budget budget;
   private final Purse<HubEvent> purse;
   private final Directives directives;
-  private final CurrencyUmpire umpire;
+  private final Adoption adoption;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private final Spell allPrepared = new Spell();
   private final Spell allWaiting = new Spell();
-  private Witness.@Nullable Book book;
+
   private Grants grants;
   private long grantedRound;
   private Pace pace = Pace.USUAL;
@@ -97,45 +89,34 @@ public final class Coordinator implements Decider<HubState> {
   private long seenVersion = -1;
   private long versionSeenMillis;
 
-  /** The clock gives the time of day, for the record only. */
-  public Coordinator(
-      List<String> names,
+  Coordinator(
+      Charter charter,
       long tenure,
-      int keptClusterings,
       Effects<HubEvent, Result> effects,
       Errands errands,
+      Adoption adoption,
       InstantSource clock,
       long nowMillis) {
-    this.names = names;
-    this.siteNames = Stream.concat(names.stream(), Stream.of("hub")).toList();
+    this.charter = charter;
+    this.names = charter.banks();
+    this.siteNames = Stream.concat(names.stream(), Stream.of(charter.hub().siteName())).toList();
     this.hub = names.size();
     this.tenure = tenure;
-    this.keptClusterings = keptClusterings;
     this.effects = effects;
     this.errands = errands;
+    this.adoption = adoption;
     this.clock = clock;
     this.banks = new Banks(names.size(), effects::millisSinceData, nowMillis);
     this.budget = new Budget(names, effects.tally());
     this.grants = new Grants(hub + 1);
-    this.purse = new Purse<>(hub, hub, effects, HubEvent.Spending::new);
-    this.umpire = new CurrencyUmpire(names.size(), nowMillis);
+    this.purse = new Purse<>(charter.site(), hub, effects, HubEvent.Spending::new);
     this.directives = new Directives(names.size(), banks, effects);
-  }
-
-  /** Makes the hub each bank's {@link Witness}. */
-  public Coordinator witnessing(Witness.Book marks) {
-    book = marks;
-    return this;
   }
 
   @Override
   public void hear(int site, Signal message, long nowMillis) {
     if (message instanceof Signal.Fetch fetch) {
       fetches.put(site, fetch);
-    } else if (message instanceof Signal.Mark mark && book != null) {
-      book.answer(site, mark).ifPresent(kept -> effects.signal(site, kept));
-    } else if (message instanceof Signal.Claim claim && book != null) {
-      umpire.hear(site, claim, book, nowMillis).ifPresent(answer -> effects.signal(site, answer));
     } else if (message instanceof Report report) {
       banks.hear(site, report, nowMillis);
       effects.tally().learn(report.count(), nowMillis);
@@ -145,7 +126,7 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public void step(HubState state, long nowMillis) {
     Current round = state.current();
-    Optional<HubEvent> event = banks.aheadOf(state, clock.instant()).or(() -> forgotten(state));
+    Optional<HubEvent> event = catchUp(state, nowMillis);
     if (state.open().isEmpty()) grants = new Grants(hub + 1);
     if (round == null) {
       // Not at the commit: the outcome may still be on its way.
@@ -153,13 +134,13 @@ public final class Coordinator implements Decider<HubState> {
     } else if (event.isEmpty() && state.open().isPresent()) {
       follow(state, round, nowMillis);
       Optional<List<Grants.Need>> needs = needs(state, round);
-      needs.ifPresent(bySite -> grants.deal(budget.room(round.spec()), bySite));
+      needs.ifPresent(bySite -> grants.deal(budget.room(round.spec()) - sentByStandby(), bySite));
       purse.spend(state, grants.allowance(hub), nowMillis);
       event = advance(state, round, wanted(needs, round), nowMillis);
     } else if (event.isEmpty()) {
       follow(state, round, nowMillis);
       purse.spend(state, Long.MAX_VALUE, nowMillis);
-      event = finish(state, nowMillis);
+      event = state.offered().isPresent() ? confirm(state) : finish(state, nowMillis);
     }
     if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
       effects.propose(event.get());
@@ -169,9 +150,36 @@ public final class Coordinator implements Decider<HubState> {
     pace = round == null || count == null ? Pace.USUAL : budget.pace(round.spec(), count, mayHush);
     directives.send(state, health(state, nowMillis), count, grants::allowance, pace, nowMillis);
     if (!budget.isSpent(state)) {
-      state.latest().ifPresent(latest -> supply(latest, state.open().isPresent()));
+      state.committed().ifPresent(latest -> supply(latest, state.open().isPresent()));
     }
     fetches.clear();
+  }
+
+  /**
+   * What the log must learn from the banks, because its data was lost or another hub's turn ended.
+   */
+  private Optional<HubEvent> catchUp(HubState state, long nowMillis) {
+    if (banks.haveStandby() && banks.areAhead(state)) {
+      // What was lost may have been any part of an epoch, so it takes over from itself.
+      return Optional.of(HubEvent.NewEpoch.claim(charter.hub(), state.epoch(), clock.instant()));
+    }
+    return banks
+        .aheadOf(state, clock.instant())
+        .or(() -> forgotten(state))
+        .or(() -> adoption.step(state, banks.held(nowMillis), nowMillis))
+        .or(() -> leftUnfinished(state));
+  }
+
+  /** A round that was committed by a hub that is gone ends once all banks serve it. */
+  private Optional<HubEvent> leftUnfinished(HubState state) {
+    return state
+        .latest()
+        .filter(last -> state.current() == null && !last.finished())
+        .filter(last -> IntStream.range(0, hub).allMatch(bank -> banks.awaitsFigures(bank, last)))
+        .map(last ->
+            new Clustering(
+                last.finishedWith(last.manifest().bytes(), clock.instant()), last.files()))
+        .map(done -> new HubEvent.Adopted(done, state.publishedBy(), charter.keptClusterings()));
   }
 
   /** A round that is open from before an overrule may have ended in the entries that were lost. */
@@ -217,12 +225,26 @@ public final class Coordinator implements Decider<HubState> {
   public Health health(HubState state, long nowMillis) {
     List<Integer> unreachable = banks.unreachable(state, nowMillis);
     boolean refused =
-        state.refusedSincePublication()
+        state.mayHaveRefused()
             || state
                 .open()
                 .flatMap(round -> errands.unloggedRefusal(round.spec().round()))
                 .isPresent();
-    return new Health(refused || !unreachable.isEmpty(), refused, unreachable, stage(state));
+    boolean behind =
+        state.current() == null && banks.newestLogged() > state.latestAttempt().round();
+    boolean mayOpen =
+        state.current() == null
+            && !behind
+            && unreachable.isEmpty()
+            && banks.reserve(state.nextRound());
+    return new Health(
+        refused || behind || !unreachable.isEmpty(),
+        refused,
+        unreachable,
+        stage(state),
+        banks.sayOfStandby(Report.Standby::lost, nowMillis),
+        mayOpen ? state.nextRound() : 0,
+        false);
   }
 
   @Override
@@ -277,7 +299,7 @@ public final class Coordinator implements Decider<HubState> {
     for (int bank = 0; bank < hub; bank++) {
       needs.add(Grants.Need.of(traffic.sentBy(bank), told.get(bank)));
     }
-    long sent = traffic.sentBy(hub);
+    long sent = traffic.sentBy(charter.site());
     needs.add(
         new Grants.Need(
             sent, sent + effects.unsentBytes(), OptionalLong.of(grants.allowance(hub))));
@@ -289,7 +311,12 @@ public final class Coordinator implements Decider<HubState> {
     if (needs.isEmpty() && !banks.counting(round.spec().round()).isEmpty()) {
       return Optional.of(effects.tally().traffic().total());
     }
-    return needs.map(all -> all.stream().mapToLong(Grants.Need::wanted).sum());
+    return needs.map(all -> all.stream().mapToLong(Grants.Need::wanted).sum() + sentByStandby());
+  }
+
+  /** As the banks have counted it. It sends only signals, and so needs no allowance. */
+  private long sentByStandby() {
+    return effects.tally().traffic().sentBy(charter.siteOf(charter.hub().other()));
   }
 
   private Optional<HubEvent> advance(
@@ -409,20 +436,35 @@ public final class Coordinator implements Decider<HubState> {
       // What it had queued when it last reported has come since.
       effects.tally().sentAtLeast(spec.round(), bank.getKey(), bank.getValue().wantedBytes());
     }
-    long dueBytes = effects.unsentBytes() + budget.recoveryBytes(result.outcomeBytes());
+    long dueBytes =
+        effects.unsentBytes() + budget.recoveryBytes(result.outcomeBytes(), banks.haveStandby());
     Optional<String> over = budget.excess(spec, result.vertices(), dueBytes);
     if (over.isPresent()) {
       return refuse(attempt, over.get());
     }
     Manifest.Bytes bytes = budget.bytes(spec.boundBytes(result.vertices()));
     Clustering clustering = Clustering.of(round, attempt, result, cuts, bytes, clock.instant());
-    return Optional.of(
-        new HubEvent.Published(clustering, keptClusterings, effects.tally().traffic()));
+    HubEvent.Published commit =
+        new HubEvent.Published(clustering, charter.keptClusterings(), effects.tally().traffic());
+    return Optional.of(banks.haveStandby() ? new HubEvent.Offered(commit) : commit);
+  }
+
+  /** An offer that all banks have lost with their data can be withdrawn only by fencing them. */
+  private Optional<HubEvent> confirm(HubState state) {
+    long round = state.attempt().round();
+    if (banks.newestLogged() == round) return Optional.of(new HubEvent.Confirmed(round));
+    boolean lost =
+        banks.allHeard()
+            && banks.in(state::attemptAt).values().stream().allMatch(bank -> bank.cut() == null);
+    return lost
+        ? Optional.of(HubEvent.NewEpoch.claim(charter.hub(), state.epoch(), clock.instant()))
+        : Optional.empty();
   }
 
   /**
    * A bank that has gone silent, or cannot store the outcome, is not waited for. Its reads are
-   * marked stale by now, and it will serve the clustering when it can.
+   * marked stale by now, and it will serve the clustering when it can. So it is with a standby,
+   * whose copy the round pays for.
    */
   private Optional<HubEvent> finish(HubState state, long nowMillis) {
     List<Integer> out = banks.out(nowMillis);
@@ -430,7 +472,13 @@ public final class Coordinator implements Decider<HubState> {
         IntStream.range(0, hub)
             .allMatch(bank -> out.contains(bank) || banks.serves(bank, state.attempt().round()));
     long patience = budget.isSpent(state) ? Timing.MARKED_MILLIS : Timing.STORING_MILLIS;
+    boolean copied =
+        !banks.haveStandby()
+            || banks.sayOfStandby(
+                other -> other.lost() || other.latest() >= state.attempt().round(), nowMillis)
+            || nowMillis - versionSeenMillis > Timing.MARKED_MILLIS;
     if (!(served || nowMillis - versionSeenMillis > patience)
+        || !copied
         || effects.sharedVersion() < state.version()) {
       return Optional.empty();
     }

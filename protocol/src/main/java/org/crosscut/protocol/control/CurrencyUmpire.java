@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The hub's answer to a bank that has no currency yet and is sent one. Two banks that are sent
  * different ones get the same answer. What banks keep decides, so a new leader hears them first.
- * For those that it cannot hear, the {@link Witness.Book} has the last answer, under the hub's
- * number.
+ * For those that it cannot hear, the {@link Witness.Book} has the last answer.
  */
 final class CurrencyUmpire {
   /** How often a bank says where it stands. */
@@ -31,7 +30,7 @@ final class CurrencyUmpire {
   /** The reply, if one is due. */
   Optional<Signal.Claim> hear(int bank, Signal.Claim claim, Witness.Book book, long nowMillis) {
     claims.put(bank, claim);
-    String recorded = book.kept(banks);
+    String recorded = book.currency();
     String answer =
         claims.values().stream()
             .map(Signal.Claim::kept)
@@ -49,7 +48,7 @@ final class CurrencyUmpire {
       answer = granted;
     }
     if (answer != null && !answer.equals(recorded)) {
-      book.keep(banks, answer);
+      book.keepCurrency(answer);
     }
     return Optional.ofNullable(claim.wanted() == null ? null : answer)
         .map(code -> new Signal.Claim(code, null));

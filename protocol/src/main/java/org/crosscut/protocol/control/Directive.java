@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the hub wants of a bank. All but the health comes from the hub's committed state.
  *
- * @param version of that state, which orders directives
+ * @param fence its epoch, and the last number that it will give no new round
+ * @param version of that state, which orders the directives of an epoch
  * @param attempt the bank's newest at any round
  * @param since the number of the oldest attempt at that round whose messages are not void
  * @param running that attempt's round, unless it has ended
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param echo the {@linkplain Report#stamp stamp} of the bank's newest report, which dates this
  */
 public record Directive(
+    Fence fence,
     long version,
     AttemptId attempt,
     int since,
@@ -55,7 +57,8 @@ public record Directive(
    * What a bank needs besides its own labels to serve a clustering.
    *
    * @param outcome the name of the outcome's file
+   * @param by each site's attempt that went into it
    * @param onItsWay whether the computation that made the outcome is still delivering it
    */
-  public record Commit(Manifest manifest, String outcome, boolean onItsWay) {}
+  public record Commit(Manifest manifest, String outcome, Attempts by, boolean onItsWay) {}
 }

@@ -58,6 +58,7 @@ final class Directives {
         effects.signal(
             bank,
             new Directive(
+                new Fence(state.epoch(), state.nextRound() - 1),
                 state.version(),
                 state.attemptAt(bank),
                 state.attempts().since(),
@@ -81,10 +82,10 @@ final class Directives {
   private Optional<Directive.Commit> commitFor(Report has, HubState state) {
     boolean onItsWay = effects.work(state.publishedAt(pacers.size())) instanceof Work.Done;
     return state
-        .latest()
+        .committed()
         .filter(c ->
             c.attempt().isAfter(has.served())
                 || (c.attempt().equals(has.served()) && c.finished() != has.servedFinished()))
-        .map(c -> new Directive.Commit(c.manifest(), c.outcome(), onItsWay));
+        .map(c -> new Directive.Commit(c.manifest(), c.outcome(), state.committedBy(), onItsWay));
   }
 }

@@ -46,12 +46,16 @@ public final class DryRun {
     return world.bank.state.latest().orElseThrow();
   }
 
+  private static Charter charter(int site) {
+    return new Charter(BANKS, site, false, 1, Long.MAX_VALUE);
+  }
+
   private static <T> T throughJson(T value, Class<T> type) {
     return Json.readStored(Json.write(value), type);
   }
 
   /** Time stands still, so nothing is said twice and the run ends with the round. */
-  private abstract class Site<S extends SiteState, E, R> implements Effects<E, R> {
+  private abstract class Site<S extends SiteState, E, R> implements Effects<E, R>, OutcomeFiles {
     private final Class<E> eventType;
     private final BiFunction<S, E, S> apply;
     private final R result;
@@ -129,15 +133,29 @@ public final class DryRun {
     public void allow(long bytes) {}
 
     @Override
+    public void supply(int site, Signal.Fetch asked, boolean urgent) {}
+
+    @Override
+    public void store(byte[] outcome) {}
+
+    @Override
+    public Custody custody(String outcome) {
+      return Custody.STORED;
+    }
+
+    @Override
+    public void forget() {}
+
+    @Override
     public long unsentBytes() {
       return 0;
     }
   }
 
   private final class Hub extends Site<HubState, HubEvent, Coordinator.Result>
-      implements Coordinator.Errands {
-    private final Coordinator coordinator =
-        new Coordinator(BANKS, TENURE, 1, this, this, InstantSource.system(), 0);
+      implements Coordinator.Errands, Witness.Book {
+    private final HubLeader coordinator =
+        new HubLeader(charter(HUB), TENURE, state, this, this, this, InstantSource.system(), 0);
 
     Hub() {
       super(
@@ -160,7 +178,20 @@ public final class DryRun {
     }
 
     @Override
-    public void supply(int bank, Signal.Fetch asked, boolean urgent) {}
+    public void keep(int bank, String sealed) {}
+
+    @Override
+    public String kept(int bank) {
+      return "";
+    }
+
+    @Override
+    public void keepCurrency(String code) {}
+
+    @Override
+    public String currency() {
+      return "";
+    }
 
     @Override
     public Custody custody(AttemptId attempt, Stored files) {
@@ -189,7 +220,7 @@ public final class DryRun {
   private final class Bank extends Site<BankState, BankEvent, Participant.Result>
       implements Participant.Outcomes {
     private final Participant participant =
-        new Participant(0, BANKS.size(), TENURE, 1, this, this, _ -> 2, 0);
+        new Participant(charter(0), TENURE, this, this, _ -> 2, 0);
 
     Bank() {
       super(
@@ -206,17 +237,6 @@ public final class DryRun {
     }
 
     @Override
-    public Custody custody(String outcome) {
-      return Custody.STORED;
-    }
-
-    @Override
     public void expect() {}
-
-    @Override
-    public void store(byte[] outcome) {}
-
-    @Override
-    public void forget() {}
   }
 }

@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.time.Instant;
 import java.util.Objects;
+import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,11 @@ public record Ended(
   static final String BROKEN_OFF =
       "the hub's data was lost or restored, and no bank serves this round";
 
+  static final String TAKEN_OVER = "the hub was replaced before any bank served this round";
+
+  static final String SKIPPED =
+      "the hub was replaced, and may have given this number to a round that no bank heard of";
+
   /** Up to release 0.4, a round that was only heard of bore that moment as both of its times. */
   public Ended {
     if ("unknown".equals(requestedBy) && Objects.equals(requestedAt, endedAt)) {
@@ -46,6 +52,12 @@ public record Ended(
 
   static Ended heardOf(long round, @Nullable String refusal) {
     return new Ended(round, null, null, null, refusal, null, false);
+  }
+
+  /** Of a round that this hub has from a bank. What it knew of the request stays. */
+  Ended publishing(Manifest manifest) {
+    Instant end = requestedBy == null ? manifest.finishedAt() : endedAt;
+    return new Ended(round, manifest.requestedAt(), requestedBy, end, null, key, false);
   }
 
   /** Whether nobody knows how it ended. It may have been published. */

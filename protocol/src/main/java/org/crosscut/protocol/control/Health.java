@@ -6,7 +6,22 @@ import java.util.List;
  * What a site's leader knows beyond the log.
  *
  * @param refused whether a round is known to have been refused since the last publication
- * @param unreachable site numbers
+ * @param unreachable site numbers, but never that of a hub which stands by
  * @param stage of the running round, or empty
+ * @param standbyLost whether some bank cannot hear the hub that stands by
+ * @param nextRound at the publishing hub, the number that it may now give a round, or else 0
+ * @param promotable at the other hub, whether it may take over on an operator's word
  */
-public record Health(boolean stale, boolean refused, List<Integer> unreachable, String stage) {}
+public record Health(
+    boolean stale,
+    boolean refused,
+    List<Integer> unreachable,
+    String stage,
+    boolean standbyLost,
+    long nextRound,
+    boolean promotable) {
+  /** That of a hub whose log lacks the banks' epoch. */
+  Health overtaken() {
+    return new Health(true, refused, unreachable, stage, standbyLost, 0, false);
+  }
+}

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Retried", value = HubEvent.Retried.class),
   @JsonSubTypes.Type(name = "Spending", value = HubEvent.Spending.class),
   @JsonSubTypes.Type(name = "Published", value = HubEvent.Published.class),
+  @JsonSubTypes.Type(name = "Offered", value = HubEvent.Offered.class),
+  @JsonSubTypes.Type(name = "Confirmed", value = HubEvent.Confirmed.class),
+  @JsonSubTypes.Type(name = "NewEpoch", value = HubEvent.NewEpoch.class),
+  @JsonSubTypes.Type(name = "TookOver", value = HubEvent.TookOver.class),
+  @JsonSubTypes.Type(name = "Adopted", value = HubEvent.Adopted.class),
   @JsonSubTypes.Type(name = "Finished", value = HubEvent.Finished.class),
   @JsonSubTypes.Type(name = "Refused", value = HubEvent.Refused.class),
   @JsonSubTypes.Type(name = "CaughtUp", value = HubEvent.CaughtUp.class)
@@ -57,8 +62,42 @@ public sealed interface HubEvent {
   /** A leader's process may send so many bytes in all, in a round of at least these vertices. */
   record Spending(long round, long process, long bytes, long vertices) implements HubEvent {}
 
-  /** The commit point. */
+  /** The commit point, in a cluster with one hub. */
   record Published(Clustering clustering, int kept, Traffic traffic) implements HubEvent {}
+
+  /**
+   * With two hubs, the commit point is in the first bank's log to serve the clustering, which the
+   * other hub may yet fence. This hub can no longer refuse the round, and shows nobody else its
+   * result.
+   */
+  record Offered(Published commit) implements HubEvent {}
+
+  /** A bank serves the clustering that was offered. */
+  record Confirmed(long round) implements HubEvent {}
+
+  /**
+   * Goes over to a later epoch, which ends any round here.
+   *
+   * @param own whether this hub claims it, or stands by in it
+   * @param followed whether the log is known to have all that this hub did in that round
+   */
+  record NewEpoch(long epoch, boolean own, Instant at, boolean followed) implements HubEvent {
+    /** The hub's claim to its next epoch after that one. */
+    public static NewEpoch claim(HubSite hub, long after, Instant at) {
+      return new NewEpoch(hub.epochAfter(after), true, at, false);
+    }
+  }
+
+  /**
+   * All banks have logged this hub's epoch, and it has the newest clustering that any of them has.
+   *
+   * @param joined the newest round that a bank has joined
+   * @param skipped the number after the last that a bank has taken, which counts as refused
+   */
+  record TookOver(long epoch, long joined, long skipped) implements HubEvent {}
+
+  /** Takes a clustering that a bank serves, or its times and bytes. */
+  record Adopted(Clustering clustering, Attempts by, int kept) implements HubEvent {}
 
   /** Appends times and bytes, once the banks serve the clustering. */
   record Finished(Manifest manifest) implements HubEvent {}

@@ -1,29 +1,36 @@
 package org.crosscut.protocol.control;
 
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.Office.Duty;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The hub's replicated state. A round goes through these steps, and any other event is ignored:
  *
  * <pre>
- * none      → open       Requested, with the next round's number
+ * none      → open       Requested, with the next round's number, if this hub publishes
  * open      → open       Retried, with the next attempt's number
  * open      → committed  Published, with the newest attempt's number
+ * open      → offered    Offered, likewise
+ * offered   → committed  Confirmed
  * open      → none       Refused
  * committed → none       Finished
- * either    → the same   Spending
+ * any       → the same   Spending
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
+ * any       → none       NewEpoch, for a later epoch
+ * none      → none       Adopted, for a newer clustering; TookOver, in the epoch that it claims
  * </pre>
  *
  * @param attempt the newest attempt at any round
  * @param attempts each site's at that round
- * @param current the round that is open or committed
+ * @param current the round that is open, offered or committed
  * @param ended the latest rounds that are over, oldest first
  * @param publishedBy the attempts that made the newest clustering
  */
@@ -35,7 +42,8 @@ public record HubState(
     List<Ended> ended,
     List<Clustering> clusterings,
     Attempts publishedBy,
-    Reserved reserved)
+    Reserved reserved,
+    Office office)
     implements SiteState {
   public static final HubState EMPTY =
       new HubState(
@@ -46,16 +54,31 @@ public record HubState(
           List.of(),
           List.of(),
           Attempts.together(0),
-          Reserved.NONE);
-
-  private static final int ENDED_ROUNDS_KEPT = 1000;
+          Reserved.NONE,
+          Office.FIRST);
 
   /** Checkpoints from when sites only ever began together do not list their attempts. */
   public HubState {
-    int published = clusterings.isEmpty() ? 0 : clusterings.getLast().manifest().attempts();
+
     attempts = Objects.requireNonNullElse(attempts, Attempts.together(attempt.number()));
-    publishedBy = Objects.requireNonNullElse(publishedBy, Attempts.together(published));
+    publishedBy = Objects.requireNonNullElse(publishedBy, Attempts.behind(clusterings));
     reserved = Objects.requireNonNullElse(reserved, Reserved.NONE);
+    office = Objects.requireNonNullElse(office, Office.FIRST);
+  }
+
+  /** That of a hub with an empty log. */
+  public static HubState empty(HubSite hub) {
+    Office office = hub == HubSite.HUB ? Office.FIRST : new Office(0, Duty.STANDING_BY);
+    return new HubState(
+        0,
+        EMPTY.attempt,
+        EMPTY.attempts,
+        null,
+        List.of(),
+        List.of(),
+        EMPTY.publishedBy,
+        Reserved.NONE,
+        office);
   }
 
   /**
@@ -64,6 +87,7 @@ public record HubState(
    * @param tenure the one that may compute the hub's attempt
    * @param traffic as last logged, for a later tenure to count on from
    * @param overrule the log's latest when the round was opened
+   * @param offer what it has committed, while no bank is known to serve that
    */
   public record Current(
       RoundSpec spec,
@@ -72,7 +96,13 @@ public record HubState(
       long tenure,
       Traffic traffic,
       @Nullable String key,
-      @Nullable String overrule) {}
+      @Nullable String overrule,
+      HubEvent.@Nullable Published offer) {
+    private Current with(long claimedBy, Traffic counted, HubEvent.@Nullable Published offered) {
+      return new Current(
+          spec, requestedAt, requestedBy, claimedBy, counted, key, overrule, offered);
+    }
+  }
 
   /** The round that a request with this key opened, if it is remembered. */
   public Optional<Long> roundOf(String key) {
@@ -81,9 +111,41 @@ public record HubState(
         : ended.stream().filter(round -> key.equals(round.key())).map(Ended::round).findFirst();
   }
 
-  /** The round that has been neither committed nor refused. */
+  /** The round that has been neither offered, committed nor refused. */
   public Optional<Current> open() {
-    return Optional.ofNullable(current).filter(_ -> !latestAttempt().equals(attempt));
+    return Optional.ofNullable(current)
+        .filter(round -> round.offer == null && !latestAttempt().equals(attempt));
+  }
+
+  /** The clustering that this hub has committed, and that no bank is known to serve yet. */
+  public Optional<Clustering> offered() {
+    return Optional.ofNullable(current).map(Current::offer).map(HubEvent.Published::clustering);
+  }
+
+  /** The newest that the banks are to serve. */
+  Optional<Clustering> committed() {
+    return offered().or(this::latest);
+  }
+
+  Attempts committedBy() {
+    return offered().isPresent() ? attempts : publishedBy;
+  }
+
+  /** The number that the next round gets. */
+  public long nextRound() {
+    return attempt.round() + 1;
+  }
+
+  @Override
+  public long epoch() {
+    return office.epoch();
+  }
+
+  @Override
+  public Set<String> files() {
+    Set<String> files = new HashSet<>(SiteState.super.files());
+    offered().ifPresent(offer -> offer.files().names().forEach(files::add));
+    return files;
   }
 
   /** The site's newest attempt. */
@@ -91,9 +153,10 @@ public record HubState(
     return new AttemptId(attempt.round(), attempts.at(site));
   }
 
-  /** The site's attempt that went into the newest clustering. */
+  /** The site's attempt that went into the {@link #committed} clustering. */
   AttemptId publishedAt(int site) {
-    return new AttemptId(latestAttempt().round(), publishedBy.at(site));
+    return new AttemptId(
+        committed().map(c -> c.manifest().id()).orElse(0L), committedBy().at(site));
   }
 
   @Override
@@ -125,6 +188,14 @@ public record HubState(
     return !ended.isEmpty() && ended.getLast().round() > latestAttempt().round();
   }
 
+  /** The same, or whether that may be so because it has that publication only from the banks. */
+  boolean mayHaveRefused() {
+    return refusedSincePublication()
+        || (!ended.isEmpty()
+            && ended.getLast().requestedBy() == null
+            && ended.getLast().round() == latestAttempt().round());
+  }
+
   /** The newest round that has used up its attempts since the last publication. */
   public Optional<Ended> exhausted() {
     return ended.reversed().stream()
@@ -138,42 +209,54 @@ public record HubState(
   /** The state after the event: this very object if the event is ignored. */
   public HubState apply(HubEvent event) {
     Current round = current;
-    if (event instanceof HubEvent.CaughtUp e) {
-      return e.from() == version ? caughtUp(e) : this;
-    }
-    if (round == null) {
-      return event instanceof HubEvent.Requested e ? requested(e) : this;
-    }
-    boolean open = open().isPresent();
     return switch (event) {
-      case HubEvent.Retried e when open && e.attempt().equals(attempt.next()) -> retried(round, e);
-      case HubEvent.Published e when open && e.clustering().attempt().equals(attempt) ->
-          published(round, e);
-      case HubEvent.Spending e when e.round() == attempt.round() ->
-          new HubState(
-              version,
-              attempt,
-              attempts,
-              round,
-              ended,
-              clusterings,
-              publishedBy,
-              reserved.with(e.round(), e.process(), e.bytes(), e.vertices()));
-      case HubEvent.Refused e when open && e.round() == attempt.round() ->
-          end(round, e.at(), e.reason(), e.unconfirmed(), clusterings);
-      case HubEvent.Finished e when !open && e.manifest().id() == attempt.round() ->
-          finished(round, e);
+      case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
+      case HubEvent.NewEpoch e -> e.epoch() > epoch() ? newEpoch(e) : this;
+      default -> round == null ? betweenRounds(event) : during(round, event);
+    };
+  }
+
+  private HubState betweenRounds(HubEvent event) {
+    return switch (event) {
+      case HubEvent.Requested e when office.publishes() && e.spec().round() == nextRound() ->
+          next(
+              new AttemptId(e.spec().round(), 1),
+              Attempts.together(1),
+              new Current(
+                  e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key(), e.overrule(), null));
+      case HubEvent.Adopted e
+          when Held.of(e.clustering().manifest()).compareTo(Held.by(this)) > 0 ->
+          adopted(e);
+      case HubEvent.TookOver e when e.epoch() == epoch() && office.duty() == Duty.TAKING_OVER ->
+          tookOver(e);
       default -> this;
     };
   }
 
-  private HubState requested(HubEvent.Requested e) {
-    if (e.spec().round() != attempt.round() + 1) {
-      return this;
-    }
-    Current round =
-        new Current(e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key(), e.overrule());
-    return next(new AttemptId(e.spec().round(), 1), Attempts.together(1), round);
+  private HubState during(Current round, HubEvent event) {
+    boolean open = open().isPresent();
+    HubEvent.Published offer = round.offer;
+    return switch (event) {
+      case HubEvent.Retried e when open && e.attempt().equals(attempt.next()) -> retried(round, e);
+      case HubEvent.Published e when open && e.clustering().attempt().equals(attempt) ->
+          published(round, e);
+      case HubEvent.Offered(HubEvent.Published e)
+          when open && e.clustering().attempt().equals(attempt) ->
+          next(attempt, attempts, round.with(round.tenure, e.traffic(), e));
+      case HubEvent.Confirmed e when offer != null && e.round() == attempt.round() ->
+          published(round, offer);
+      case HubEvent.Spending e when e.round() == attempt.round() -> {
+        Reserved more = reserved.with(e.round(), e.process(), e.bytes(), e.vertices());
+        yield new HubState(
+            version, attempt, attempts, round, ended, clusterings, publishedBy, more, office);
+      }
+      case HubEvent.Refused e when open && e.round() == attempt.round() ->
+          end(round, e.at(), e.reason(), e.unconfirmed(), clusterings);
+      case HubEvent.Finished e
+          when !open && offer == null && e.manifest().id() == attempt.round() ->
+          finished(round, e);
+      default -> this;
+    };
   }
 
   private HubState retried(Current round, HubEvent.Retried e) {
@@ -181,33 +264,14 @@ public record HubState(
     Attempts later =
         e.alone() == null ? Attempts.together(number) : attempts.with(e.alone(), number);
     long tenure = later.at(round.spec.hub()) == number ? e.tenure() : round.tenure;
-    return next(e.attempt(), later, claimed(round, tenure, e.traffic()));
+    return next(e.attempt(), later, round.with(tenure, e.traffic(), null));
   }
 
   private HubState published(Current round, HubEvent.Published e) {
-    Current committed = claimed(round, round.tenure, e.traffic());
+    Current committed = round.with(round.tenure, e.traffic(), null);
     List<Clustering> kept = e.clustering().appendedTo(clusterings, e.kept());
-    return new HubState(version + 1, attempt, attempts, committed, ended, kept, attempts, reserved);
-  }
-
-  private HubState caughtUp(HubEvent.CaughtUp e) {
-    String ending =
-        e.published() == null ? Ended.FORGOTTEN : e.published() ? null : Ended.BROKEN_OFF;
-    String refusal =
-        open().isEmpty() ? null : e.attempt().round() == attempt.round() ? ending : Ended.FORGOTTEN;
-    HubState idle = current == null ? this : end(current, e.at(), refusal, false, clusterings);
-    AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
-    List<Ended> history =
-        newest.round() == attempt.round()
-            ? idle.endedAs(e.attempt().round(), e.published())
-            : idle.endedWith(Ended.heardOf(newest.round(), ending));
-    long beyond = Math.max(version, e.version()) + 1;
-    Attempts all = Attempts.together(newest.number());
-    return new HubState(beyond, newest, all, null, history, clusterings, publishedBy, reserved);
-  }
-
-  private List<Ended> endedAs(long round, @Nullable Boolean published) {
-    return ended.stream().map(old -> old.round() == round ? old.as(published) : old).toList();
+    return new HubState(
+        version + 1, attempt, attempts, committed, ended, kept, attempts, reserved, office);
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {
@@ -216,20 +280,77 @@ public record HubState(
     return end(round, at, null, false, complete.appendedTo(clusterings, clusterings.size()));
   }
 
-  private static Current claimed(Current round, long tenure, Traffic traffic) {
-    return new Current(
-        round.spec,
-        round.requestedAt,
-        round.requestedBy,
-        tenure,
-        traffic,
-        round.key,
-        round.overrule);
+  private HubState caughtUp(HubEvent.CaughtUp e) {
+    String ending =
+        e.published() == null ? Ended.FORGOTTEN : e.published() ? null : Ended.BROKEN_OFF;
+    String refusal = e.attempt().round() == attempt.round() ? ending : Ended.FORGOTTEN;
+    List<Ended> known = brokenOff(e.at(), refusal, false);
+    AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
+    List<Ended> history =
+        newest.round() == attempt.round()
+            ? Endings.told(known, round -> round == e.attempt().round(), e.published())
+            : Endings.with(known, Ended.heardOf(newest.round(), ending));
+    return idle(Math.max(version, e.version()), newest, history, office);
+  }
+
+  /** Only the banks can tell whether one of them took up an offer. */
+  private HubState newEpoch(HubEvent.NewEpoch e) {
+    List<Ended> known = brokenOff(e.at(), Ended.TAKEN_OVER, !e.followed() || offered().isPresent());
+    Duty duty = e.own() ? Duty.TAKING_OVER : Duty.STANDING_BY;
+    return idle(version, attempt, known, new Office(e.epoch(), duty));
+  }
+
+  /** All banks are fenced, so no round after the newest clustering's can be published any more. */
+  private HubState tookOver(HubEvent.TookOver e) {
+    long published = latestAttempt().round();
+    List<Ended> known = Endings.told(ended, round -> round > published, false);
+    if (e.joined() > published) {
+      known = Endings.withUnknown(known, Ended.heardOf(e.joined(), Ended.TAKEN_OVER));
+    }
+    known = Endings.withUnknown(known, Ended.heardOf(e.skipped(), Ended.SKIPPED));
+    return idle(
+        version, new AttemptId(e.skipped(), 0), known, new Office(epoch(), Duty.PUBLISHING));
+  }
+
+  private HubState adopted(HubEvent.Adopted e) {
+    Manifest manifest = e.clustering().manifest();
+    long id = manifest.id();
+    Stored files =
+        id == latestAttempt().round() ? clusterings.getLast().files() : e.clustering().files();
+    List<Clustering> kept = new Clustering(manifest, files).appendedTo(clusterings, e.kept());
+    Ended last = Endings.find(ended, id).orElse(Ended.heardOf(id, null)).publishing(manifest);
+    HubState idle = idle(version, e.clustering().attempt(), Endings.with(ended, last), office);
+    return new HubState(
+        idle.version,
+        idle.attempt,
+        idle.attempts,
+        null,
+        idle.ended,
+        kept,
+        e.by(),
+        reserved,
+        office);
+  }
+
+  /** The rounds that are over, with any that is in progress: refused, unless it is committed. */
+  private List<Ended> brokenOff(Instant at, @Nullable String refusal, boolean unconfirmed) {
+    if (current == null) return ended;
+    boolean committed = latestAttempt().equals(attempt);
+    return end(current, at, committed ? null : refusal, unconfirmed && !committed, clusterings)
+        .ended;
+  }
+
+  /** The state after that version, with no round in progress, and at least at that attempt. */
+  private HubState idle(long after, AttemptId known, List<Ended> history, Office held) {
+    AttemptId newest = known.isAfter(attempt) ? known : attempt;
+    Attempts all = Attempts.together(newest.number());
+    return new HubState(
+        after + 1, newest, all, null, history, clusterings, publishedBy, reserved, held);
   }
 
   private HubState next(AttemptId newest, Attempts bySite, Current round) {
     return new HubState(
-        version + 1, newest, bySite, round, ended, clusterings, publishedBy, reserved);
+        version + 1, newest, bySite, round, ended, clusterings, publishedBy, reserved, office);
   }
 
   private HubState end(
@@ -247,13 +368,8 @@ public record HubState(
             refusal,
             round.key,
             unconfirmed);
+    List<Ended> history = Endings.with(ended, last);
     return new HubState(
-        version + 1, attempt, attempts, null, endedWith(last), kept, publishedBy, reserved);
-  }
-
-  private List<Ended> endedWith(Ended last) {
-    return Stream.concat(ended.stream(), Stream.of(last))
-        .skip(Math.max(0, ended.size() + 1 - ENDED_ROUNDS_KEPT))
-        .toList();
+        version + 1, attempt, attempts, null, history, kept, publishedBy, reserved, office);
   }
 }

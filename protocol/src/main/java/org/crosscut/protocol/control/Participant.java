@@ -17,18 +17,9 @@ public final class Participant implements Decider<BankState> {
   public record Result(Manifest.Cut cut, Stored files) {}
 
   /** Where the bank keeps what the hub has concluded. No method blocks. */
-  public interface Outcomes {
+  public interface Outcomes extends OutcomeFiles {
     /** Stores the outcome of the attempt that has just begun, whenever it comes. */
     void expect();
-
-    /** Begins to put an outcome that had to be fetched on a majority of the site's disks. */
-    void store(byte[] outcome);
-
-    /** How the storing of the outcome with this name stands. */
-    Custody custody(String outcome);
-
-    /** Frees what was kept to store again. */
-    void forget();
   }
 
   /** How banks come to keep the same currency. No method blocks. */
@@ -51,10 +42,11 @@ public final class Participant implements Decider<BankState> {
   private final int bank;
   private final int hub;
   private final long tenure;
-  private final int keptClusterings;
+  private final Charter charter;
   private final Effects<BankEvent, Result> effects;
   private final Outcomes outcomes;
   private final LongUnaryOperator accountsAtCut;
+  private final Hubs hubs;
   private final Hearing hearing;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Reports reports;
@@ -70,23 +62,23 @@ public final class Participant implements Decider<BankState> {
 
   /** {@code accountsAtCut} gives the number of accounts known at an open round's cut. */
   public Participant(
-      int bank,
-      int banks,
+      Charter charter,
       long tenure,
-      int keptClusterings,
       Effects<BankEvent, Result> effects,
       Outcomes outcomes,
       LongUnaryOperator accountsAtCut,
       long nowMillis) {
-    this.bank = bank;
+    int banks = charter.banks().size();
+    this.bank = charter.site();
     this.hub = banks;
     this.tenure = tenure;
-    this.keptClusterings = keptClusterings;
+    this.charter = charter;
     this.effects = effects;
     this.outcomes = outcomes;
     this.accountsAtCut = accountsAtCut;
+    this.hubs = new Hubs(charter, effects, outcomes, nowMillis);
     this.hearing = new Hearing(banks + 1, nowMillis);
-    this.reports = new Reports(bank, hub, tenure, effects, hearing, accountsAtCut);
+    this.reports = new Reports(bank, hub, tenure, effects, hubs, hearing, accountsAtCut);
     this.purse = new Purse<>(bank, banks, effects, BankEvent.Spending::new);
     this.pings = new Pings(bank, banks, effects, hearing);
   }
@@ -99,21 +91,31 @@ public final class Participant implements Decider<BankState> {
 
   /** Has the hub be the {@link Witness} of the bank's log. */
   public Participant witnessed(Witness.Marks marks) {
-    witness = new Witness(marks, message -> effects.signal(hub, message));
+    witness = new Witness(marks, hubs::tell);
     return this;
   }
 
   @Override
   public void hear(int site, Signal message, long nowMillis) {
-    if (site == hub && witness != null) {
-      witness.hear(message);
-    }
-    if (site != hub) {
+    if (site < hub) {
       hearing.heard(site, 0, nowMillis);
       if (message instanceof Signal.Ping ping) {
         pings.hear(site, ping);
         if (currency != null) currency.heard(site, ping.currency());
       }
+      return;
+    }
+    hubs.hear(site, message, nowMillis);
+    dropFencedDirective();
+    if (site == hubs.publisher()) hearPublisher(message, nowMillis);
+  }
+
+  private void hearPublisher(Signal message, long nowMillis) {
+    if (witness != null) {
+      witness.hear(message);
+    }
+    if (message instanceof Signal.Call call) {
+      if (call.epoch() == hubs.epoch() && directive == null) hearing.heard(hub, 0, nowMillis);
     } else if (message instanceof Signal.Claim answer) {
       if (currency != null && answer.kept() != null) {
         currency.granted(answer.kept());
@@ -123,18 +125,35 @@ public final class Participant implements Decider<BankState> {
     } else if (message instanceof Signal.Lacking(String outcome)) {
       lackedOutcome = outcome;
     } else if (message instanceof Directive heard
+        && heard.fence().epoch() == hubs.epoch()
         && (directive == null || heard.version() >= directive.version())) {
-      hearing.heard(site, heard.deafMillis(), nowMillis);
+      hearing.heard(hub, heard.deafMillis(), nowMillis);
       directive = heard;
       effects.tally().learn(heard.count(), nowMillis);
     }
   }
 
+  private void follow(BankState state) {
+    hubs.learn(state.epoch());
+    dropFencedDirective();
+  }
+
+  private void dropFencedDirective() {
+    if (directive != null && directive.fence().epoch() < hubs.epoch()) {
+      directive = null;
+      effects.stop();
+    }
+  }
+
   @Override
   public void step(BankState state, long nowMillis) {
+    follow(state);
     purse.count(state);
     purse.spend(state, directive == null ? 0 : directive.allowance(), nowMillis);
-    if (directive != null) {
+    if (hubs.epoch() > state.epoch()) {
+      BankEvent fenced = new BankEvent.Fenced(new Fence(hubs.epoch(), 0));
+      if (proposals.due(fenced, nowMillis)) effects.propose(fenced);
+    } else if (directive != null) {
       compute(state, directive, nowMillis);
       Optional<BankEvent> event = nextEvent(state, directive);
       if (event.isPresent() && proposals.due(event.get(), nowMillis)) {
@@ -147,8 +166,11 @@ public final class Participant implements Decider<BankState> {
     if (witness != null) {
       witness.step(state, nowMillis);
     }
-    pings.step(directive, currency == null ? null : currency.own(), nowMillis);
+    String code = currency == null ? null : currency.own();
+    pings.step(directive, code, nowMillis);
     reports.send(state, standing(state, nowMillis), directive, nowMillis);
+    hubs.supply(state);
+    hubs.answer(state, () -> health(state, nowMillis), code, witness, nowMillis);
     if (currency != null) {
       Signal.Claim claim = new Signal.Claim(currency.own(), currency.wanted());
       // It is news to a hub that has just been reached, and one that waits asks more often.
@@ -160,7 +182,7 @@ public final class Participant implements Decider<BankState> {
       Object gist =
           List.of(claim, directive == null, again, sparing == null ? 0 : sparing.version());
       if (claims.due(gist, restMillis, nowMillis)) {
-        effects.signal(hub, claim);
+        hubs.tell(claim);
       }
     }
   }
@@ -179,7 +201,8 @@ public final class Participant implements Decider<BankState> {
   @Override
   public IntToLongFunction beatMillis() {
     long millis = Timing.beatMillis(directive != null && directive.sparing());
-    return site -> pings.rests(site) ? Long.MAX_VALUE : millis;
+    return site ->
+        site == hubs.other() ? Timing.STANDBY_MILLIS : pings.rests(site) ? Long.MAX_VALUE : millis;
   }
 
   @Override
@@ -194,13 +217,14 @@ public final class Participant implements Decider<BankState> {
 
   @Override
   public Health health(BankState state, long nowMillis) {
+    follow(state);
     TreeSet<Integer> unreachable = new TreeSet<>(reports.silentBanks(nowMillis).keySet());
     boolean behind = true;
     boolean refused = false;
     String stage = "";
-    if (directive == null || hearing.unreachable(hub, nowMillis)) {
-      unreachable.add(hub);
-    } else {
+    if (hearing.unreachable(hub, nowMillis)) {
+      unreachable.add(hubs.publisher());
+    } else if (directive != null) {
       unreachable.addAll(directive.unreachable());
       unreachable.remove(bank);
       refused = directive.stale() && directive.unreachable().isEmpty();
@@ -212,7 +236,15 @@ public final class Participant implements Decider<BankState> {
       stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     }
     behind |= pings.inDoubt() || (witness != null && !witness.hasSealed());
-    return new Health(behind || !unreachable.isEmpty(), refused, List.copyOf(unreachable), stage);
+    Report.Standby standby = hubs.sighting(nowMillis);
+    return new Health(
+        behind || !unreachable.isEmpty(),
+        refused,
+        List.copyOf(unreachable),
+        stage,
+        standby != null && standby.lost(),
+        0,
+        false);
   }
 
   @Override
@@ -220,11 +252,14 @@ public final class Participant implements Decider<BankState> {
     List<Integer> silent =
         IntStream.rangeClosed(0, hub)
             .filter(
-                site -> site != bank && hearing.isSilent(site, effects::millisSinceData, nowMillis))
+                site -> site != bank && hearing.isSilent(site, hubs::millisSinceData, nowMillis))
             .boxed()
             .toList();
     return new Reach(
-        silent.stream().filter(site -> isHeardByOthers(site, nowMillis)).toList(),
+        silent.stream()
+            .filter(site -> isHeardByOthers(site, nowMillis))
+            .map(site -> site == hub ? hubs.publisher() : site)
+            .toList(),
         silent.size() == hub);
   }
 
@@ -263,7 +298,7 @@ public final class Participant implements Decider<BankState> {
     }
     Custody custody = outcomes.custody(commit.outcome());
     if (custody == Custody.ABSENT || (custody == Custody.AWAITED && !commit.onItsWay())) {
-      download.request(commit.outcome(), nowMillis).ifPresent(fetch -> effects.signal(hub, fetch));
+      download.request(commit.outcome(), nowMillis).ifPresent(hubs::tell);
     }
   }
 
@@ -283,11 +318,16 @@ public final class Participant implements Decider<BankState> {
     if (state.open() && (newest > round || (newest == round && wanted.running() == null))) {
       return Optional.of(new BankEvent.Closed(round, wanted.published()));
     }
+    if (charter.standby() && wanted.running() == null && state.isRaisedBy(wanted.fence())) {
+      return Optional.of(new BankEvent.Fenced(wanted.fence()));
+    }
     if (witness != null && !witness.isSettled(state)) {
       return witness.loss(state);
     }
     if (wanted.running() != null && wanted.attempt().isAfter(state.attempt())) {
-      return Optional.of(new BankEvent.Joined(wanted.attempt(), tenure, wanted.requestedAt()));
+      return Optional.of(
+          new BankEvent.Joined(
+              wanted.attempt(), tenure, wanted.requestedAt(), wanted.fence().epoch()));
     }
     if (state.open()
         && state.prepared() == null
@@ -303,7 +343,12 @@ public final class Participant implements Decider<BankState> {
 
   private BankEvent served(Directive.Commit commit, Directive wanted) {
     return new BankEvent.Served(
-        commit.manifest(), keptClusterings, commit.outcome(), wanted.published());
+        commit.manifest(),
+        charter.keptClusterings(),
+        commit.outcome(),
+        wanted.published(),
+        commit.by(),
+        wanted.fence().epoch());
   }
 
   /** Why the bank's data would make any clustering wrong. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What a bank has.
  *
  * @param sequence orders the reports of one tenure
- * @param hubVersion of the newest directive that the tenure has heard
+ * @param fence as the bank has logged it
+ * @param hubVersion of the newest directive that the tenure has heard in the epoch
  * @param attempt the newest that the bank has joined
  * @param accounts how many accounts, its own and its payees, the bank knows at the cut
  * @param vertices how many of its own accounts have proved to be vertices of the round counted
@@ -21,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param wantedBytes what it has sent in the round, and what it has queued
  * @param allowance the one that it goes by
  * @param count of the round's bytes; between steps of the round, only the bank's own total
+ * @param standby absent if the bank knows of only one hub
  */
 public record Report(
     long tenure,
     long sequence,
+    Fence fence,
     long hubVersion,
     AttemptId attempt,
     Standing standing,
@@ -38,8 +41,20 @@ public record Report(
     long deafMillis,
     long wantedBytes,
     long allowance,
-    Tally.@Nullable Count count)
+    Tally.@Nullable Count count,
+    @Nullable Standby standby)
     implements Signal {
+  /**
+   * What the bank hears of the hub that stands by.
+   *
+   * @param latest the round of the clustering that it holds
+   */
+  public record Standby(boolean lost, long latest) {}
+
+  Held held() {
+    return new Held(latest, served.round() == latest && servedFinished);
+  }
+
   /** Tells it from the other reports of the last seconds, whichever tenure's they are. */
   int stamp() {
     return (int) (tenure * 1_000_003 + sequence);

@@ -3,6 +3,7 @@ package org.crosscut.protocol.control;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ final class Reports {
   private final int hub;
   private final long tenure;
   private final Effects<?, ?> effects;
+  private final Hubs hubs;
   private final Hearing hearing;
   private final LongUnaryOperator accountsAtCut;
   private final Pacer pacer = new Pacer(Timing.HEARTBEAT_MILLIS);
@@ -32,12 +34,14 @@ final class Reports {
       int hub,
       long tenure,
       Effects<?, ?> effects,
+      Hubs hubs,
       Hearing hearing,
       LongUnaryOperator accountsAtCut) {
     this.bank = bank;
     this.hub = hub;
     this.tenure = tenure;
     this.effects = effects;
+    this.hubs = hubs;
     this.hearing = hearing;
     this.accountsAtCut = accountsAtCut;
   }
@@ -54,7 +58,7 @@ final class Reports {
     }
     boolean sparing = heard != null && heard.sparing();
     long deafMillis =
-        Hearing.unusual(hearing.silence(hub, effects::millisSinceData, nowMillis), sparing);
+        Hearing.unusual(hearing.silence(hub, hubs::millisSinceData, nowMillis), sparing);
     Traffic traffic = effects.tally().traffic();
     long unsentBytes = effects.unsentBytes();
     long wantedBytes = traffic.sentBy(bank) + unsentBytes;
@@ -64,8 +68,11 @@ final class Reports {
     long vertices = count == null ? 0 : effects.tally().ownVertices(count.round());
     // The hub is about to close its count, so a new leader's handshakes cannot wait.
     long lateBytes = state.open() ? 0 : traffic.total();
+    Report.Standby standby = hubs.sighting(nowMillis);
     Object gist =
         List.of(
+            Optional.ofNullable(standby),
+            heard == null && hubs.epoch() > 0,
             state.version(),
             shared.version(),
             standing.gist(),
@@ -85,6 +92,7 @@ final class Reports {
         new Report(
             tenure,
             ++sequence,
+            state.fence(),
             hubVersion,
             state.attempt(),
             standing,
@@ -98,10 +106,11 @@ final class Reports {
             deafMillis,
             wantedBytes,
             allowance,
-            count == null ? null : toTell(count, List.of(state.version(), hubVersion)));
+            count == null ? null : toTell(count, List.of(state.version(), hubVersion)),
+            standby);
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
-    effects.signal(hub, report);
+    hubs.tell(report);
   }
 
   /**
@@ -125,12 +134,16 @@ final class Reports {
     return silent;
   }
 
-  /** The bank's own total is all that the hub needs. Each session is told at the round's steps. */
+  /**
+   * The hub needs only the bank's own total, and what the other hub has sent. Each session is told
+   * at the round's steps.
+   */
   private Tally.Count toTell(Tally.Count count, List<Long> step) {
     Traffic told =
         !step.equals(reportedStep)
             ? count.traffic()
-            : Traffic.atLeast(bank, count.traffic().sentBy(bank));
+            : Traffic.atLeast(bank, count.traffic().sentBy(bank))
+                .with(count.traffic().to(hubs.other()));
     reportedStep = step;
     return new Tally.Count(
         count.round(), count.ageMillis(), told, count.mostVertices(), count.leastVertices());

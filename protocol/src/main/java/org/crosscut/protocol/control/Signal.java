@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Piece", value = Signal.Piece.class),
   @JsonSubTypes.Type(name = "Lacking", value = Signal.Lacking.class),
   @JsonSubTypes.Type(name = "Mark", value = Signal.Mark.class),
+  @JsonSubTypes.Type(name = "Call", value = Signal.Call.class),
+  @JsonSubTypes.Type(name = "Answer", value = Signal.Answer.class),
+  @JsonSubTypes.Type(name = "Wanted", value = Signal.Wanted.class),
+  @JsonSubTypes.Type(name = "Copy", value = Signal.Copy.class),
   @JsonSubTypes.Type(name = "Retired", value = Signal.Retired.class)
 })
 public sealed interface Signal
@@ -27,6 +31,10 @@ public sealed interface Signal
         Signal.Piece,
         Signal.Lacking,
         Signal.Mark,
+        Signal.Call,
+        Signal.Answer,
+        Signal.Wanted,
+        Signal.Copy,
         Signal.Retired {
   /**
    * From bank to bank, so that a broken link between two of them shows.
@@ -57,16 +65,55 @@ public sealed interface Signal
    */
   record Mark(@Nullable String sealed) implements Signal {}
 
+  /**
+   * The heartbeat of a hub that does not publish.
+   *
+   * @param epoch the newest that it has logged, which is its own if it is taking over
+   * @param latest the round of the clustering that it holds
+   */
+  record Call(long epoch, long latest) implements Signal {}
+
+  /**
+   * A bank's heartbeat to such a hub, from its log and its {@link Health}.
+   *
+   * @param joined the newest round that it has joined
+   * @param otherAside whether the hub that does not own its epoch knows that, or has long been
+   *     silent
+   * @param mark its sealed watermark, now and then
+   */
+  record Answer(
+      Fence fence,
+      long joined,
+      Held held,
+      boolean stale,
+      boolean refused,
+      List<Integer> unreachable,
+      boolean otherAside,
+      @Nullable String currency,
+      @Nullable String mark)
+      implements Signal {
+    Answer with(String sealed) {
+      return new Answer(
+          fence, joined, held, stale, refused, unreachable, otherAside, currency, sealed);
+    }
+  }
+
+  /** From a hub that lacks a bank's newest clustering. */
+  record Wanted() implements Signal {}
+
+  /** The bank's answer, with its own amount rounded as at the hub that published it. */
+  record Copy(Directive.Commit commit) implements Signal {}
+
   /** The sender's nodes whose certificates no longer speak for it. */
   record Retired(List<String> nodes) implements Signal {}
 
-  /** From a bank that missed a committed outcome: it asks for that file from this offset on. */
+  /** From a site that missed a committed outcome: it asks for that file from this offset on. */
   record Fetch(String outcome, int offset) implements Signal {}
 
-  /** The hub's answer: some bytes of a file that has {@code length} in all. */
+  /** The answer: some bytes of a file that has {@code length} in all. */
   @SuppressWarnings("ArrayRecordComponent")
   record Piece(Fetch asked, int length, byte[] bytes) implements Signal {}
 
-  /** The hub's answer if it cannot give the file: the bank is to serve its labels without it. */
+  /** The answer if the file cannot be given: the site is to go on without it. */
   record Lacking(String outcome) implements Signal {}
 }

@@ -18,6 +18,9 @@ public interface SiteState {
 
   Reserved reserved();
 
+  /** The newest that the site has logged, which says which {@link HubSite} publishes. */
+  long epoch();
+
   /** The clusterings that are kept, oldest first. */
   List<Clustering> clusterings();
 

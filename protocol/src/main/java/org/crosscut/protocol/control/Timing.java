@@ -11,6 +11,9 @@ public final class Timing {
    */
   static final long SPARING_MILLIS = 3000;
 
+  /** How often a bank and a hub that does not publish repeat themselves. */
+  static final long STANDBY_MILLIS = 2000;
+
   /** Silence that marks clusterings stale. The news needs the rest of the promised 10 s. */
   public static final long UNREACHABLE_MILLIS = 6000;
 

@@ -69,6 +69,11 @@ public record Traffic(List<Flow> flows) {
     return new Traffic(List.copyOf(merged.values()));
   }
 
+  /** The sessions of a hub. */
+  Traffic to(int hub) {
+    return new Traffic(flows.stream().filter(flow -> flow.high == hub).toList());
+  }
+
   long sentBy(int site) {
     long counted = 0;
     long vouched = 0;

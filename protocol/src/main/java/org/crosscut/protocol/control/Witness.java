@@ -19,7 +19,7 @@ public final class Witness {
   private static final long BETWEEN_ROUNDS_MILLIS = Timing.HEARTBEAT_MILLIS / 2;
 
   /** In a round they count against its bytes. */
-  private static final long IN_A_ROUND_MILLIS = 10_000;
+  static final long IN_A_ROUND_MILLIS = 10_000;
 
   /** The bank's watermarks. No method blocks. */
   public interface Marks {
@@ -41,12 +41,17 @@ public final class Witness {
     Optional<BankEvent.Doubted> doubt(String sealed);
   }
 
-  /** Where the hub keeps each bank's newest. No method blocks. */
+  /** Where a hub keeps each bank's newest, and their currency. No method blocks. */
   public interface Book {
     void keep(int bank, String sealed);
 
     /** Empty if it has none. */
     String kept(int bank);
+
+    void keepCurrency(String code);
+
+    /** Empty if it knows of none. */
+    String currency();
 
     /** Keeps a bank's watermark, or gives back the one that it asks for. */
     default Optional<Signal> answer(int bank, Signal.Mark mark) {
@@ -87,12 +92,16 @@ public final class Witness {
     } else if (prompted
         && isSettled(state)
         && (state.open() ? inRound : betweenRounds).due(state.attempt().round(), nowMillis)) {
-      toHub.accept(
-          new Signal.Mark(marks.seal(state.unacceptedLoss().map(BankState.Loss::id).orElse(0L))));
+      toHub.accept(new Signal.Mark(seal(state)));
       hasSealed = true;
     }
     // The first goes as soon as the log is compared: until then the hub knows nothing of this run.
     prompted &= testimony != null && !hasSealed;
+  }
+
+  /** The log's present watermark. Only a tenure that {@link #isSettled} may seal one. */
+  String seal(BankState state) {
+    return marks.seal(state.unacceptedLoss().map(BankState.Loss::id).orElse(0L));
   }
 
   /** Whether a watermark of this tenure has left for the hub. */

@@ -26,6 +26,12 @@
  * <p>The hub is also each bank's {@link org.crosscut.protocol.control.Witness}, by which a log that
  * was restored from a backup learns what it lacks.
  *
+ * <p>There may be two hubs ({@link org.crosscut.protocol.control.HubSite}), of which the owner of
+ * the banks' {@link org.crosscut.protocol.control.Fence} publishes. A {@link
+ * org.crosscut.protocol.control.HubLeader} is that coordinator or an {@code Understudy}, as its
+ * {@link org.crosscut.protocol.control.Office} says, and a bank's {@code Hubs} deals with both. A
+ * hub that lacks the newest clustering gets it from a bank by {@code Adoption}.
+ *
  * <p>{@link org.crosscut.protocol.control.DryRun} takes all of this through one round in memory.
  */
 package org.crosscut.protocol.control;

@@ -21,9 +21,10 @@ class BudgetTest {
     Tally tally = new Tally(_ -> new Traffic(List.of(new Traffic.Flow(1, 0, 2, used, 0))));
     tally.learn(new Tally.Count(1, 0, Traffic.NONE, null, 0), 0);
     Budget budget = new Budget(BANKS, tally);
-    assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0)).isEmpty());
-    assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0) * 4 / 3).isPresent());
-    assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(10_000)).isPresent());
+    assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0, false)).isEmpty());
+    assertTrue(
+        budget.excess(spec(1), vertices, budget.recoveryBytes(0, false) * 4 / 3).isPresent());
+    assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(10_000, false)).isPresent());
   }
 
   @Test

@@ -12,6 +12,7 @@ class CurrencyUmpireTest implements Witness.Book {
   private static final long LATE = 10 * CurrencyUmpire.CLAIM_MILLIS;
 
   private final Map<Integer, String> book = new HashMap<>();
+  private String currency = "";
   private CurrencyUmpire umpire = new CurrencyUmpire(3, 0);
 
   @Test
@@ -43,6 +44,16 @@ class CurrencyUmpireTest implements Witness.Book {
         .hear(bank, new Signal.Claim(kept, wanted), this, nowMillis)
         .map(Signal.Claim::kept)
         .orElse("");
+  }
+
+  @Override
+  public void keepCurrency(String code) {
+    currency = code;
+  }
+
+  @Override
+  public String currency() {
+    return currency;
   }
 
   @Override

@@ -33,6 +33,7 @@ final class Invariants {
   private record Delivery(long round, int from, int to, long atMillis, Set<Integer> forgotten) {}
 
   private final List<Delivery> deliveries = new ArrayList<>();
+  private final OneHub oneHub;
   private long countedRound;
   private long endedRound;
   private long restoredAfter;
@@ -54,6 +55,7 @@ final class Invariants {
 
   Invariants(Simulation world) {
     this.world = world;
+    this.oneHub = new OneHub(world);
   }
 
   void requested(long round) {
@@ -95,7 +97,7 @@ final class Invariants {
 
   /** The outcome is not part of a bank's result: the commit names it by its content. */
   private void nothingMixes(HubState state) {
-    for (int site = 0; site < world.sites(); site++) {
+    for (int site = 0; site <= world.names.size(); site++) {
       for (Message taken : takenBy.getOrDefault(new Run(site, state.publishedAt(site)), Set.of())) {
         Run sender = new Run(taken.from, state.publishedAt(taken.from));
         assertTrue(
@@ -117,12 +119,15 @@ final class Invariants {
     }
   }
 
-  void elected(int site, boolean admitsBanks) {
-    HubState hub = world.hub.state;
+  void elected(int site, long epoch, boolean admitsBanks) {
+    HubState hub = world.hubs.get(HubSite.of(epoch).ordinal()).state;
     boolean publishing =
-        hub.current() != null && hub.open().isEmpty() && hub.attempt().round() > restoredAfter;
+        hub.epoch() == epoch
+            && hub.current() != null
+            && hub.open().isEmpty()
+            && hub.attempt().round() > restoredAfter;
     assertFalse(
-        publishing && site != world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
+        publishing && site < world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
   }
 
   private void countedAtCommit(Manifest manifest) {
@@ -140,16 +145,38 @@ final class Invariants {
         "TrueBytesWithinBound");
   }
 
-  void sent(Signal message) {
+  void sent(int from, int to, Signal message) {
+    assertTrue(Math.min(from, to) < world.names.size(), "HubsDoNotTalk");
+    if (message instanceof Signal.Copy copy) {
+      copy.commit()
+          .manifest()
+          .cuts()
+          .values()
+          .forEach(cut -> assertNotEquals(SimulatedBank.AMOUNT, cut.amount(), "RawEdgesStayHome"));
+    }
     if (message instanceof Report report && report.cut() != null) {
       assertNotEquals(SimulatedBank.AMOUNT, report.cut().amount(), "RawEdgesStayHome");
     }
   }
 
+  void committed(SimulatedHub hub, HubState before) {
+    if (world.hubs.size() > 1) oneHub.committed(hub, before);
+    if (before.open().isPresent() && hub.state.current() != null && hub.state.open().isEmpty()) {
+      Clustering made = hub.state.committed().orElseThrow();
+      countedRound = made.manifest().id();
+      countedAtCommit(made.manifest());
+      nothingMixes(hub.state);
+    }
+  }
+
   void afterCommit() {
-    world.hub.state.latest().ifPresent(this::published);
+    world.hubs.forEach(hub -> hub.state.committed().ifPresent(this::published));
     world.banks.forEach(this::neverPartial);
-    List<Ended> ended = world.hub.state.ended();
+    if (world.hubs.size() > 1) {
+      world.banks.forEach(bank -> bank.state.latest().ifPresent(oneHub::serves));
+      oneHub.noBankIsLeftOut();
+    }
+    List<Ended> ended = world.publisher().state.ended();
     assertTrue(
         ended.isEmpty() || !SimulatedHub.MIXED.equals(ended.getLast().refusal()),
         "RefusalsAreTrue");
@@ -170,11 +197,7 @@ final class Invariants {
     committed.add(clustering);
     saved(clustering.manifest());
     oneSnapshot(clustering);
-    if (clustering.manifest().id() > countedRound) {
-      countedRound = clustering.manifest().id();
-      countedAtCommit(clustering.manifest());
-      nothingMixes(world.hub.state);
-    }
+
     Manifest.Bytes bytes = clustering.manifest().bytes();
     long oneAttempt = 3L * world.names.size() * Simulation.DATA_BYTES;
     assertTrue(bytes.total() <= bytes.bound(), "BytesWithinBound");
@@ -215,8 +238,9 @@ final class Invariants {
               .allMatch(name -> bank.stored.contains(name) || world.hub.lost.contains(name)),
           "ServedFilesAreStored");
     }
-    if (world.hub.state.latestAttempt().round() > restoredAfter) {
-      String labels = SimulatedBank.labelsFor(world.hub.state.clusterings().getLast().outcome());
+    HubState hub = world.publisher().state;
+    if (hub.office().publishes() && hub.latestAttempt().round() > restoredAfter) {
+      String labels = SimulatedBank.labelsFor(hub.clusterings().getLast().outcome());
       assertTrue(bank.state.files().contains(labels), "CommittedLabelsAreHeld");
     }
     long newest = bank.state.latestAttempt().round();
@@ -227,36 +251,36 @@ final class Invariants {
   void nowAndThen() {
     long now = world.time.now();
     long longestCut =
-        IntStream.range(0, world.sites())
+        IntStream.range(0, world.names.size())
             .mapToLong(site -> world.cutSince[site] < 0 ? 0 : now - world.cutSince[site])
             .max()
             .orElseThrow();
     for (int site = 0; site < world.sites(); site++) {
       boolean cutOff = world.cutSince[site] >= 0 && now - world.cutSince[site] > 10_000;
-      boolean knows = cutOff || (site == world.names.size() && longestCut > 10_000);
+      boolean knows = cutOff || (site >= world.names.size() && longestCut > 10_000);
       assertTrue(!knows || world.site(site).stale(), "StaleWithinTenSeconds");
     }
-    world.hub.state.latest().filter(Clustering::finished).ifPresent(this::servedOrStale);
-    List<Ended> ended = world.hub.state.ended();
-    if (!ended.isEmpty()
-        && ended.getLast().refusal() != null
-        && world.hub.state.current() == null) {
-      assertTrue(world.hub.stale(), "StaleAfterRefusal");
+    SimulatedHub hub = world.publisher();
+    hub.state.latest().filter(Clustering::finished).ifPresent(this::servedOrStale);
+    List<Ended> ended = hub.state.ended();
+    if (!ended.isEmpty() && ended.getLast().refusal() != null && hub.state.current() == null) {
+      assertTrue(hub.stale(), "StaleAfterRefusal");
     }
   }
 
-  /** Once the hub calls a round published, no bank passes an older clustering off as current. */
+  /** Once the hub calls a round published, no site passes an older clustering off as current. */
   private void servedOrStale(Clustering published) {
-    for (SimulatedBank bank : world.banks) {
+    for (int number = 0; number < world.sites(); number++) {
+      SimulatedSite<?, ?, ?> site = world.site(number);
       assertTrue(
-          bank.stale() || !published.attempt().isAfter(bank.state.latestAttempt()),
+          site.stale() || !published.attempt().isAfter(site.state.latestAttempt()),
           "ServedOrStale");
     }
   }
 
   void afterCalm(long round) {
-    assertEquals(round, world.hub.state.ended().getLast().round(), "EveryRoundEnds");
-    assertNull(world.hub.state.ended().getLast().refusal(), "PublishesOnceHealed");
+    assertEquals(round, world.publisher().state.ended().getLast().round(), "EveryRoundEnds");
+    assertNull(world.publisher().state.ended().getLast().refusal(), "PublishesOnceHealed");
     for (int site = 0; site < world.sites(); site++) {
       assertEquals(round, world.site(site).state.latestAttempt().round(), "AllCatchUp");
       assertTrue(world.site(site).state.clusterings().getLast().finished(), "AllCatchUp");

@@ -49,7 +49,7 @@ class OlderLogsTest {
         BankState.EMPTY
             .apply(new BankEvent.Joined(attempt, 7), "bank0")
             .apply(new BankEvent.Prepared(attempt, result), "bank0")
-            .apply(new BankEvent.Served(manifest, 3, "outcome", null), "bank0");
+            .apply(new BankEvent.Served(manifest, 3, "outcome", null, null, 0), "bank0");
     assertEquals(attempt, state.latestAttempt());
   }
 

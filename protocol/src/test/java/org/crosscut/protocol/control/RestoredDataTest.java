@@ -21,8 +21,12 @@ class RestoredDataTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void aHubThatLostEverythingGoesOnFromWhatTheBanksKnow(long seed) {
     Simulation world = afterRounds(seed, 2);
+    Clustering published = world.hub.state.latest().orElseThrow();
     world.hub.restore(HubState.EMPTY);
     world.time.runFor(5_000);
+    assertEquals(published, world.hub.state.latest().orElseThrow());
+    assertEquals(
+        published.manifest().requestedAt(), world.hub.state.ended().getLast().requestedAt());
     assertTrue(world.hub.stale() && world.banks.getFirst().stale());
     assertEquals(2, world.hub.state.ended().getLast().round());
     assertNull(world.hub.state.ended().getLast().refusal());

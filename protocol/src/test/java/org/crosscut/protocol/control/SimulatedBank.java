@@ -76,10 +76,10 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
   }
 
   private final class BankLeader extends Leader implements Participant.Outcomes {
-    private final Map<String, Custody> outcomes = new HashMap<>();
+
     private final Participant participant =
         new Participant(
-            site, world.names.size(), tenure, 3, this, this, _ -> world.accounts, time.now());
+            world.charter(site, 3), tenure, this, this, _ -> world.accounts, time.now());
 
     BankLeader() {
       if (history != null) participant.witnessed(new HistoryMarks(history, doubt));
@@ -123,29 +123,6 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
     @Override
     public void expect() {}
-
-    @Override
-    public void forget() {}
-
-    @Override
-    public Custody custody(String outcome) {
-      return outcomes.getOrDefault(
-          outcome, computing.equals(AttemptId.NONE) ? Custody.ABSENT : Custody.AWAITED);
-    }
-
-    @Override
-    public void store(byte[] bytes) {
-      String outcome = new String(bytes, UTF_8);
-      if (outcomes.putIfAbsent(outcome, Custody.STORING) == null) {
-        time.after(
-            world.delayMillis(30),
-            () -> {
-              stored.add(outcome);
-              outcomes.put(outcome, Custody.STORED);
-              tick();
-            });
-      }
-    }
 
     private long cut() {
       return Objects.requireNonNull(cuts.get(computing.round()));

@@ -1,16 +1,11 @@
 package org.crosscut.protocol.control;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
@@ -24,20 +19,42 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   final List<HubEvent.Retried> retries = new ArrayList<>();
   final Map<Integer, String> marks = new HashMap<>();
 
-  /** Outcomes that its disks have lost. */
-  final Set<String> lost = new HashSet<>();
-
   @Nullable String overrule;
 
   /** Whether its solver is still at work, and so neither ends nor waits for a bank. */
   boolean computesOn;
 
   boolean losesNextResult;
-  int piecesSupplied;
+  String currency = "";
+  int offersWithdrawn;
+  final HubSite identity;
   private long restartedAfter;
 
-  SimulatedHub(Simulation world) {
-    super(world, world.names.size(), HubState.EMPTY);
+  SimulatedHub(Simulation world, HubSite identity) {
+    super(world, identity.site(world.names.size()), HubState.empty(identity));
+    this.identity = identity;
+  }
+
+  /** Claims the next epoch, as the HTTP call does. Returns whether it may. */
+  boolean promote() {
+    Leader leader = leader();
+    boolean may =
+        leader != null
+            && state.office().duty() == Office.Duty.STANDING_BY
+            && leader.decider().health(state, time.now()).promotable();
+    if (leader != null && may) {
+      leader.propose(
+          HubEvent.NewEpoch.claim(identity, state.epoch(), Instant.ofEpochMilli(time.now())));
+    }
+    return may;
+  }
+
+  /** It comes back at once, on empty disks. */
+  void wipe() {
+    marks.clear();
+    stored.clear();
+    currency = "";
+    restore(HubState.empty(identity));
   }
 
   static RoundSpec spec(long round, List<String> banks) {
@@ -47,10 +64,8 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   /** Asks for a round, as the HTTP call does: only if none is running and all are reachable. */
   void request() {
     Leader leader = leader();
-    if (leader != null
-        && state.current() == null
-        && leader.decider().health(state, time.now()).unreachable().isEmpty()) {
-      long round = state.attempt().round() + 1;
+    long round = state.nextRound();
+    if (leader != null && leader.decider().health(state, time.now()).nextRound() == round) {
       RoundSpec spec = spec(round, world.names);
       world.invariants.requested(round);
       leader.propose(
@@ -64,6 +79,8 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     HubState before = state;
     state = state.apply(event);
     if (event instanceof HubEvent.Retried retry && !state.equals(before)) retries.add(retry);
+    if (before.offered().isPresent() && state.current() == null) offersWithdrawn++;
+    world.invariants.committed(this, before);
     world.invariants.afterCommit();
   }
 
@@ -75,21 +92,31 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   @Override
   Leader newLeader() {
-    return new HubLeader();
+    return new SimulatedLeader();
   }
 
-  private final class HubLeader extends Leader implements Coordinator.Errands, Witness.Book {
+  private final class SimulatedLeader extends Leader implements Coordinator.Errands, Witness.Book {
     private String merged = "";
-    private final Coordinator coordinator =
-        new Coordinator(
-                world.names,
-                tenure,
-                Integer.MAX_VALUE,
-                this,
-                this,
-                () -> Instant.ofEpochMilli(time.now()),
-                time.now())
-            .witnessing(this);
+    private final HubLeader coordinator =
+        new HubLeader(
+            world.charter(site, Integer.MAX_VALUE),
+            tenure,
+            state,
+            this,
+            this,
+            this,
+            () -> Instant.ofEpochMilli(time.now()),
+            time.now());
+
+    @Override
+    public void keepCurrency(String code) {
+      currency = code;
+    }
+
+    @Override
+    public String currency() {
+      return currency;
+    }
 
     @Override
     public void keep(int bank, String sealed) {
@@ -129,19 +156,6 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     }
 
     @Override
-    public void supply(int bank, Signal.Fetch asked, boolean urgent) {
-      if (lost.contains(asked.outcome())) {
-        signal(bank, new Signal.Lacking(asked.outcome()));
-        return;
-      }
-      byte[] file = asked.outcome().getBytes(UTF_8);
-      byte[] bytes =
-          Arrays.copyOfRange(file, asked.offset(), Math.min(file.length, asked.offset() + 20));
-      piecesSupplied++;
-      signal(bank, new Signal.Piece(asked, file.length, bytes));
-    }
-
-    @Override
     public Custody custody(AttemptId attempt, Stored files) {
       losesNextResult &= retries.isEmpty();
       return losesNextResult ? Custody.ABSENT : Custody.STORED;
@@ -166,7 +180,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     public void countVertices(RoundSpec spec) {}
 
     private void sendToAll(String topic, String data) {
-      for (int bank = 0; bank < site; bank++) {
+      for (int bank = 0; bank < world.names.size(); bank++) {
         send(bank, topic, data);
       }
     }
@@ -180,10 +194,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       sendToAll("outcome", merged);
       List<Long> cuts =
           Stream.of(merged.split(" "))
-              .limit(site)
+              .limit(world.names.size())
               .map(u -> Long.valueOf(u.substring(0, u.indexOf('@'))))
               .toList();
       Stored files = new Stored(merged, null, null);
+      stored.add(merged);
       work =
           new Work.Done<>(
               new Coordinator.Result(world.vertices, cuts, Map.of(), null, Map.of(), 0, files));

@@ -1,10 +1,14 @@
 package org.crosscut.protocol.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,6 +36,11 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   private long silenceAtMillis;
   S state;
 
+  /** Outcomes that its disks have lost. */
+  final Set<String> lost = new HashSet<>();
+
+  int piecesSupplied;
+
   SimulatedSite(Simulation world, int site, S empty) {
     this.world = world;
     this.time = world.time;
@@ -53,7 +62,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       elected.tally.learn(standby.count(time.now()), time.now());
       elected.decider().inherit(silence.after(time.now() - silenceAtMillis), time.now());
       leaders.add(elected);
-      world.invariants.elected(site, elected.decider().admitsBanks(state));
+      world.invariants.elected(site, state.epoch(), elected.decider().admitsBanks(state));
     }
   }
 
@@ -106,11 +115,15 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     return leader == null || leader.decider().health(state, time.now()).stale();
   }
 
+  Health health() {
+    return Objects.requireNonNull(leader()).decider().health(state, time.now());
+  }
+
   private record Passage(long atMillis, Traffic.Flow flow) {}
 
   private record Letter(AttemptId attempt, int to, String topic, String data) {}
 
-  abstract class Leader implements Effects<E, R> {
+  abstract class Leader implements Effects<E, R>, OutcomeFiles {
     final long tenure = ++world.tenures;
     private final List<Passage> passages = new ArrayList<>();
     private final Tally tally = new Tally(this::meter, tenure);
@@ -120,6 +133,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private final List<Letter> outbox = new ArrayList<>();
     private final List<Letter> queued = new ArrayList<>();
     private final Map<Integer, SimulatedSite<?, ?, ?>.Leader> routes = new HashMap<>();
+    private final Map<String, Custody> outcomes = new HashMap<>();
     private long allowedBytes;
     private long takenBytes;
     private int since;
@@ -145,7 +159,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     @Nullable String receive(int from, String topic) {
       String data = letters(computing.round(), from).take(topic);
-      if (data != null) world.invariants.took(site, computing, from, topic, data);
+      if (data != null) world.invariants.took(world.seat(site), computing, from, topic, data);
       return data;
     }
 
@@ -159,9 +173,14 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       return all.size() == banks.length ? Optional.of(all) : Optional.empty();
     }
 
+    /** The site that has this number in the round. */
+    private int siteAt(int seat) {
+      return seat < world.names.size() ? seat : HubSite.of(seen.epoch()).site(seat);
+    }
+
     void send(int to, String topic, String data) {
-      Letter letter = new Letter(computing, to, topic, data);
-      world.invariants.sent(site, computing, to, topic, data);
+      Letter letter = new Letter(computing, siteAt(to), topic, data);
+      world.invariants.sent(world.seat(site), computing, to, topic, data);
       if (topic.equals(world.forgottenTopic)) return;
       outbox.add(letter);
       deliver(letter);
@@ -202,8 +221,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private long cost(Letter letter) {
       SimulatedSite<?, ?, ?>.Leader receiver = world.site(letter.to).leader();
       boolean counted =
-          (site == world.hub.site || letter.to == world.hub.site)
-              && !letter.topic.equals(ROW_COUNT);
+          Math.max(site, letter.to) >= world.hub.site && !letter.topic.equals(ROW_COUNT);
       return counted && receiver != null && !receiver.bodies.contains(body(letter))
           ? Simulation.DATA_BYTES
           : 0;
@@ -222,7 +240,9 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       }
       routes.put(letter.to, receiver);
       receiver.bodies.add(body(letter));
-      receiver.letters(attempt.round(), site).file(attempt.number(), letter.topic, letter.data);
+      receiver
+          .letters(attempt.round(), world.seat(site))
+          .file(attempt.number(), letter.topic, letter.data);
     }
 
     /** Sends the present attempt's messages again, to a new leader that asks for them. */
@@ -283,11 +303,48 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       team = world.teamsVary && time.chance(0.4) ? time.between(0, 3) : team;
       work = new Work.Running<>("begun");
       world.invariants.computed(site, attempt);
-      for (int other = 0; other < world.sites(); other++) {
-        if (other != site) letters(attempt.round(), other).begin(since);
-        if (other != site && first) world.site(other).resend(site, attempt.round());
+      for (int other = 0; other <= world.names.size(); other++) {
+        if (other == world.seat(site)) continue;
+        letters(attempt.round(), other).begin(since);
+        if (first) world.site(siteAt(other)).resend(site, attempt.round());
       }
     }
+
+    @Override
+    public void supply(int to, Signal.Fetch asked, boolean urgent) {
+      if (lost.contains(asked.outcome())) {
+        signal(to, new Signal.Lacking(asked.outcome()));
+        return;
+      }
+      byte[] file = asked.outcome().getBytes(UTF_8);
+      byte[] bytes =
+          Arrays.copyOfRange(file, asked.offset(), Math.min(file.length, asked.offset() + 20));
+      piecesSupplied++;
+      signal(to, new Signal.Piece(asked, file.length, bytes));
+    }
+
+    @Override
+    public void store(byte[] bytes) {
+      String outcome = new String(bytes, UTF_8);
+      if (outcomes.putIfAbsent(outcome, Custody.STORING) == null) {
+        time.after(
+            world.delayMillis(30),
+            () -> {
+              stored.add(outcome);
+              outcomes.put(outcome, Custody.STORED);
+              tick();
+            });
+      }
+    }
+
+    @Override
+    public Custody custody(String outcome) {
+      return outcomes.getOrDefault(
+          outcome, computing.equals(AttemptId.NONE) ? Custody.ABSENT : Custody.AWAITED);
+    }
+
+    @Override
+    public void forget() {}
 
     @Override
     public Basis basis(AttemptId attempt) {

@@ -2,13 +2,17 @@ package org.crosscut.protocol.control;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Banks and a hub on a network that loses, delays, repeats and reorders, under random faults. */
+/**
+ * Banks and one or two hubs on a network that loses, delays, repeats and reorders, under random
+ * faults.
+ */
 final class Simulation {
   /** Three messages a bank come before each commit, so a few retries pass a small bound. */
   static final int DATA_BYTES = 20_000;
@@ -27,6 +31,11 @@ final class Simulation {
 
   final List<SimulatedBank> banks;
   final SimulatedHub hub;
+
+  /** The hub, and the standby if there is one. */
+  final List<SimulatedHub> hubs;
+
+  final long takeoverMillis;
   final Invariants invariants = new Invariants(this);
 
   /** For each site, since when it has been cut off, or -1. */
@@ -45,8 +54,14 @@ final class Simulation {
   /** A site that gets no signals, or -1. */
   int deaf = -1;
 
+  /** Banks that get no signals from the first hub. */
+  final Set<Integer> deafToTheHub = new HashSet<>();
+
   /** Two sites whose leaders cannot reach each other, or none. */
   Set<Integer> parted = Set.of();
+
+  /** More such pairs. */
+  final Set<Set<Integer>> broken = new HashSet<>();
 
   /** What a faulty program never sends, if anything. */
   String forgottenTopic = "";
@@ -57,18 +72,24 @@ final class Simulation {
   private boolean stormy = true;
 
   Simulation(long seed) {
+    this(seed, false, Long.MAX_VALUE);
+  }
+
+  Simulation(long seed, boolean standby, long takeoverMillis) {
+    this.takeoverMillis = takeoverMillis;
     time = new Scheduler(seed);
     names = IntStream.range(0, time.between(1, 4)).mapToObj(i -> "bank" + i).toList();
     // On the smaller graph, a few retries use up the byte bound.
     vertices = time.chance(0.3) ? 100 : 1_000_000;
     accounts = vertices + 3000;
     teamsVary = time.chance(0.5);
-    cutSince = new long[sites()];
+    cutSince = new long[names.size() + (standby ? 2 : 1)];
     Arrays.fill(cutSince, -1);
     banks = IntStream.range(0, names.size()).mapToObj(i -> new SimulatedBank(this, i)).toList();
-    hub = new SimulatedHub(this);
+    hub = new SimulatedHub(this, HubSite.HUB);
+    hubs = standby ? List.of(hub, new SimulatedHub(this, HubSite.STANDBY)) : List.of(hub);
     all.addAll(banks);
-    all.add(hub);
+    all.addAll(hubs);
   }
 
   /** The first of those that are as wanted, calm and connected. */
@@ -84,7 +105,22 @@ final class Simulation {
   }
 
   int sites() {
-    return names.size() + 1;
+    return cutSince.length;
+  }
+
+  Charter charter(int site, int keptClusterings) {
+    return new Charter(names, site, hubs.size() > 1, keptClusterings, takeoverMillis);
+  }
+
+  /** The owner of the newest epoch that a hub has logged. */
+  SimulatedHub publisher() {
+    long epoch = hubs.stream().mapToLong(each -> each.state.epoch()).max().orElseThrow();
+    return hubs.get(HubSite.of(epoch).ordinal());
+  }
+
+  /** A site's number in a round, which is the same for both hubs. */
+  int seat(int site) {
+    return Math.min(site, names.size());
   }
 
   SimulatedSite<?, ?, ?> site(int number) {
@@ -95,14 +131,15 @@ final class Simulation {
   void run() {
     start();
     time.every(time.between(500, 6000), this::fault);
-    time.every(1300, () -> whileStormy(hub::request));
+    time.every(1300, () -> whileStormy(() -> hubs.forEach(SimulatedHub::request)));
+    if (hubs.size() > 1) new HubFaults(this).start();
     time.runFor(60_000);
     stormy = false;
     time.runFor(45_000);
-    long before = hub.state.attempt().round();
-    hub.request();
+    long next = publisher().state.nextRound();
+    publisher().request();
     time.runFor(10_000);
-    invariants.afterCalm(before + 1);
+    invariants.afterCalm(next);
   }
 
   /** Lets the sites find each other, with no faults to come. */
@@ -120,7 +157,7 @@ final class Simulation {
     time.every(500, invariants::nowAndThen);
   }
 
-  private void whileStormy(Runnable action) {
+  void whileStormy(Runnable action) {
     if (stormy) {
       action.run();
     }
@@ -141,7 +178,7 @@ final class Simulation {
     }
   }
 
-  private void cut(int site, int millis) {
+  void cut(int site, int millis) {
     if (cutSince[site] < 0) {
       cutSince[site] = time.now();
       time.after(millis, () -> cutSince[site] = -1);
@@ -160,12 +197,14 @@ final class Simulation {
   boolean linked(int from, int to) {
     return cutSince[from] < 0
         && cutSince[to] < 0
-        && !(parted.contains(from) && parted.contains(to));
+        && !(parted.contains(from) && parted.contains(to))
+        && (broken.isEmpty() || !broken.contains(Set.of(from, to)));
   }
 
   void signal(int from, int to, Signal message) {
-    invariants.sent(message);
+    invariants.sent(from, to, message);
     signals++;
+    if (from == hub.site && deafToTheHub.contains(to)) return;
     if (to == paused) inSocket.add(new Unread(from, message));
     for (int copies = linked(from, to) && from != muted && to != deaf ? copies() : 0;
         copies > 0;

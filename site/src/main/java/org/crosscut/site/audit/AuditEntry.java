@@ -38,6 +38,7 @@ public record AuditEntry(
     READ_AUDIT_LOG,
     REQUEST_ROUND,
     CANCEL_ROUND,
+    PROMOTE,
     ACCEPT_LOSS,
     ROUND_BEGAN,
     ROUND_PUBLISHED,

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param log what this voter's log is doing, or waiting for
  * @param stage of the running round at this site, or empty
  * @param team at the leader, the nodes that computed its newest attempt, by rank
+ * @param bank whether the site is one
+ * @param hub the site that publishes, as far as this one has logged
+ * @param hubEpoch rises with each takeover
+ * @param takingOver whether this site is that hub, and still waits for the banks to log its epoch
  */
 public record NodeStatus(
     String site,
@@ -35,18 +39,27 @@ public record NodeStatus(
     String log,
     String stage,
     List<String> team,
-    @Nullable Long latest) {
+    @Nullable Long latest,
+    boolean bank,
+    @Nullable String hub,
+    long hubEpoch,
+    boolean takingOver) {
   public NodeStatus {
     // An upgrade leaves some nodes of the last release for a while, and status must show them.
     troubles = Objects.requireNonNullElse(troubles, List.of());
   }
 
   public boolean healthy() {
-    return ready && unreachable.isEmpty() && troubles.isEmpty();
+    return ready && !takingOver && unreachable.isEmpty() && troubles.isEmpty();
   }
 
   public boolean leads() {
     return node.equals(leader);
+  }
+
+  /** Whether its site is the hub that opens rounds. */
+  public boolean publishes() {
+    return !bank && site.equals(hub) && !takingOver;
   }
 
   /** Whether this is its site's leader, and that member answers it. */

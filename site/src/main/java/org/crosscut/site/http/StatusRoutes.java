@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import org.crosscut.base.Release;
 import org.crosscut.protocol.control.Health;
+import org.crosscut.protocol.control.HubSite;
+import org.crosscut.protocol.control.HubState;
+import org.crosscut.protocol.control.Office;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.Tokens.Grant;
@@ -24,6 +27,7 @@ public final class StatusRoutes {
   public static void add(Api api, Voter<?, ?, ?> voter) {
     voter.node().troubles().watch("disk", voter.log()::diskTrouble);
     voter.node().troubles().watch("disk", voter.log()::optionalFolderTrouble);
+    voter.node().troubles().watch("standby", () -> lostStandby(voter));
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));
@@ -34,6 +38,15 @@ public final class StatusRoutes {
             "kind",
             voter.node().troubles()::byKind);
     VoterMetrics.add(api.metrics(), voter);
+  }
+
+  private static Optional<String> lostStandby(Voter<?, ?, ?> voter) {
+    String who = voter.node().config().hub().isPresent() ? "a bank" : "this bank";
+    String standingBy = HubSite.of(voter.state().epoch()).other().siteName();
+    return voter
+        .bulletin()
+        .filter(told -> told.health().standbyLost())
+        .map(_ -> "%s cannot reach %s, so no hub is ready to take over".formatted(who, standingBy));
   }
 
   private static Token token(Grant grant) {
@@ -53,6 +66,7 @@ public final class StatusRoutes {
 
     Optional<Bulletin> told = voter.bulletin();
     boolean stale = voter.stale();
+    SiteState state = voter.state();
     return new NodeStatus(
         config.site(),
         config.name(),
@@ -75,6 +89,10 @@ public final class StatusRoutes {
             .served()
             .flatMap(SiteState::latest)
             .map(clustering -> clustering.manifest().id())
-            .orElse(null));
+            .orElse(null),
+        config.hub().isEmpty(),
+        HubSite.of(state.epoch()).siteName(),
+        state.epoch(),
+        state instanceof HubState hub && hub.office().duty() == Office.Duty.TAKING_OVER);
   }
 }

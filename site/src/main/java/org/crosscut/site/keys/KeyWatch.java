@@ -37,7 +37,7 @@ public final class KeyWatch {
   /** Reads a node's keys, and refuses ones that were made for another place in the consortium. */
   public static Credentials load(NodeConfig config) throws IOException {
     Credentials credentials = Credentials.load(Path.of(config.keys()), config.banks());
-    int sites = config.banks().size() + 1;
+    int sites = config.sites().size();
     if (credentials.siteCount() != sites || credentials.site() != config.siteNumber()) {
       throw new IOException(
           "consortium.pem in %s has this site as number %d of %d, but %s is number %d of %d"

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.control.Health;
+import org.crosscut.protocol.control.HubSite;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Bulletin;
@@ -43,6 +45,10 @@ public final class VoterMetrics {
         "log_term",
         "The log's term, which rises with elections.",
         () -> Optional.of(voter.log().term()));
+    metrics.gauge(
+        "hub_epoch",
+        "Rises with each takeover. The site hub publishes if it is even, and standby if it is odd.",
+        () -> Optional.of(voter.state().epoch()));
     metrics.flag("stale", "1 if reads here are marked stale.", voter::stale);
     metrics.gauges(
         "node_up",
@@ -66,7 +72,7 @@ public final class VoterMetrics {
         () ->
             voter
                 .bulletin()
-                .map(told -> byPeer(site -> told.health().unreachable().contains(site) ? 0 : 1))
+                .map(told -> byPeer(site -> isReached(site, told.health()) ? 1 : 0))
                 .orElse(Map.of()));
     metrics.counters(
         "link_sent_bytes_total",
@@ -80,8 +86,14 @@ public final class VoterMetrics {
         () -> byPeer(voter.gateway().meter()::received));
   }
 
+  private boolean isReached(int site, Health health) {
+    int standingBy = HubSite.of(voter.state().epoch()).other().site(config.banks().size());
+    return !health.unreachable().contains(site) && !(site == standingBy && health.standbyLost());
+  }
+
   private Map<String, Long> byPeer(IntToLongFunction value) {
-    return IntStream.rangeClosed(0, config.banks().size())
+    return IntStream.range(
+            0, config.hub().isPresent() ? config.banks().size() : config.sites().size())
         .filter(site -> site != config.siteNumber())
         .boxed()
         .collect(Collectors.toMap(config::siteName, value::applyAsLong));

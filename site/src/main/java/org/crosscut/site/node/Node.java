@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.ThreadSupply;
@@ -141,7 +140,7 @@ public final class Node implements AutoCloseable {
   }
 
   Lineup lineup() {
-    return new Lineup(members(), config.self(), !config.site().equals(NodeConfig.HUB));
+    return new Lineup(members(), config.self(), config.hub().isEmpty());
   }
 
   long ageMillis() {
@@ -206,13 +205,14 @@ public final class Node implements AutoCloseable {
 
   GatewayConfig gatewayConfig() {
     List<List<InetSocketAddress>> gateways =
-        IntStream.rangeClosed(0, config.banks().size())
-            .mapToObj(site -> config.gateways().getOrDefault(config.siteName(site), List.of()))
+        config.sites().stream()
+            .map(site -> config.gateways().getOrDefault(site, List.of()))
             .map(addresses -> addresses.stream().map(NodeConfig.Address::socket).toList())
             .toList();
     return new GatewayConfig(
         new InetSocketAddress(config.bind(), config.self().gatewayPort()),
         gateways,
+        config.knowsStandby(),
         config.link() == null ? null : config.link().socket(),
         path("messages"),
         config.capture() ? path("link.capture") : null);

@@ -28,6 +28,7 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.DryRun;
+import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
@@ -94,7 +95,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     List<List<InetSocketAddress>> voterGateways = node.gatewayConfig().gateways();
     standDown =
-        new StandDown(site -> site > config.siteNumber() && voterGateways.get(site).size() > 1);
+        new StandDown(site ->
+            site > config.siteNumber()
+                && site < voterGateways.size()
+                && voterGateways.get(site).size() > 1);
     porterage = new Porterage(node, gateway, tally);
     log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
     log.watch(Path.of(config.data()), FolderUse.SYNCED);
@@ -365,6 +369,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
           leader.decider.reach(nowMillis), tally.count(nowMillis) != null, nowMillis)) {
         log.giveWay("another voter may reach the sites that this one cannot");
       }
+      gateway.obey(HubSite.of(state.epoch()));
       gateway.admitBanks(leader.decider.admitsBanks(state));
       gateway.expectSignalsEvery(leader.decider.beatMillis());
       gateway.setActive(true, leader.tenure.term());

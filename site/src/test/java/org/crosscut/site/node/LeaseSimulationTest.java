@@ -89,7 +89,13 @@ class LeaseSimulationTest {
           follower.told = Math.max(follower.told, known);
           if (ticket != null) follower.lease.renew(ticket, now);
           Bulletin.Answer answer =
-              new Bulletin(1, known, 0, 0, new Health(false, false, List.of(), ""), List.of())
+              new Bulletin(
+                      1,
+                      known,
+                      0,
+                      0,
+                      new Health(false, false, List.of(), "", false, 0, false),
+                      List.of())
                   .answer(
                       Optional.of(follower.served).filter(_ -> follower.serving),
                       follower.lease.ticket(now),

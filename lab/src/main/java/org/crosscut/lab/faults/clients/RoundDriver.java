@@ -147,10 +147,13 @@ final class RoundDriver {
     }
   }
 
-  /** A hub that has lost its data will never have it. The checker asks whether this one had. */
+  /**
+   * A hub that has lost its data will never have its sparsifier. The checker asks whether this one
+   * had.
+   */
   private boolean isForgotten(int id) {
     try {
-      return cluster.hub().send(Request.get("/v1/clusterings/" + id)).status() == 404;
+      return cluster.hubs().withSparsifier(id).isEmpty();
     } catch (Failure silent) {
       return false;
     }

@@ -40,7 +40,7 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   public static ClusterSpec spec(List<String> banks, long seed, boolean large) {
     ClusterSpec.Size size = new ClusterSpec.Size(VOTERS, 0);
     NodeConfig.Policy policy =
-        new NodeConfig.Policy(7, Weighting.AMOUNT, WINDOW, null, large ? 1L : null);
+        new NodeConfig.Policy(7, Weighting.AMOUNT, WINDOW, null, large ? 1L : null, null);
     return new ClusterSpec(banks, size, size, 0, true, false, policy, true, Set.of())
         .withHalfApart(seed);
   }
@@ -57,6 +57,16 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   /** The sites that have workers. */
   public List<String> staffed() {
     return sites().stream().filter(site -> !workers(site).isEmpty()).toList();
+  }
+
+  /** Parts the first bank from the hub and the second from the standby, or joins them again. */
+  public void splitHubs(boolean split) {
+    List<String> hubs = cluster.client().file().hubs();
+    for (int bank = 0; bank < hubs.size(); bank++) {
+      int hub = sites().indexOf(hubs.get(bank));
+      hosts.setStalled(bank, hub, split);
+      hosts.setStalled(hub, bank, split);
+    }
   }
 
   List<String> voters(String site) {

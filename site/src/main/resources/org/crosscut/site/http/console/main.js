@@ -51,8 +51,8 @@ function signOut(problem) {
 }
 
 async function openSession() {
-  const [{ name, roles }, { site, node }] = await Promise.all([get('token'), get('status')]);
-  return { name, roles, site, node, atBank: site !== 'hub', refresh: draw };
+  const [{ name, roles }, { site, node, bank }] = await Promise.all([get('token'), get('status')]);
+  return { name, roles, site, node, atBank: bank, refresh: draw };
 }
 
 /** Fills in `loaded` as it goes, so that a page that fails still has its header. */

@@ -32,13 +32,13 @@ function whyStale(status) {
   }[status.stale_because];
 }
 
-export function stepOf({ site, stage }) {
+export function stepOf({ bank, stage }) {
   // The hub refines its own solution while solving; a bank refines afterwards.
-  if (stage === 'refine' && site !== 'hub') return REFINING;
+  if (stage === 'refine' && bank) return REFINING;
   const step = STEPS.findIndex(([, stages]) => stages.includes(stage));
   if (step >= 0) return step;
   // All other stages are of a site's own work.
-  return site === 'hub' ? SOLVING : SPARSIFYING;
+  return bank ? SPARSIFYING : SOLVING;
 }
 
 function progress(status) {
@@ -71,6 +71,11 @@ function banners(status, view) {
   const manifest = view?.manifest ?? null;
   const superseded = manifest !== null && status.latest > manifest.id;
   return [
+    !status.bank &&
+      status.hub !== status.site &&
+      banner('old', 'This hub stands by.', `Rounds are run at ${status.hub}.`),
+    status.taking_over &&
+      banner('old', 'This hub is taking over.', 'It runs rounds once every bank has heard of that.'),
     status.stale &&
       manifest !== null &&
       banner(

@@ -199,7 +199,7 @@ function traffic(view) {
         label: `from ${site}`,
         value: sent,
         text: bytes(sent),
-        colour: site === 'hub' ? 'var(--muted)' : bankColour(view, site),
+        colour: Object.hasOwn(view.manifest.cuts, site) ? bankColour(view, site) : 'var(--muted)',
       })),
     ),
   );

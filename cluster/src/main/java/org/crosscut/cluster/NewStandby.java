@@ -1,0 +1,111 @@
+package org.crosscut.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Folders;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Address;
+
+/**
+ * Gives a cluster that has one hub a standby. It is listed in cluster.json last, so a command that
+ * was cut short can be given again.
+ */
+public final class NewStandby {
+  private static final String SITE = NodeConfig.STANDBY;
+
+  private NewStandby() {}
+
+  /**
+   * On real hosts. Its keys are made here if the folder has every other site's authority. Otherwise
+   * its own operator makes them, and its certificate comes by {@link SiteKeys#trust}.
+   *
+   * @param topology from the cluster's list of hosts, with the standby's lines
+   * @return whether its keys are here
+   */
+  public static boolean onHosts(ClusterFolder folder, Topology topology) {
+    ClusterFile file = ClusterFile.read(folder.path());
+    if (file.link() != null) {
+      throw new Failure(
+          folder.path() + " is a local cluster, which gains a standby by 'up --standby'.");
+    }
+    if (!file.banks().equals(topology.banks())) {
+      throw new Failure(
+          "the list has the banks %s, but this cluster's are %s."
+              .formatted(topology.banks(), file.banks()));
+    }
+    boolean own =
+        file.sites().keySet().stream().allMatch(site -> Files.isDirectory(folder.authority(site)));
+    folder.locked(() -> add(folder, topology, own));
+    return own;
+  }
+
+  /** The lock must be held. */
+  static void add(ClusterFolder folder, Topology topology, boolean withKeys) {
+    ClusterFile file = ClusterFile.read(folder.path());
+    List<NodeConfig> configs = NewWorkers.configs(folder, file.nodes()).toList();
+    if (configs.isEmpty()) {
+      throw new Failure(
+          "the standby is added to the node.json files in "
+              + folder.path()
+              + ", and there are none. Copy them back.");
+    }
+    try {
+      if (!file.hubs().contains(SITE)) {
+        List<Address> addresses = Objects.requireNonNull(topology.gateways().get(SITE));
+        configs.forEach(
+            old -> Folders.writeJson(folder.config(old.name()), reaching(old, addresses)));
+        SiteTokens tokens = withKeys ? makeKeys(folder, topology) : null;
+        NodeConfig like =
+            configs.stream()
+                .filter(config -> config.hub().isPresent())
+                .findFirst()
+                .orElse(configs.getFirst());
+        file.withSite(SITE, folder.writeSite(SITE, topology, settingsOf(like), tokens))
+            .write(folder.path());
+      }
+      SiteKeys.trust(folder, List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** No node has run on keys that cluster.json does not list. */
+  private static SiteTokens makeKeys(ClusterFolder folder, Topology topology) throws IOException {
+    if (Files.exists(folder.authority(SITE))) Folders.delete(folder.authority(SITE));
+    return folder.makeSecrets(SITE, topology);
+  }
+
+  private static ClusterFolder.Settings settingsOf(NodeConfig like) {
+    Path data = Path.of(like.data());
+    String root = data.endsWith(like.name()) ? String.valueOf(data.getParent()) : null;
+    return new ClusterFolder.Settings(
+        like.bind(), root, like.link(), like.audit(), like.capture(), like.policy());
+  }
+
+  private static NodeConfig reaching(NodeConfig old, List<Address> standby) {
+    Map<String, List<Address>> gateways = new LinkedHashMap<>(old.gateways());
+    gateways.put(SITE, standby);
+    return new NodeConfig(
+        old.version(),
+        old.site(),
+        old.name(),
+        old.data(),
+        old.keys(),
+        old.bind(),
+        old.banks(),
+        old.members(),
+        gateways,
+        old.link(),
+        old.audit(),
+        old.capture(),
+        old.policy());
+  }
+}

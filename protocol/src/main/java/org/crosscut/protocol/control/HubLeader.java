@@ -1,0 +1,130 @@
+package org.crosscut.protocol.control;
+
+import java.time.InstantSource;
+import java.util.function.IntToLongFunction;
+
+/**
+ * A hub leader's logic. It is a {@link Coordinator} while its log says that it publishes, and
+ * otherwise an {@link Understudy}. Either way it follows the banks' epoch, and keeps their
+ * watermarks and their currency. The two hubs never talk: all that one knows of the other comes
+ * from the banks.
+ */
+public final class HubLeader implements Decider<HubState> {
+  private final Charter charter;
+  private final long tenure;
+  private final Effects<HubEvent, Coordinator.Result> effects;
+  private final Coordinator.Errands errands;
+  private final Witness.Book book;
+  private final InstantSource clock;
+  private final CurrencyUmpire umpire;
+  private final Adoption adoption;
+  private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private Office office;
+  private Decider<HubState> acting;
+  private long banksEpoch;
+
+  /** The clock gives the time of day, for the record only. */
+  public HubLeader(
+      Charter charter,
+      long tenure,
+      HubState state,
+      Effects<HubEvent, Coordinator.Result> effects,
+      Coordinator.Errands errands,
+      Witness.Book book,
+      InstantSource clock,
+      long nowMillis) {
+    this.charter = charter;
+    this.tenure = tenure;
+    this.effects = effects;
+    this.errands = errands;
+    this.book = book;
+    this.clock = clock;
+    this.umpire = new CurrencyUmpire(charter.banks().size(), nowMillis);
+    this.adoption = new Adoption(charter, effects, errands);
+    this.office = state.office();
+    this.acting = deciderFor(office, nowMillis);
+  }
+
+  private Decider<HubState> deciderFor(Office held, long nowMillis) {
+    return held.publishes()
+        ? new Coordinator(charter, tenure, effects, errands, adoption, clock, nowMillis)
+        : new Understudy(charter, effects, adoption, clock, nowMillis);
+  }
+
+  private Decider<HubState> in(HubState state, long nowMillis) {
+    Office now = state.office();
+    if (!now.equals(office) && (now.publishes() || office.publishes())) {
+      acting = deciderFor(now, nowMillis);
+    }
+    office = now;
+    return acting;
+  }
+
+  @Override
+  public void hear(int bank, Signal message, long nowMillis) {
+    switch (message) {
+      case Signal.Mark mark ->
+          book.answer(bank, mark).ifPresent(kept -> effects.signal(bank, kept));
+      case Signal.Claim claim ->
+          umpire.hear(bank, claim, book, nowMillis).ifPresent(code -> effects.signal(bank, code));
+      case Signal.Copy _, Signal.Piece _, Signal.Lacking _ ->
+          adoption.hear(bank, message, nowMillis);
+      case Signal.Answer answer -> {
+        banksEpoch = Math.max(banksEpoch, answer.fence().epoch());
+        if (answer.mark() != null) book.keep(bank, answer.mark());
+        if (answer.currency() != null) book.keepCurrency(answer.currency());
+        acting.hear(bank, answer, nowMillis);
+      }
+      case Report report -> {
+        banksEpoch = Math.max(banksEpoch, report.fence().epoch());
+        if (report.fence().epoch() == office.epoch()) acting.hear(bank, report, nowMillis);
+      }
+      default -> acting.hear(bank, message, nowMillis);
+    }
+  }
+
+  @Override
+  public void step(HubState state, long nowMillis) {
+    if (banksEpoch > state.epoch() && proposals.due(banksEpoch, nowMillis)) {
+      // An epoch of its own that its log lacks was lost with its data, and so was what it did then.
+      boolean own = HubSite.of(banksEpoch) == charter.hub();
+      boolean followed = errands.followed(state.attempt().round());
+      effects.propose(
+          own
+              ? HubEvent.NewEpoch.claim(charter.hub(), banksEpoch, clock.instant())
+              : new HubEvent.NewEpoch(banksEpoch, false, clock.instant(), followed));
+    }
+    in(state, nowMillis).step(state, nowMillis);
+  }
+
+  @Override
+  public Health health(HubState state, long nowMillis) {
+    Health health = in(state, nowMillis).health(state, nowMillis);
+    return banksEpoch > state.epoch() ? health.overtaken() : health;
+  }
+
+  @Override
+  public boolean admitsBanks(HubState state) {
+    return acting.admitsBanks(state);
+  }
+
+  @Override
+  public IntToLongFunction beatMillis() {
+    return acting.beatMillis();
+  }
+
+  @Override
+  public Silence silence(long nowMillis) {
+    return acting.silence(nowMillis);
+  }
+
+  @Override
+  public void inherit(Silence silence, long nowMillis) {
+    acting.inherit(silence, nowMillis);
+  }
+
+  @Override
+  public Reach reach(long nowMillis) {
+    return acting.reach(nowMillis);
+  }
+}

@@ -1,0 +1,166 @@
+package org.crosscut.protocol.control;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.crosscut.protocol.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bank leader's dealings with both hubs: which of them it obeys, and what it tells one that does
+ * not publish. It goes by the newest epoch that it has logged or that either hub has named.
+ */
+final class Hubs {
+  private final Charter charter;
+  private final Effects<?, ?> effects;
+  private final OutcomeFiles files;
+  private final Line hub;
+  private final Line standby;
+  private long epoch;
+
+  /** What passes between this bank and one hub, beside directives and reports. */
+  private final class Line {
+    final int site;
+    final Pacer answers = new Pacer(Timing.STANDBY_MILLIS);
+    final Pacer marks = new Pacer(0);
+    long heardMillis;
+    long calledMillis;
+    Signal.@Nullable Call call;
+    Signal.@Nullable Fetch fetch;
+    boolean wanted;
+
+    Line(int site, long nowMillis) {
+      this.site = site;
+      heardMillis = nowMillis;
+    }
+
+    /** By then it has marked its reads stale, however late the bank's last word reached it. */
+    boolean isLost(long nowMillis) {
+      return nowMillis - heardMillis > Timing.OUTAGE_MILLIS;
+    }
+
+    boolean calls(long nowMillis) {
+      return call != null && nowMillis - calledMillis <= Timing.UNREACHABLE_MILLIS;
+    }
+  }
+
+  Hubs(Charter charter, Effects<?, ?> effects, OutcomeFiles files, long nowMillis) {
+    this.charter = charter;
+    this.effects = effects;
+    this.files = files;
+    hub = new Line(charter.siteOf(HubSite.HUB), nowMillis);
+    standby = new Line(charter.siteOf(HubSite.STANDBY), nowMillis);
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  void learn(long named) {
+    epoch = Math.max(epoch, named);
+  }
+
+  /** The number of the hub that this bank obeys. */
+  int publisher() {
+    return line(HubSite.of(epoch)).site;
+  }
+
+  /** The number of the other. */
+  int other() {
+    return otherLine().site;
+  }
+
+  void tell(Signal message) {
+    effects.signal(publisher(), message);
+  }
+
+  /** As {@link Effects#millisSinceData}, for a site's number in a round. */
+  long millisSinceData(int site) {
+    return effects.millisSinceData(site == charter.banks().size() ? publisher() : site);
+  }
+
+  /** Takes any message from either hub. */
+  void hear(int site, Signal message, long nowMillis) {
+    Line line = site == hub.site ? hub : standby;
+    line.heardMillis = nowMillis;
+    switch (message) {
+      case Directive directive -> learn(directive.fence().epoch());
+      case Signal.Call call -> {
+        learn(call.epoch());
+        line.call = call;
+        line.calledMillis = nowMillis;
+      }
+      case Signal.Wanted _ -> line.wanted = true;
+      case Signal.Fetch fetch -> line.fetch = fetch;
+      default -> {}
+    }
+  }
+
+  /** What the publishing hub should know of the other, if there is one. */
+  Report.@Nullable Standby sighting(long nowMillis) {
+    Line line = otherLine();
+    return charter.standby()
+        ? new Report.Standby(line.isLost(nowMillis), line.call == null ? 0 : line.call.latest())
+        : null;
+  }
+
+  /** Gives either hub what it has asked for of the newest clustering, and nothing else. */
+  void supply(BankState state) {
+    for (Line line : List.of(hub, standby)) {
+      Clustering latest = state.latest().orElse(null);
+      String outcome = latest == null ? null : latest.files().outcome();
+      if (latest != null && outcome != null && line.wanted) {
+        String own = charter.banks().get(charter.site());
+        Manifest rounded = latest.manifest().withCut(own, latest.manifest().cutOf(own).rounded());
+        effects.signal(
+            line.site,
+            new Signal.Copy(new Directive.Commit(rounded, outcome, state.publishedBy(), false)));
+      }
+      if (line.fetch != null && line.fetch.outcome().equals(outcome)) {
+        files.supply(line.site, line.fetch, false);
+      }
+      line.wanted = false;
+      line.fetch = null;
+    }
+  }
+
+  /** Tells each hub that does not publish how the bank stands: at once if that is news. */
+  void answer(
+      BankState state,
+      Supplier<Health> health,
+      @Nullable String currency,
+      @Nullable Witness witness,
+      long nowMillis) {
+    Line other = otherLine();
+    boolean aside = other.isLost(nowMillis) || (other.call != null && other.call.epoch() == epoch);
+    boolean sealed = witness != null && witness.hasSealed();
+    for (Line line : List.of(hub, standby)) {
+      if (!line.calls(nowMillis) && !(line.equals(other) && charter.standby())) continue;
+      Health now = health.get();
+      Signal.Answer answer =
+          new Signal.Answer(
+              state.fence(),
+              state.attempt().round(),
+              Held.by(state),
+              now.stale(),
+              now.refused(),
+              now.unreachable(),
+              aside,
+              currency,
+              null);
+      if (line.answers.due(List.of(answer, sealed), nowMillis)) {
+        long restMillis = state.open() ? Witness.IN_A_ROUND_MILLIS : 0;
+        boolean marked = sealed && line.marks.due("mark", restMillis, nowMillis);
+        effects.signal(
+            line.site, marked && witness != null ? answer.with(witness.seal(state)) : answer);
+      }
+    }
+  }
+
+  private Line otherLine() {
+    return line(HubSite.of(epoch).other());
+  }
+
+  private Line line(HubSite site) {
+    return site == HubSite.HUB ? hub : standby;
+  }
+}

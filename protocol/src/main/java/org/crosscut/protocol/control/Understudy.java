@@ -1,0 +1,185 @@
+package org.crosscut.protocol.control;
+
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The leader's side of a hub that does not publish. Standing by, it keeps up with the banks, and
+ * claims an epoch if one of them lacks the other hub for long. Taking over, it waits until all
+ * banks have logged that epoch: from then on nothing changes at them but by its own word.
+ */
+final class Understudy implements Decider<HubState> {
+  private final Charter charter;
+  private final Effects<HubEvent, ?> effects;
+  private final Adoption adoption;
+  private final InstantSource clock;
+  private final int banks;
+  private final Hearing hearing;
+  private final SortedMap<Integer, Signal.Answer> answers = new TreeMap<>();
+  private final List<Spell> lackingTheHub;
+  private final Spell allHeard = new Spell();
+  private final Spell allFenced = new Spell();
+  private final Pacer calls = new Pacer(Timing.STANDBY_MILLIS);
+  private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private long sharedLatest;
+
+  Understudy(
+      Charter charter,
+      Effects<HubEvent, ?> effects,
+      Adoption adoption,
+      InstantSource clock,
+      long nowMillis) {
+    this.charter = charter;
+    this.effects = effects;
+    this.adoption = adoption;
+    this.clock = clock;
+    this.banks = charter.banks().size();
+    this.hearing = new Hearing(banks, nowMillis);
+    this.lackingTheHub = Stream.generate(Spell::new).limit(banks).toList();
+  }
+
+  @Override
+  public void hear(int bank, Signal message, long nowMillis) {
+    if (message instanceof Signal.Answer answer) {
+      hearing.heard(bank, 0, nowMillis);
+      answers.put(bank, answer);
+    }
+  }
+
+  @Override
+  public void step(HubState state, long nowMillis) {
+    effects.stop();
+    SortedMap<Integer, Signal.Answer> heard = heard(nowMillis);
+    SortedMap<Integer, Held> held = new TreeMap<>();
+    heard.forEach((bank, answer) -> held.put(bank, answer.held()));
+    Optional<HubEvent> change =
+        state.office().duty() == Office.Duty.STANDING_BY
+            ? takeover(state, heard, nowMillis)
+            : settlement(state, nowMillis);
+    Optional<HubEvent> adopted = adoption.step(state, held, nowMillis);
+    Optional<HubEvent> event = change.or(() -> adopted);
+    if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
+      effects.propose(event.get());
+    }
+    // The other hub ends its round on this word, and all of this hub's voters must know by then.
+    if (effects.sharedVersion() >= state.version()) sharedLatest = state.latestAttempt().round();
+    Signal.Call call = new Signal.Call(state.epoch(), sharedLatest);
+    if (calls.due(call, nowMillis)) {
+      IntStream.range(0, banks).forEach(bank -> effects.signal(bank, call));
+    }
+  }
+
+  /**
+   * Only a hub that hears all banks can do better than the other. It times each bank itself, since
+   * one that was cut off from both has lacked the other hub for long through no fault of that.
+   */
+  private Optional<HubEvent> takeover(
+      HubState state, Map<Integer, Signal.Answer> heard, long nowMillis) {
+    int publisher = charter.siteOf(HubSite.of(state.epoch()));
+    boolean due = false;
+    for (int bank = 0; bank < banks; bank++) {
+      Signal.Answer answer = heard.get(bank);
+      boolean lacks = answer != null && answer.unreachable().contains(publisher);
+      due |= lackingTheHub.get(bank).lasted(lacks, charter.takeoverMillis(), nowMillis);
+    }
+    // A bank that has just come back may be about to reach the other hub too.
+    boolean hearsAll = allHeard.lasted(heard.size() == banks, Timing.MARKED_MILLIS, nowMillis);
+    return due && hearsAll
+        ? Optional.of(HubEvent.NewEpoch.claim(charter.hub(), state.epoch(), clock.instant()))
+        : Optional.empty();
+  }
+
+  private Optional<HubEvent> settlement(HubState state, long nowMillis) {
+    lackingTheHub.forEach(spell -> spell.lasted(false, 0, nowMillis));
+    Collection<Signal.Answer> all = answers.values();
+    boolean fenced = unfenced(state).isEmpty();
+    // Until the other hub has marked its reads stale, no newer clustering may be published.
+    boolean aside =
+        allFenced.lasted(fenced, Timing.MARKED_MILLIS, nowMillis)
+            || all.stream().anyMatch(Signal.Answer::otherAside);
+    if (!fenced || !aside || isBehind(state)) return Optional.empty();
+    long joined = all.stream().mapToLong(Signal.Answer::joined).max().orElseThrow();
+    long taken = all.stream().mapToLong(answer -> answer.fence().taken()).max().orElseThrow();
+    return Optional.of(new HubEvent.TookOver(state.epoch(), joined, taken + 1));
+  }
+
+  private List<Integer> unfenced(HubState state) {
+    return IntStream.range(0, banks)
+        .filter(bank -> !answers.containsKey(bank) || epochAt(bank) != state.epoch())
+        .boxed()
+        .toList();
+  }
+
+  private long epochAt(int bank) {
+    return Objects.requireNonNull(answers.get(bank)).fence().epoch();
+  }
+
+  private boolean isBehind(HubState state) {
+    long own = state.latestAttempt().round();
+    return answers.values().stream().anyMatch(answer -> answer.held().round() > own);
+  }
+
+  private SortedMap<Integer, Signal.Answer> heard(long nowMillis) {
+    SortedMap<Integer, Signal.Answer> heard = new TreeMap<>(answers);
+    heard.keySet().removeIf(bank -> hearing.unreachable(bank, nowMillis));
+    return heard;
+  }
+
+  @Override
+  public Health health(HubState state, long nowMillis) {
+    SortedMap<Integer, Signal.Answer> heard = heard(nowMillis);
+    TreeSet<Integer> unreachable = new TreeSet<>();
+    heard.values().forEach(answer -> unreachable.addAll(answer.unreachable()));
+    // A promotion must not stop rounds that the other hub could run.
+    boolean promotable = heard.size() == banks || !unreachable.isEmpty();
+    IntStream.range(0, banks).filter(bank -> !heard.containsKey(bank)).forEach(unreachable::add);
+    unreachable.remove(charter.site());
+    boolean stale =
+        !unreachable.isEmpty()
+            || state.office().duty() == Office.Duty.TAKING_OVER
+            || isBehind(state)
+            || heard.values().stream().anyMatch(Signal.Answer::stale);
+    boolean refused = heard.values().stream().anyMatch(Signal.Answer::refused);
+    return new Health(stale, refused, List.copyOf(unreachable), "", false, 0, promotable);
+  }
+
+  @Override
+  public Reach reach(long nowMillis) {
+    List<Integer> silent =
+        IntStream.range(0, banks)
+            .filter(bank -> hearing.isSilent(bank, effects::millisSinceData, nowMillis))
+            .boxed()
+            .toList();
+    Collection<Signal.Answer> witnesses = heard(nowMillis).values();
+    Predicate<Integer> heardByAll =
+        bank -> witnesses.stream().noneMatch(answer -> answer.unreachable().contains(bank));
+    return new Reach(
+        witnesses.isEmpty() ? List.of() : silent.stream().filter(heardByAll).toList(),
+        silent.size() == banks);
+  }
+
+  @Override
+  public IntToLongFunction beatMillis() {
+    return _ -> Timing.STANDBY_MILLIS;
+  }
+
+  /** No round waits for anyone here. */
+  @Override
+  public Silence silence(long nowMillis) {
+    return Silence.NONE;
+  }
+
+  @Override
+  public void inherit(Silence silence, long nowMillis) {}
+}
