@@ -70,14 +70,15 @@ class StandbyTest {
       post(cluster, "while the hub is lost");
       assertContains(succeed("promote", dir), "standby publishes");
       assertContains(succeed("promote", dir), "standby publishes");
+      refuse("not healthy", "status", dir, "--check");
+      // The banks take 30 s to believe a site whose log is new, and this round does not wait for
+      // that.
+      cluster.launch("hub-1");
       Manifest after = round(cluster, 4);
       assertEquals(before.cutOf("bank0").transfers() + 1, after.cutOf("bank0").transfers());
       assertEquals(before.cutOf("bank1").transfers(), after.cutOf("bank1").transfers());
       assertEquals(rings, ringIds(dir, "after"));
       assertFalse(cluster.client().manifest("bank0", 4).stale());
-      refuse("not healthy", "status", dir, "--check");
-
-      succeed("start", dir, "hub-1");
       assertContains(
           awaitSuccess("status", dir, "--check"), "standby publishes, and hub stands by");
       assertContains(askForRound(cluster, "hub").detail(), "this hub stands by");

@@ -52,6 +52,7 @@ class OpenApiTest {
             switch (call.route()) {
               case "POST /v1/rounds" -> 400;
               case "POST /v1/rounds/{id}/cancel", "POST /v1/accept-loss" -> 409;
+              case "POST /v1/promote" -> 202;
               default -> 200;
             };
         cluster.at(site).expect(call.servedAt(site) ? usual : 404, call.example());
