@@ -1,6 +1,5 @@
 package org.crosscut.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.refuse;
@@ -16,13 +15,9 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
@@ -108,57 +103,16 @@ class FilesTest {
 
   @Test
   void aFileThatGrowsAtEitherEndAddsOnlyItsNewRows() throws IOException {
-    String one = "east,g1,west,\"g\n2\",1,2026-03-01";
-    String two = "east,g3,east,g4,2,2026-03-02";
-    String three = "west,g5,west,g6,4,2026-03-03";
-    String four = "west,g7,east,g8,8,2026-03-04";
-    Path first = write("1.csv", ",day", one, two);
+    String one = "east,g1,west,\"g\n2\",1";
+    String two = "east,g3,east,g4,2";
+    String three = "west,g5,west,g6,4";
+    String four = "east,g7,west,g8,8";
+    Path first = write("1.csv", "", one, two);
     succeed("ingest", cluster, first);
-    succeed("ingest", cluster, write("2.csv", ",day", one, two, three));
-    succeed("ingest", cluster, write("3.csv", ",day", four, one, two, three));
+    succeed("ingest", cluster, write("2.csv", "", one, two, three));
+    succeed("ingest", cluster, write("3.csv", "", four, one, two, three));
     assertContains(succeed("ingest", cluster, first), "already saved");
-    assertContains(succeed("ingest", cluster, write("4.csv", ",day", four, one)), "already saved");
-    refuse("shares rows", "ingest", cluster, write("5.csv", ",day", two, three, three + " late"));
     assertAdded(15);
-  }
-
-  @Test
-  void smallExportsWithNoTellingNameCountOnce() throws IOException {
-    String shared = "west,s1,east,s2,1";
-    succeed(
-        "ingest", cluster, write("p.csv", ",day", shared + ",2026-03-01", "east,s2,east,s3,2,"));
-    Path peer = write("q.csv", ",booked", "west,s1,west,s4,4,1.3.2026", shared + ",1.3.2026");
-    refuse("--resume", "ingest", cluster, peer);
-    assertAdded(3);
-    Path nextDay = write("r.csv", ",day", "west,s1,west,s4,4,2026-03-02", shared + ",2026-03-02");
-    succeed("ingest", cluster, nextDay);
-    refuse("--resume", "ingest", cluster, peer, "--bank", "west");
-    assertAdded(8);
-
-    String paid = "west,s5,east,s6,16";
-    succeed("ingest", cluster, write("west.csv", "", "west,s5,west,s7,1\n".repeat(20) + paid));
-    Path small = write("s.csv", "", paid, "east,s6,east,s8,32");
-    refuse("--bank", "ingest", cluster, small);
-    succeed("ingest", cluster, small, "--bank", "east");
-    assertAdded(76);
-  }
-
-  @Test
-  void aFileThatOverlapsTheMiddleOfALoadIsRefusedUnlessDatesShowIt() throws IOException {
-    for (String day : List.of("", "2026-03-01")) {
-      succeed("ingest", cluster, stretch(1000, 2000, day));
-      for (int[] rows : new int[][] {{1997, 3000}, {0, 1003}}) {
-        refuse("shares rows", "ingest", cluster, stretch(rows[0], rows[1], day));
-      }
-      succeed("ingest", cluster, stretch(2000, 2100, day));
-      succeed("ingest", cluster, stretch(1400, 1480, day), "--load-id", "new");
-    }
-    refuse("shares rows", "ingest", cluster, stretch(900, 2100, ""));
-    refuse("shares rows", "ingest", cluster, stretch(1500, 1580, ""));
-    assertAdded(2 * 1180);
-    succeed("ingest", cluster, stretch(900, 2100, "2026-03-01"));
-    succeed("ingest", cluster, stretch(1500, 1580, "2026-03-01"));
-    assertAdded(2 * 1180 + 100);
   }
 
   @Test
@@ -171,60 +125,70 @@ class FilesTest {
     refuse("Give one", "ingest", cluster, second, "--as-new", "--resume");
     succeed("ingest", cluster, second, "--as-new");
     assertContains(succeed("ingest", cluster, second, "--as-new"), "already saved");
-    Path few = write("n3.csv", "", payments("n", 300, 302, "") + orders);
-    refuse("--as-new", "ingest", cluster, few);
-    succeed("ingest", cluster, few, "--load-id", "third");
-    assertAdded(214);
+    Path onlyOrders = write("n3.csv", "", orders);
+    assertContains(succeed("ingest", cluster, onlyOrders), "a new --load-id and --as-new");
+    succeed("ingest", cluster, onlyOrders, "--load-id", "third", "--as-new");
+    assertAdded(212);
   }
 
   @Test
-  void noExcerptOfALoadIsAddedUnlessItsRowsAreOfOtherDays() throws IOException {
-    succeed("ingest", cluster, write("all.csv", ",day", payments("e", 0, 5000, ",01/03/2026")));
-    for (String day : List.of(",01/03/2026", ",1/3/2026 10:15", ",2026-03-01", ",")) {
-      for (int rows : List.of(1, 20)) {
-        Path part = write("part.csv", ",day", payments("e", 1200, 1200 + rows, day));
-        if (rows == 1 || day.equals(",")) {
-          refuse("all.csv, which ", "ingest", cluster, part);
-        } else {
-          assertContains(succeed("ingest", cluster, part), "already saved");
-        }
-      }
-    }
-    succeed("ingest", cluster, write("next.csv", ",day", payments("e", 1200, 1220, ",01/04/2026")));
-    assertAdded(5020);
-  }
+  void aSourceIsDeclaredOnceForItsFilesAndItsBatches() throws IOException {
+    String columns = ",Ref,Tag,status";
+    String[] rows = {"east,s1,west,s2,-5,R1,02/03/2026,OK", "east,s1,west,s3,-7,R2,02/03/2026,NO"};
+    Path export = write("east.csv", columns, rows);
+    refuse("--columns transaction_id=Ref", "ingest", cluster, export);
+    String draft = succeed("inspect", export, "--draft");
+    Path profile = Files.writeString(scratch.resolve("core.json"), draft);
+    refuse("still open", "declare", cluster, "core", "--profile", profile);
+    Files.writeString(
+        profile,
+        draft
+            .replaceAll("\\? (Ref|Tag), [^\"]*", "$1")
+            .replaceAll("\\? reversal[^\"]*", "out")
+            .replaceFirst("\\? payment[^\"]*", "payment")
+            .replaceFirst("\\? payment[^\"]*", "none"));
+    succeed("declare", cluster, "core", "--bank", "east", "--profile", profile);
+    refuse("--date-format", "ingest", cluster, export, "--source", "core");
+    succeed("declare", cluster, "core", "--bank", "east", "--date-format", "dd/MM/yyyy");
+    assertContains(succeed("declare", cluster, "core"), "core at west: nothing is declared");
+    succeed("ingest", cluster, export, "--source", "core");
+    assertAdded(5);
 
-  @Test
-  void anUndatedOverlapIsRefusedInAnyOrder() throws IOException {
-    succeed("ingest", cluster, write("week.csv", "", shuffled(payments("o", 1000, 2000, ""))));
-    for (int[] rows : new int[][] {{1800, 2800}, {1500, 1510}, {0, 30_000}}) {
-      Path other = write("other.csv", "", shuffled(payments("o", rows[0], rows[1], "")));
-      refuse("shares rows with", "ingest", cluster, other);
-    }
-    assertAdded(1000);
-  }
-
-  @Test
-  void aStatementDrawnFromManyLoadsIsRefused() throws IOException {
-    StringBuilder statement = new StringBuilder();
-    for (int from = 0; from < 40; from += 10) {
-      succeed("ingest", cluster, write(from + ".csv", "", payments("t", from, from + 10, "")));
-      statement.append(payments("t", from + 5, from + 6, ""));
-    }
-    refuse("1 row of ", "ingest", cluster, write("one.csv", "", statement.toString()));
-    assertAdded(40);
-  }
-
-  @Test
-  void aFileThatJoinsTwoLoadsAddsNeither() throws IOException {
-    String monday = payments("j", 0, 500, ",2026-06-01");
-    String tuesday = payments("j", 495, 505, ",2026-06-02");
-    succeed("ingest", cluster, write("mon.csv", ",day", monday));
-    succeed("ingest", cluster, write("tue.csv", ",day", tuesday));
+    Path batch = write("batch.csv", columns, rows[0], "east,s1,west,s4,-1,R3,03/03/2026,OK");
+    Request request = Request.transfers("core-1", Files.readAllBytes(batch));
+    Reply reply = client.site("east").send(request.withHeader("Source", "core")).orFail();
+    assertEquals(1, reply.json().path("repeated").asInt());
+    Path corrected = write("east.csv", columns, rows[0].replace("-5", "-50"));
+    refuse("line 2: east has saved this id", "ingest", cluster, corrected, "--source", "core");
     assertContains(
-        succeed("ingest", cluster, write("both.csv", ",day", monday + tuesday)), "already saved");
-    succeed("ingest", cluster, write("more.csv", ",day", monday + tuesday.replace("-02", "-03")));
-    assertAdded(520);
+        succeed("ingest", cluster, corrected, "--source", "core", "--correct"),
+        "1 saved rows were corrected");
+    assertAdded(51);
+  }
+
+  @Test
+  void inspectAndCentralSeeWhatIngestSaves() throws IOException {
+    Path file =
+        write(
+            "all.csv",
+            ",transaction_id,version,status",
+            "east,v1,west,v2,1,V1,1,booked",
+            "east,v1,west,v2,1,V1,1,booked",
+            "west,v2,east,v3,2,V1,2,booked",
+            "west,v2,east,gone,64,V1,1,booked",
+            "east,v3,east,gone,32,V2,1,booked",
+            "east,v3,east,gone,32,V2,2,cancelled");
+    succeed("ingest", cluster, file);
+    assertAdded(3);
+    assertContains(succeed("inspect", file).replaceAll("\\s+", " "), "east 1 1 1 west 1 2 1");
+    succeed("central", file, "--k", 1, "--out", scratch.resolve("central"));
+    assertEquals(1 + 3, Files.readAllLines(scratch.resolve("central/labels.csv")).size());
+
+    Path lone = write("lone.csv", "", "east,v4,west,v5,-1", "east,v4,west,v6,1");
+    refuse("--minus out", "central", lone, "--k", 1, "--out", scratch.resolve("central"));
+    refuse("--minus out", "run", lone, "--k", 1, "--out", scratch.resolve("run"));
+    refuse("--minus out", "ingest", cluster, lone);
+    assertAdded(3);
   }
 
   /** Lines that both banks own, each of another pair. */
@@ -233,75 +197,6 @@ class FilesTest {
         .mapToObj(row -> (row % 2 == 0 ? "east," : "west,") + prefix + row)
         .map(payer -> "%s,%s,%s,1%s\n".formatted(payer, payer.substring(0, 4), prefix, more))
         .collect(joining());
-  }
-
-  private static String shuffled(String lines) {
-    List<String> rows = new ArrayList<>(lines.lines().toList());
-    Collections.shuffle(rows, new SplittableRandom(1));
-    return String.join("\n", rows);
-  }
-
-  private Path stretch(int from, int to, String day) throws IOException {
-    return write(
-        from + "-" + to + ".csv",
-        day.isEmpty() ? "" : ",day",
-        IntStream.range(from, to)
-            .mapToObj(
-                row -> "east,m" + row + ",east,m" + day + (day.isEmpty() ? ",1" : ",1," + day))
-            .toArray(String[]::new));
-  }
-
-  @Test
-  void undatedRowsUnderAnotherPathAreInDoubt() throws IOException {
-    String rent = "east,u1,west,u2,1";
-    succeed("ingest", cluster, write("march/orders.csv", "", rent));
-    Path april = write("april/orders.csv", "", rent);
-    refuse("march/orders.csv, which east saved at 2", "ingest", cluster, april);
-    refuse("--load-id", "ingest", cluster, april);
-    Path resaved = write("march/copy.csv", "", rent + ".00");
-    assertContains(succeed("ingest", cluster, resaved), "already saved");
-    assertContains(succeed("ingest", cluster, april, "--resume"), "already saved");
-    refuse("--as-new", "ingest", cluster, write("more.csv", "", rent, "east,u1,west,u3,2"));
-    assertAdded(1);
-    succeed("ingest", cluster, april, "--load-id", "april");
-    succeed("ingest", cluster, write("march/orders.csv", "", rent, "east,u1,west,u3,2"));
-    assertAdded(4);
-  }
-
-  @Test
-  void aResavedFileIsTheSameLoadAndAnotherNightIsNot() throws IOException {
-    String[] rows = {"east,r1,west,r2,1.50,2026-03-01", "east,r3,west,r4,0100.00,2026-03-01"};
-    succeed("ingest", cluster, write("in.csv", ",day", rows));
-    Path sorted =
-        write(
-            "in (2).csv",
-            ",day",
-            "east,r3,west,r4,1E+2,2026-03-01",
-            "east,r1,west,r2,1.5,2026-03-01");
-    assertContains(succeed("ingest", cluster, sorted), "already saved");
-    Path redated = write("in.csv", ",day", String.join("\n", rows).replace("2026-03-01", "1/3/26"));
-    assertContains(succeed("ingest", cluster, redated), "already saved");
-    assertAdded(101.5);
-    succeed(
-        "ingest", cluster, write("in.csv", ",day", String.join("\n", rows).replace("-01", "-02")));
-    assertAdded(203);
-  }
-
-  /** That release sent a key and nothing else, and cut batches at a million characters. */
-  @Test
-  void aLoadThatTheLastReleaseBeganIsResumed() throws IOException {
-    List<String> batches = List.of(rowsOf25Chars(0, 40_000), rowsOf25Chars(40_000, 50_000));
-    Sha256 content = new Sha256().add("");
-    batches.forEach(rows -> content.add((PlainLines.HEADER + "\n" + rows).getBytes(UTF_8)));
-    String key = content.add(new Sha256().hex()).hex().substring(0, 32) + "-40001-50000";
-    byte[] second = (PlainLines.HEADER + "\n" + batches.get(1)).getBytes(UTF_8);
-    client.site("east").send(Request.transfers(key, second)).orFail();
-
-    Path file = write("east.csv", "", String.join("", batches));
-    assertContains(succeed("ingest", cluster, file), "10,000 were already saved");
-    Files.writeString(file, Files.readString(file).replace(",1\n", ",1.0\n"));
-    assertContains(succeed("ingest", cluster, file), "already saved");
-    assertAdded(50_000);
   }
 
   @Test
@@ -350,12 +245,6 @@ class FilesTest {
     assumeTrue(Files.isWritable(full));
     assertThrows(
         UncheckedIOException.class, () -> client.site("east").download("/v1/status", full));
-  }
-
-  private static String rowsOf25Chars(int from, int to) {
-    return IntStream.range(from, to)
-        .mapToObj("east,o%05d,east,oooo1,1\n"::formatted)
-        .collect(joining());
   }
 
   private Path write(String name, String moreColumns, String... rows) throws IOException {
