@@ -96,7 +96,12 @@ public final class Ingest implements AutoCloseable {
         CheckedFile.check(
             input,
             banks,
-            more -> reporter.progress("Checked %,d rows".formatted(checked.addAndGet(more))));
+            more -> {
+              long rows = checked.addAndGet(more);
+              if (more > 0) {
+                reporter.progress("Checked %,d rows".formatted(rows));
+              }
+            });
     open.add(file);
     file.summary().noteSkipped(input.path(), reporter);
     return file;

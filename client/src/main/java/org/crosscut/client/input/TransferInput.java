@@ -57,6 +57,10 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       return found;
     }
     requireExists(input);
+    String named = bankOf(input, options);
+    if (named != null && options.bank() == null && namesNoBank(input, options, named)) {
+      return open(input, options, List.of(named));
+    }
     SortedSet<String> banks = new TreeSet<>();
     if (options.bank() != null) {
       banks.add(options.bank());
@@ -70,6 +74,19 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
             _ -> {});
     refuseLookalikes(input, banks);
     return open(input, options, List.copyOf(banks));
+  }
+
+  /** Such a file can only be one bank's, as it would be in a folder. */
+  private static boolean namesNoBank(Path file, InputOptions options, String named) {
+    try {
+      Layout layout = new InputFile(file, options, named, List.of(named)).layout();
+      return !layout.has(Column.FROM_BANK)
+          && !layout.has(Column.TO_BANK)
+          && options.profile().ibanBanks().isEmpty();
+    } catch (Failure _) {
+      // Reading it will say what is wrong.
+      return false;
+    }
   }
 
   /** Files become banks by their names, so one bank's parts would split each of its accounts. */

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.Options;
@@ -108,6 +109,7 @@ class DeclaredMeaningTest extends Loading {
     assertTrue(String.valueOf(refusal.getMessage()).contains("--columns from_bank=,to_bank="));
     var told = Options.declaring("'columns': {'from_bank': '', 'to_bank': ''}");
     assertEquals(2, TransferInput.open(parts, told).banks().size());
+    assertEquals(List.of("one"), TransferInput.open(parts.resolve("one.csv"), InputOptions.DEFAULT).banks());
   }
 
   @Test
