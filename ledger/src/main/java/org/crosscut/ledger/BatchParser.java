@@ -305,8 +305,11 @@ final class BatchParser {
 
   private void readAmount() {
     int field = layout.field(Column.AMOUNT);
-    if (!Amounts.readPlain(row.bytes(), row.start(field), row.end(field), transfer.amount)) {
-      String problem = Amounts.read(row.text(field), transfer.amount);
+    boolean comma = profile.decimal() == Profile.DecimalMark.COMMA;
+    if (comma
+        || !Amounts.readPlain(row.bytes(), row.start(field), row.end(field), transfer.amount)) {
+      String text = comma ? WrittenAmount.withDecimalComma(row.text(field)) : row.text(field);
+      String problem = Amounts.read(text, transfer.amount);
       if (problem != null) {
         throw row.bad("amount " + row.quote(field) + " " + problem);
       }

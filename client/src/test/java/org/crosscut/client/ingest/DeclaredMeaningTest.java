@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.Options;
@@ -84,6 +85,18 @@ class DeclaredMeaningTest extends Loading {
   }
 
   @Test
+  void aBatchIsReadByTheSameDeclarations() {
+    String profile =
+        """
+        {"columns": {"from_account": "Konto", "amount": "Betrag", "from_bank": "", "to_bank": ""},
+         "iban_banks": {"DE37040044": "b"}, "decimal": "comma", "minus": "debit"}
+        """;
+    String rows = "1,%s,-1.234\n1,%1$s,\"-0,50\"\n1,%1$s,7\n".formatted(THEIRS);
+    assertEquals(1, banks.post(0, "key", "Konto,to_account,Betrag\n" + rows, Map.of("Profile", profile)).mirrored());
+    assertSaved(2, "1234.5");
+  }
+
+  @Test
   void aBicStandsForItsBranchesToo() {
     load(file("", "AAAANL2A,1,BBBBDEFF500,2,1"), "--bank-names AAAANL2A=a,BBBBDEFF=b");
     assertSaved(1);
@@ -109,7 +122,8 @@ class DeclaredMeaningTest extends Loading {
     assertTrue(String.valueOf(refusal.getMessage()).contains("--columns from_bank=,to_bank="));
     var told = Options.declaring("'columns': {'from_bank': '', 'to_bank': ''}");
     assertEquals(2, TransferInput.open(parts, told).banks().size());
-    assertEquals(List.of("one"), TransferInput.open(parts.resolve("one.csv"), InputOptions.DEFAULT).banks());
+    assertEquals(
+        List.of("one"), TransferInput.open(parts.resolve("one.csv"), InputOptions.DEFAULT).banks());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -16,6 +17,7 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Accounts;
+import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
@@ -84,6 +86,18 @@ final class LocalBanks implements AutoCloseable {
     }
     one.ledger.release(round);
     return sums;
+  }
+
+  /** Lets a week pass at a bank that has no room for names. */
+  void forgetNames(int bank) {
+    One one = banks.get(bank);
+    one.intake.limitNames(0);
+    long week = Duration.ofDays(7).toMillis();
+    Stamp later = new Stamp(System.currentTimeMillis() + week, one.position, week);
+    one.ledger.cut(1, ++one.position, later, 0, new Clocks(later.dateMillis(), 0));
+    one.ledger.published(1);
+    one.ledger.release(1);
+    one.intake.limitNames(0);
   }
 
   List<PeerTotals> totals(int bank) {

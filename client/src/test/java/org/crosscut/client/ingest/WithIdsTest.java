@@ -1,6 +1,7 @@
 package org.crosscut.client.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -100,6 +101,15 @@ class WithIdsTest extends Loading {
     assertSaved(30);
   }
 
+  @ParameterizedTest
+  @CsvSource({"--resume, 2", "--as-new, 3"})
+  void rowsOfADayWhoseNamesAreForgottenNeedAWord(String advice, int transfers) {
+    load(file(WITH_IDS, "a,1,a,2,1,2020-03-01,T1"));
+    banks.forgetNames(0);
+    follow(file(WITH_IDS, "a,1,a,2,1,2020-03-02,T3", "a,1,a,2,1,2020-03-01,T2"), advice);
+    assertSaved(transfers, "" + transfers);
+  }
+
   @Test
   void aPendingRowCountsOnceItIsBookedAndAFailedOneNever() {
     String columns = WITH_IDS + ",status";
@@ -197,6 +207,6 @@ class WithIdsTest extends Loading {
       assertEquals(0, before.add(sum).add(sum).compareTo(banks.amount()), rows.toString());
       taken++;
     }
-    assertEquals(true, taken > 200, "taken " + taken);
+    assertTrue(taken > 200, "taken " + taken);
   }
 }

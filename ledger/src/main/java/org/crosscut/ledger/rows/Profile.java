@@ -38,7 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param changeover the first booking day that it is responsible for; earlier rows are left out
  * @param skip the kinds of row to leave out and count, instead of refusing them
  * @param literalIds whether ids that look like placeholders, or damaged, are taken as they are
- * @param decimal the mark before the fraction, in its files
+ * @param decimal the mark before the fraction
  * @param encoding of its text files that have no byte-order mark
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)

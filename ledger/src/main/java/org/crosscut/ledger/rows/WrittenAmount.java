@@ -78,6 +78,14 @@ public record WrittenAmount(@Nullable String withPoint, @Nullable String withCom
         : new WrittenAmount(point, comma, unit);
   }
 
+  /** The plain form of a bare number whose decimal mark is a comma, or "" if it is none. */
+  public static String withDecimalComma(String text) {
+    WrittenAmount written = of(text);
+    return written == null || written.withComma == null || !written.unit.isEmpty()
+        ? ""
+        : written.withComma;
+  }
+
   private static boolean isUnit(@Nullable String word) {
     return word == null || SURELY_A_UNIT.matcher(word).matches() || Currencies.isUnit(word);
   }
