@@ -1,7 +1,6 @@
 package org.crosscut.client.ingest;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -18,12 +17,10 @@ import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.ingest.Spool.Kind;
 import org.crosscut.client.input.InputFile;
-import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.rows.Profile;
-import org.jspecify.annotations.Nullable;
 
 /** An INPUT whose every row has been checked, and which can now be sent. */
 public final class Ingest implements AutoCloseable {
@@ -223,24 +220,13 @@ public final class Ingest implements AutoCloseable {
               "Saved %,d of %,d rows (%d%%)".formatted(sofar, rows, 100 * sofar / rows));
         };
     try {
-      Tasks.map(shares, share -> share.save(again(share, shares), done, onSaved));
+      Tasks.map(shares, share -> share.save(shares, done, onSaved));
     } catch (Failure failure) {
       throw new Failure(
           "%s%nAt least %,d of %,d rows are saved. The same command resumes, and doubles nothing."
               .formatted(failure.getMessage(), saved.get(), rows),
           failure);
     }
-  }
-
-  /** A mirror follows the row that it mirrors, if that is in the input too. */
-  private Spool.@Nullable Again again(Share share, List<Share> shares) {
-    if (shares.stream().noneMatch(Share::addsAnyAgain)) {
-      return null;
-    }
-    Share[] byPayer = new Share[banks.size()];
-    Arrays.fill(byPayer, share);
-    shares.forEach(each -> byPayer[each.content.bank()] = each);
-    return (payer, day) -> (payer == Transfer.OUTSIDER ? share : byPayer[payer]).addsAgain(day);
   }
 
   private Totals totals(List<Share> shares, Tally done) {

@@ -2,6 +2,8 @@ package org.crosscut.client.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.URLEncoder;
 import java.time.LocalDate;
 import java.util.Collections;
@@ -15,6 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
@@ -52,6 +55,7 @@ final class Share {
   private final Spool spool;
   private final Ingest.Order order;
   private final boolean isNewLoad;
+  private final String id;
   private final LoadNote note;
   private final Map<String, String> headers;
   private final @Nullable Receipt[] previews;
@@ -69,16 +73,16 @@ final class Share {
     isNewLoad = !order.loadId().isEmpty() && order.doubts() != Doubts.SAVED && !file.hasIds();
     note = LoadNote.of(file, content, !order.loadId().isEmpty());
     previews = new Receipt[spool.batches()];
+    id =
+        isNewLoad
+            ? new Sha256().add(order.loadId()).hex().substring(0, ID_DIGITS)
+            : "%x-%x".formatted(content.digest(), content.rows(Spool.Kind.OWNED));
     holdings = bank.holdings();
     headers = headers();
   }
 
   /** Ids and amounts have been judged here already, so the bank needs little of the profile. */
   private Map<String, String> headers() {
-    String id =
-        isNewLoad
-            ? new Sha256().add(order.loadId()).hex().substring(0, ID_DIGITS)
-            : "%x-%x".formatted(content.digest(), content.rows(Spool.Kind.OWNED));
     Map<String, String> all = new HashMap<>();
     all.put("File", new FileLoad(id, holdings.basis(), note.encode()).toString());
     all.put("Source", order.source());
@@ -104,12 +108,30 @@ final class Share {
   }
 
   /** Whether the rows of this day that the bank pays are added beside equal ones. */
-  boolean addsAgain(int day) {
+  private boolean addsAgain(int day) {
     return isNewLoad || daysAgain.contains(day);
   }
 
-  boolean addsAnyAgain() {
-    return isNewLoad || !daysAgain.isEmpty();
+  /** Of the days on which that is so by the user's word; 0 if there is none. */
+  private long digestOfDaysAgain() {
+    return daysAgain.stream().mapToLong(day -> Hashing.mix(content.bank(), day)).sum();
+  }
+
+  /**
+   * A mirror follows the row that it mirrors, if that is in the input too. But if an earlier run of
+   * this load chose otherwise, it may have added the mirror already, so only missing ones are
+   * added.
+   */
+  private Spool.Again again(List<Share> shares, long choices) {
+    boolean asBefore =
+        holdings.loads().stream()
+            .filter(load -> load.id().equals(id))
+            .flatMap(load -> LoadNote.of(load).stream())
+            .allMatch(earlier -> isNewLoad || earlier.again() == choices);
+    Int2ObjectMap<Share> byBank = new Int2ObjectOpenHashMap<>();
+    shares.forEach(share -> byBank.put(share.content.bank(), share));
+    return (kind, payer, day) ->
+        (asBefore || kind == Spool.Kind.OWNED) && byBank.getOrDefault(payer, this).addsAgain(day);
   }
 
   /**
@@ -121,7 +143,7 @@ final class Share {
   boolean plan(IntConsumer onCompared) {
     if (holdings.rows() > 0) {
       forEachBatch(index -> {
-        Batch batch = spool.batch(index, file, _ -> true, (_, _) -> isNewLoad);
+        Batch batch = spool.batch(index, file, _ -> true, (_, _, _) -> isNewLoad);
         Preview preview = ask(batch, () -> bank.preview(batch.csv(), headers, false));
         previews[index] = preview.receipt();
         preview.days().forEach(day -> days.merge(day.day(), day, DayCount::plus));
@@ -188,7 +210,8 @@ final class Share {
     }
     Batch question = null;
     for (int index = 0; index < spool.batches(); index++) {
-      Batch more = spool.batch(index, file, file.notes()::isLoneMinus, (_, day) -> addsAgain(day));
+      Batch more =
+          spool.batch(index, file, file.notes()::isLoneMinus, (_, _, day) -> addsAgain(day));
       question = question == null ? more : question.plus(more);
       if (question.isHalfFull() || index == spool.batches() - 1) {
         refuseIfUnmatched(question);
@@ -209,16 +232,20 @@ final class Share {
   /**
    * Sends the batches that change something, and returns whether another load has come between.
    *
-   * @param again null if no row of the input is added beside an equal one
+   * @param shares all of this attempt, each planned
    * @param run takes the receipts of all attempts
    */
-  boolean save(Spool.@Nullable Again again, Tally run, IntConsumer onSaved) {
+  boolean save(List<Share> shares, Tally run, IntConsumer onSaved) {
+    long choices = shares.stream().mapToLong(Share::digestOfDaysAgain).sum();
+    Spool.Again again = again(shares, choices);
+    headers.put(
+        "File", new FileLoad(id, holdings.basis(), note.withAgain(choices).encode()).toString());
     String keys = UUID.randomUUID() + "-";
     forEachBatch(index -> {
       Receipt receipt = previews[index];
       // A higher version is recorded even where it changes nothing else.
-      if (receipt == null || receipt.changes() > 0 || again != null || file.hasVersions()) {
-        Batch batch = spool.batch(index, file, _ -> true, again == null ? (_, _) -> false : again);
+      if (receipt == null || receipt.changes() > 0 || choices != 0 || file.hasVersions()) {
+        Batch batch = spool.batch(index, file, _ -> true, again);
         receipt = ask(batch, () -> bank.save(keys + index, batch.csv(), headers));
         run.add(receipt);
       }

@@ -45,7 +45,7 @@ final class Spool {
 
   /** Which rows with no id are added beside equal ones. */
   interface Again {
-    boolean test(int payerBank, int day);
+    boolean test(Kind kind, int payerBank, int day);
   }
 
   private record Place(long offset, int bytes) {}
@@ -188,7 +188,7 @@ final class Spool {
           if (notes.equalBefore(row.line) > 0) {
             write(Integer.toString(notes.equalBefore(row.line) + 1), csv);
           }
-          write(again.test(row.payerBank, row.day) ? ",true\n" : ",\n", csv);
+          write(again.test(row.kind, row.payerBank, row.day) ? ",true\n" : ",\n", csv);
         }
       }
     }

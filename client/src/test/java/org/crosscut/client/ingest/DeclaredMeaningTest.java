@@ -92,7 +92,11 @@ class DeclaredMeaningTest extends Loading {
          "iban_banks": {"DE37040044": "b"}, "decimal": "comma", "minus": "debit"}
         """;
     String rows = "1,%s,-1.234\n1,%1$s,\"-0,50\"\n1,%1$s,7\n".formatted(THEIRS);
-    assertEquals(1, banks.post(0, "key", "Konto,to_account,Betrag\n" + rows, Map.of("Profile", profile)).mirrored());
+    assertEquals(
+        1,
+        banks
+            .post(0, "key", "Konto,to_account,Betrag\n" + rows, Map.of("Profile", profile))
+            .mirrored());
     assertSaved(2, "1234.5");
   }
 

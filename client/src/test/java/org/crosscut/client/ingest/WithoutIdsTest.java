@@ -115,6 +115,29 @@ class WithoutIdsTest extends Loading {
     assertSaved(common + 10 + MANY + 2000);
   }
 
+  @Test
+  void mirrorsThatALoadHasAddedAreNotAddedAgainWhenTheirOwnerComesIntoDoubt() {
+    Path file = file("", rows(0, 10));
+    assertThrows(
+        Failure.class,
+        () ->
+            load(
+                file,
+                "",
+                bank -> {
+                  if (bank == 0) {
+                    while (banks.totals(1).stream().allMatch(peer -> peer.mirroredRows() == 0)) {
+                      Thread.yield();
+                    }
+                    throw new Failure("killed");
+                  }
+                }));
+    load(file("", rows(9, 11)), "--bank a");
+    follow(file, "--as-new");
+    assertSaved(12, "12");
+    assertEquals(10, banks.totals(1).stream().mapToLong(peer -> peer.mirroredRows()).sum());
+  }
+
   private void awaitMoreThan(long transfers) {
     while (banks.transfers() <= transfers) {
       Thread.yield();
