@@ -49,6 +49,9 @@ Details that were needed for equal states:
 foreign currencies, windows and wrong clocks. Each was converted from four checkpoints and from none. All 1,500 gave the release's own sums, counts, totals, replies and watermark, and
 the same account numbers. Four histories are in `ConversionTest`. `ReleasedDataTest` starts real clusters on the folders of all four releases.
 
+One voter with 16 million rows was killed eight times: three times while it converted, and five times after that, with a checkpoint not yet begun, half written, or in place beside the old one.
+The next round had the same counts, exact amounts and 2 million accounts as release 0.4's on a copy of the folders. No test in the repository kills a conversion.
+
 **Cost.** Two banks with 16 and 18 million rows, nearly all distinct pairs, converted side by side on six busy cores in 12 and 13 s. Their folders shrank from 407 and 430 MB to 131 and 148, as the marks of rows went.
 A full-size bank would take about ten minutes at that rate; that was not run. The conversion has one thread.
 
@@ -60,6 +63,10 @@ surely had. Such a job passes the refusal, and running it again after the upgrad
 Comparing as 0.4 did would keep thousands of lines. The notes that 0.3 and 0.4 left with each load have the file's length and digests of its first and last transfer. `ingest` now refuses a file that has both
 at that distance, or anywhere among as many rows. It reads the file once more for this, only under `--as-new` or `--disjoint-from`, and only while a bank remembers such a load.
 It does not know a part of an old file, a converted amount, or a load of 0.1 or 0.2, which had no `--as-new`.
+
+## A bug that must stay
+
+A cut of release 0.2 erased by its own date, however wrong. A voter whose checkpoint covers that cut has lost the rows, so one that replays it must lose them too.
 
 ## What stays outside the module
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -15,9 +16,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
+import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.Stamp;
+import org.crosscut.ledger.store.Decimal;
+import org.crosscut.testing.KnownBug;
 import org.crosscut.testing.Trees;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +108,28 @@ class ConversionTest {
       Files.write(file, sound);
     }
     assertEquals(3, kinds.size());
+  }
+
+  /** It must: a voter whose checkpoint covers that cut has erased the rows for good. */
+  @Test
+  @KnownBug("a cut that release 0.2 logged under a wrong clock still erases when it is replayed")
+  void aReplayedCutOfTheSecondReleaseErasesNothingByItsDate() throws IOException {
+    ByteWriter batch = new ByteWriter().writeSignedVarLong(0);
+    batch.writeRaw(new byte[OldEntry.KEY_BYTES], 0, OldEntry.KEY_BYTES).writeLong(0);
+    Decimal.writeValue(batch.writeVarInt(1).writeVarInt(0).writeVarInt(1), BigDecimal.ONE);
+    Decimal.writeValue(batch.writeVarInt(0), BigDecimal.ZERO);
+    OldData old = new OldData(folder.resolve("old"), Facts.BANKS, 0);
+    old.add(1, 0, 0, Envelope.seal(OldEntry.FORMAT, 1, batch.writeBytes(new byte[0]).toArray()));
+    for (int round = 1; round <= 2; round++) {
+      long date = (round - 1) * 365 * OldWindow.DAY_MILLIS;
+      ByteWriter cut = new ByteWriter().writeByte(64).writeVarLong(date).writeVarInt(30);
+      old.add(1 + round, round, round, cut.writeBytes(new byte[0]).toArray());
+    }
+    try (Ledger ledger = new Ledger(folder, Facts.BANKS, 0)) {
+      old.convertInto(ledger);
+      ledger.cut(3, 4, Stamp.at(0), 30, new Clocks(0, 0));
+      assertEquals(1, ledger.snapshot(3).transfers());
+    }
   }
 
   /** Now and then the voter takes a checkpoint among the old entries, and restarts on it. */
