@@ -183,7 +183,8 @@ class CaseTest {
       Consortium.await("it is refused", () -> hub.json("/v1/rounds/" + id).has("reason"));
       browser.page().evaluate("window.away = false");
       assertThat(browser.page().locator("tbody tr").first()).containsText(id + "refused");
-      assertThat(browser.notices()).containsText("Stale. The last round was refused. Clustering");
+      assertThat(browser.notices())
+          .containsText("Stale. The last round was refused. The hub says: k = 999 is more than");
     }
     Consortium.await(
         "the bank knows why",

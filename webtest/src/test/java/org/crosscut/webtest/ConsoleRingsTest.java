@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosscut.base.Weighting;
+import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.export.Export;
 import org.crosscut.client.export.Export.Extra;
@@ -42,6 +43,9 @@ class ConsoleRingsTest {
   private static final List<String> BANKS = List.of("north", "south");
   private static final ClusterSpec SMALL = ClusterSpec.of(BANKS, 1);
   private static final Policy KEEP_THREE = new Policy(3, Weighting.AMOUNT, null, null);
+  private static final ClusterSpec SPEC =
+      new ClusterSpec(
+          BANKS, SMALL.bank(), SMALL.hub(), 0, false, false, KEEP_THREE, true, Set.of());
 
   /** The figures and cells that are broken over lines, or reach out of their card or the window. */
   private static final String SPOILED_NUMBERS =
@@ -55,10 +59,7 @@ class ConsoleRingsTest {
       }).map(e => e.textContent)\
       """;
 
-  private final Consortium consortium =
-      new Consortium(
-          new ClusterSpec(
-              BANKS, SMALL.bank(), SMALL.hub(), 0, false, false, KEEP_THREE, true, Set.of()));
+  private final Consortium consortium = new Consortium(SPEC);
   private int batches;
 
   @BeforeAll
@@ -223,6 +224,22 @@ class ConsoleRingsTest {
       assertThat(browser.page().locator(".heading"))
           .containsText("in clustering 6. Its lasting id is R1-2");
     }
+  }
+
+  @Test
+  @Order(7)
+  void aHubThatHasLostItsDataRenamesNoRingListedOrNot() throws IOException {
+    cycle("c", 4, -1e6);
+    long before = consortium.round(1).id();
+    consortium.cluster().down();
+    Folders.delete(consortium.cluster().data("hub-1"));
+    consortium.cluster().up(SPEC.forSmallGraphs(), Reporter.SILENT);
+    cycle("c", 4, 1e6);
+    consortium.round(1);
+    JsonNode listed = consortium.at("hub").json(Published.LATEST + "/candidates");
+    assertEquals(before, listed.path("since").asLong());
+    assertEquals(List.of("R1-1", "R1-2", "R1-3"), listed.findValuesAsString("id"));
+    assertEquals(List.of("steady", "steady", "returned"), listed.findValuesAsString("change"));
   }
 
   private Chromium signIn(String site) {

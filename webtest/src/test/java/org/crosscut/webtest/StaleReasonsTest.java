@@ -35,7 +35,8 @@ class StaleReasonsTest {
       assertThat(browser.notices()).isEmpty();
 
       assertThrows(Failure.class, () -> consortium.round(50));
-      assertThat(browser.notices()).containsText("Stale. The last round was refused.");
+      assertThat(browser.notices())
+          .containsText("Stale. The last round was refused. The hub says: k = 50 is more");
       consortium.round(1);
       assertThat(browser.notices()).not().containsText("Stale.");
     }

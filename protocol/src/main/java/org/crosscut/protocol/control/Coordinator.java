@@ -240,6 +240,9 @@ public final class Coordinator implements Decider<HubState> {
     return new Health(
         refused || behind || !unreachable.isEmpty(),
         refused,
+        state.current() == null && !state.ended().isEmpty()
+            ? state.ended().getLast().refusal()
+            : null,
         unreachable,
         stage(state),
         banks.sayOfStandby(Report.Standby::lost, nowMillis),

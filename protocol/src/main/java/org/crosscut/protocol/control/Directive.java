@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param published the bank's attempt that went into the newest clustering
  * @param lastCut the newest round known to be published, for which every bank has logged a cut
  * @param commit of that clustering, unless the bank is known to have it
+ * @param refusal as {@link Health#refusal}
  * @param deafMillis for how long the hub has had nothing from the bank
  * @param silent the banks from which the hub itself has had nothing for long, if there are any
  * @param echo the {@linkplain Report#stamp stamp} of the bank's newest report, which dates this
@@ -37,6 +38,7 @@ public record Directive(
     long lastCut,
     @Nullable Commit commit,
     boolean stale,
+    @Nullable String refusal,
     List<Integer> unreachable,
     long deafMillis,
     @Nullable List<Integer> silent,

@@ -70,6 +70,7 @@ final class Directives {
                 lastCut,
                 report.flatMap(has -> commitFor(has, state)).orElse(null),
                 health.stale(),
+                health.refusal(),
                 health.unreachable(),
                 deafMillis,
                 silent.isEmpty() ? null : silent,

@@ -1,11 +1,13 @@
 package org.crosscut.protocol.control;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a site's leader knows beyond the log.
  *
  * @param refused whether a round is known to have been refused since the last publication
+ * @param refusal why the last round was, if that is known and no other has begun
  * @param unreachable site numbers, but never that of a hub which stands by
  * @param stage of the running round, or empty
  * @param standbyLost whether some bank cannot hear the hub that stands by
@@ -15,6 +17,7 @@ import java.util.List;
 public record Health(
     boolean stale,
     boolean refused,
+    @Nullable String refusal,
     List<Integer> unreachable,
     String stage,
     boolean standbyLost,
@@ -22,6 +25,6 @@ public record Health(
     boolean promotable) {
   /** That of a hub whose log lacks the banks' epoch. */
   Health overtaken() {
-    return new Health(true, refused, unreachable, stage, standbyLost, 0, false);
+    return new Health(true, refused, refusal, unreachable, stage, standbyLost, 0, false);
   }
 }

@@ -240,6 +240,7 @@ public final class Participant implements Decider<BankState> {
     return new Health(
         behind || !unreachable.isEmpty(),
         refused,
+        refused && directive != null ? directive.refusal() : null,
         List.copyOf(unreachable),
         stage,
         standby != null && standby.lost(),

@@ -151,7 +151,7 @@ final class Understudy implements Decider<HubState> {
             || isBehind(state)
             || heard.values().stream().anyMatch(Signal.Answer::stale);
     boolean refused = heard.values().stream().anyMatch(Signal.Answer::refused);
-    return new Health(stale, refused, List.copyOf(unreachable), "", false, 0, promotable);
+    return new Health(stale, refused, null, List.copyOf(unreachable), "", false, 0, promotable);
   }
 
   @Override

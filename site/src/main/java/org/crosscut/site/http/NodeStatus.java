@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether this node has caught up, holds the latest clustering and hears a leader
  * @param leader that node's name
  * @param staleBecause the first cause of the stale mark, as the OpenAPI description lists them
+ * @param refusal if that is a refused round, the hub's reason, as far as it is known
  * @param unreachable other sites
  * @param members this site's nodes, with the workers that have joined
  * @param down this site's nodes that do not answer its leader
@@ -31,6 +32,7 @@ public record NodeStatus(
     @Nullable String leader,
     boolean stale,
     @Nullable String staleBecause,
+    @Nullable String refusal,
     List<String> unreachable,
     @Nullable List<String> members,
     List<String> down,

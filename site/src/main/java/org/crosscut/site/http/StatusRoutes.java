@@ -66,6 +66,7 @@ public final class StatusRoutes {
 
     Optional<Bulletin> told = voter.bulletin();
     boolean stale = voter.stale();
+    String because = stale ? staleBecause(voter) : null;
     SiteState state = voter.state();
     return new NodeStatus(
         config.site(),
@@ -74,7 +75,8 @@ public final class StatusRoutes {
         voter.ready(),
         voter.log().leader().orElse(null),
         stale,
-        stale ? staleBecause(voter) : null,
+        because,
+        "refused".equals(because) ? told.map(b -> b.health().refusal()).orElse(null) : null,
         told.stream()
             .flatMap(b -> b.health().unreachable().stream())
             .map(config::siteName)

@@ -2,7 +2,7 @@
 
 import { href } from './address.js';
 import { byId, el, fill } from './dom.js';
-import { moment } from './format.js';
+import { moment, sentence } from './format.js';
 import { link } from './parts.js';
 
 /** The steps of a round, and the stages that hub and banks report in each. */
@@ -27,7 +27,7 @@ function whyStale(status) {
   return {
     out_of_touch: 'This node is out of touch with the rest of its site.',
     unreachable: `Cannot reach ${status.unreachable.join(', ')}.`,
-    refused: 'The last round was refused.',
+    refused: `The last round was refused. ${status.refusal ? sentence(`the hub says: ${status.refusal}`) : ''}`,
     catching_up: 'This site has yet to catch up with the hub or the other banks.',
   }[status.stale_because];
 }
