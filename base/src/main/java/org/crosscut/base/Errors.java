@@ -34,11 +34,6 @@ public final class Errors {
     }
   }
 
-  /** Ends the process, if it has been told how. */
-  public static void giveUp(Throwable cause) {
-    onFatal.accept(cause);
-  }
-
   /** The end of a sentence about a node. It may leave the site, so it quotes no message. */
   public static String describe(Throwable failure) {
     return ThreadSupply.isDenial(failure)

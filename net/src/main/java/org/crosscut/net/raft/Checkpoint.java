@@ -4,9 +4,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -14,15 +11,15 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 
 /**
- * The manifest of the files that hold a machine's state at one position. It is all that Ratis sees
- * of a snapshot. Version 2; version 1 has a Position in place of the {@link History}:
+ * The manifest of the files that hold a machine's state at one position. Version 2; version 1 has a
+ * Position in place of the {@link History}:
  *
  * <pre>
  * Checkpoint = Envelope("checkpoint") of History count:varint Part{count}
  * Part       = path:string bytes:varlong sha256:string     the path is relative and stays inside
  * </pre>
  */
-record Checkpoint(History history, List<Part> parts) implements SnapshotInfo {
+record Checkpoint(History history, List<Part> parts) {
   record Part(String path, long bytes, String contentName) {
     Part {
       ContentName.check(contentName);
@@ -32,8 +29,12 @@ record Checkpoint(History history, List<Part> parts) implements SnapshotInfo {
     }
   }
 
-  TermIndex position() {
+  Position position() {
     return history.last();
+  }
+
+  long index() {
+    return history.lastIndex();
   }
 
   long bytes() {
@@ -55,23 +56,12 @@ record Checkpoint(History history, List<Part> parts) implements SnapshotInfo {
   static Checkpoint decode(byte[] bytes) {
     boolean first = Envelope.version("checkpoint", 1, 2, bytes) == 1;
     ByteReader in = Envelope.read("checkpoint", first ? 1 : 2, bytes);
-    History history = first ? History.NONE.with(Positions.read(in)).committed() : History.read(in);
+    History history = first ? History.NONE.with(Position.read(in)).committed() : History.read(in);
     List<Part> parts = new ArrayList<>();
     for (int left = in.readVarInt(); left > 0; left--) {
       parts.add(new Part(in.readString(), in.readVarLong(), in.readString()));
     }
     in.expectEnd();
     return new Checkpoint(history, List.copyOf(parts));
-  }
-
-  @Override
-  public TermIndex getTermIndex() {
-    return position();
-  }
-
-  /** None, because Ratis must not ship them: it would buffer them, unsynced and unresumable. */
-  @Override
-  public List<FileInfo> getFiles() {
-    return List.of();
   }
 }

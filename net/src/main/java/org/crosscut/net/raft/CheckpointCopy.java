@@ -73,7 +73,7 @@ final class CheckpointCopy {
   Collection<Checkpoint> onLoan(ToLongFunction<String> matchIndex) {
     Duration patience = config.contactTimeout().multipliedBy(10);
     loans.forEach((voter, loan) -> {
-      if (matchIndex.applyAsLong(voter) >= loan.checkpoint.getIndex()
+      if (matchIndex.applyAsLong(voter) >= loan.checkpoint.index()
           || System.nanoTime() - loan.usedNanos > patience.toNanos()) {
         loans.remove(voter, loan);
       }
@@ -86,7 +86,7 @@ final class CheckpointCopy {
     Checkpoint wanted =
         Checkpoint.decode(
             peers.ask(voter, "raft.checkpoint", Peers.EMPTY, config.contactTimeout()));
-    if (wanted.getIndex() <= appliedIndex) return false;
+    if (wanted.index() <= appliedIndex) return false;
     lender = voter;
     dropLeftovers(wanted);
     for (Checkpoint.Part part : wanted.parts()) obtain(voter, part, cancelled);

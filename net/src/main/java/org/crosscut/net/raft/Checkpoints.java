@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.ContentName;
@@ -56,7 +55,7 @@ final class Checkpoints {
     return latest;
   }
 
-  TermIndex position() {
+  Position position() {
     return history().last();
   }
 
@@ -214,7 +213,7 @@ final class Checkpoints {
   }
 
   private Path folderOf(Checkpoint checkpoint) {
-    String digits = Long.toString(checkpoint.getIndex());
+    String digits = Long.toString(checkpoint.index());
     return folder.resolve("0".repeat(19 - digits.length()) + digits);
   }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitMark {
   private static final int SLOT_BYTES = 2 * LogTail.SECTOR_BYTES;
-  private static final long NOTHING = Positions.NONE.getIndex();
+  private static final long NOTHING = Position.NONE.index();
 
   private record Slot(long index, @Nullable LogTail tail) {}
 
@@ -42,7 +42,7 @@ final class CommitMark {
 
   CommitMark(LogConfig config) {
     file = config.folder().resolve("committed");
-    logFolder = RatisSettings.logFolder(config);
+    logFolder = LogFiles.folderOf(config);
     tails = new LogTail.Reader(logFolder);
     synced = config.others().isEmpty();
   }

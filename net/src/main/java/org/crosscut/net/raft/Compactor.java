@@ -3,6 +3,7 @@ package org.crosscut.net.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosscut.base.files.Disk;
 
@@ -16,15 +17,13 @@ final class Compactor {
   /** A failed checkpoint restarts the voter, which must then get some work done. */
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
 
-  private static final Duration INSPECT_EVERY = Duration.ofSeconds(1);
-
   private final LogConfig config;
   private final Machine machine;
   private final Checkpoints checkpoints;
   private final CheckpointCopy copy;
   private final AtomicBoolean requested = new AtomicBoolean();
   private long earliestNanos = System.nanoTime();
-  private long inspectedNanos = System.nanoTime();
+  private boolean latestIsLost;
 
   Compactor(LogConfig config, Machine machine, Checkpoints checkpoints, CheckpointCopy copy) {
     this.config = config;
@@ -37,33 +36,34 @@ final class Compactor {
     requested.set(true);
   }
 
-  void step(Replica replica) throws IOException, InterruptedException {
-    if (isDue(replica.applier()) || mustReplaceLatest()) {
-      requested.set(false);
-      earliestNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
-      replica.applier().checkpointInto(checkpoints);
-      earliestNanos = System.nanoTime();
-      copy.discardIncoming();
-    }
-    Collection<Checkpoint> onLoan = copy.onLoan(replica.followers()::matchIndex);
-    checkpoints.sweep(onLoan);
-    Checkpoint latest = checkpoints.latest();
-    if (latest == null) return;
-    long needed = replica.followers().reachedByAllInContact();
-    for (Checkpoint lent : onLoan) needed = Math.min(needed, lent.getIndex());
-    boolean spare = needed < latest.getIndex() && canAffordLog(latest);
-    replica.followers().noteCheckpoint(latest.position(), spare ? needed : latest.getIndex());
-    // A follower's next request names its last entry, so that one stays too.
-    replica.purge(spare ? needed - 1 : latest.getIndex());
+  /**
+   * The log behind a checkpoint is gone, so the machine holds the only copy of one that is lost.
+   */
+  void replaceLatest() {
+    latestIsLost = true;
   }
 
-  /**
-   * The log behind a checkpoint is gone, so the machine may hold the only copy of one that is lost.
-   */
-  private boolean mustReplaceLatest() {
-    if (System.nanoTime() - inspectedNanos < INSPECT_EVERY.toNanos()) return false;
-    inspectedNanos = System.nanoTime();
-    return checkpoints.isIncomplete() && config.hasRoomForControl(0);
+  void checkpointIfDue(Applier applier) throws IOException {
+    boolean replaces = latestIsLost && config.hasRoomForControl(0);
+    latestIsLost = false;
+    if (!replaces && !isDue(applier)) return;
+    requested.set(false);
+    earliestNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+    applier.checkpointInto(checkpoints);
+    earliestNanos = System.nanoTime();
+    copy.discardIncoming();
+  }
+
+  /** See {@link Storage#tidy}. */
+  long tidy(long neededIndex, Map<String, Long> matchIndexes) throws IOException {
+    Collection<Checkpoint> onLoan =
+        copy.onLoan(voter -> matchIndexes.getOrDefault(voter, Position.NONE.index()));
+    checkpoints.sweep(onLoan);
+    Checkpoint latest = checkpoints.latest();
+    if (latest == null) return Position.NONE.index();
+    long needed = neededIndex;
+    for (Checkpoint lent : onLoan) needed = Math.min(needed, lent.index());
+    return needed < latest.index() && canAffordLog(latest) ? needed : latest.index();
   }
 
   private boolean isDue(Applier applier) {
@@ -93,7 +93,7 @@ final class Compactor {
    */
   private boolean canAffordLog(Checkpoint latest) throws IOException {
     long limitBytes = Math.max(64 * config.checkpointBytes(), 2 * latest.bytes());
-    long logBytes = Disk.bytesUnder(RatisSettings.logFolder(config));
+    long logBytes = Disk.bytesUnder(LogFiles.folderOf(config));
     long roomBytes = config.freeBytes().getAsLong() - config.floorBytes();
     return logBytes <= limitBytes && logBytes <= roomBytes / 3;
   }

@@ -1,59 +1,82 @@
 package org.crosscut.net.raft;
 
+import java.util.OptionalLong;
+import org.crosscut.net.raft.Message.Barrier;
+import org.crosscut.net.raft.Message.Confirmed;
+
 /**
  * Whether a voter's state is current. It becomes so by applying all that a confirmed leader has
  * committed, and stops being so after a silence in which much could have been missed.
  */
 final class Contact {
-  private final long timeoutNanos;
+  private final LogConfig config;
+  private final Run run;
   private long heardNanos;
   private boolean doubted;
-  private boolean caughtUp;
+  private OptionalLong goalIndex = OptionalLong.empty();
+  private boolean asking;
+  private long askNanos;
 
   /** Counts lapses, so that a barrier which began before one does not end it. */
   private long lapses;
 
-  Contact(LogConfig config) {
-    timeoutNanos = config.contactTimeout().toNanos();
-    heardNanos = System.nanoTime() - timeoutNanos - 1;
+  Contact(LogConfig config, Run run) {
+    this.config = config;
+    this.run = run;
+    askNanos = run.nanos();
+    heardNanos = run.nanos() - config.contactTimeout().toNanos() - 1;
   }
 
-  /** A leader has spoken, or this voter leads. */
-  synchronized void heard() {
-    if (silent()) lapse();
-    heardNanos = System.nanoTime();
+  /** A leader has spoken. */
+  void heard() {
+    if (isSilent()) lapse();
+    heardNanos = run.nanos();
     doubted = false;
   }
 
+  /** This voter leads, and so is current. */
+  void lead() {
+    heard();
+    goalIndex = OptionalLong.of(Position.NONE.index());
+  }
+
   /** A call to the leader failed. Later requests had better wait for news than fail too. */
-  synchronized void doubtLeader() {
+  void doubtLeader() {
     doubted = true;
   }
 
-  synchronized boolean leaderSeemsAlive() {
-    return !doubted && !silent();
+  boolean leaderSeemsAlive() {
+    return !doubted && !isSilent();
   }
 
-  synchronized boolean caughtUp() {
-    return caughtUp && !silent();
+  boolean caughtUp(long appliedIndex) {
+    return goalIndex.isPresent() && appliedIndex >= goalIndex.getAsLong() && !isSilent();
   }
 
-  synchronized void lapse() {
-    caughtUp = false;
+  void lapse() {
+    goalIndex = OptionalLong.empty();
     lapses++;
   }
 
-  /** Call before a read barrier, and run the result if that succeeds. */
-  synchronized Runnable beginCatchingUp() {
+  /** Asks the leader how far this voter must get, unless that is known. */
+  void catchUpWith(String leader) {
+    if (goalIndex.isPresent() || asking || isSilent() || !run.isPast(askNanos)) return;
     long lapsesBefore = lapses;
-    return () -> finishCatchingUp(lapsesBefore);
+    askNanos = run.after(config.tick());
+    asking =
+        run.call(
+            leader,
+            new Barrier(),
+            config.contactTimeout(),
+            reply -> {
+              asking = false;
+              if (reply instanceof Confirmed(long index) && lapses == lapsesBefore) {
+                goalIndex = OptionalLong.of(index);
+              }
+            });
   }
 
-  private synchronized void finishCatchingUp(long lapsesBefore) {
-    caughtUp |= lapses == lapsesBefore;
-  }
-
-  private boolean silent() {
-    return System.nanoTime() - heardNanos > timeoutNanos;
+  private boolean isSilent() {
+    return run.nanos() - heardNanos > config.contactTimeout().toNanos();
   }
 }

@@ -78,9 +78,9 @@ final class DiskWatch {
     }
   }
 
-  /** {@code unsyncedEntry} is the first that the log has yet to make durable, if any. */
-  void look(OptionalLong unsyncedEntry) {
-    waitingLooks = Math.max(forProbe.look(unfinishedProbe), forLog.look(unsyncedEntry));
+  /** {@code unfinishedWrite} numbers the write to the log that is under way, if any. */
+  void look(OptionalLong unfinishedWrite) {
+    waitingLooks = Math.max(forProbe.look(unfinishedProbe), forLog.look(unfinishedWrite));
     folders.look();
     optionalFolders.look();
   }

@@ -46,12 +46,12 @@ record Forks(int voterCount, Map<String, Report> disks) {
    */
   private boolean wouldErase(Report best, Report other) {
     if (best.equals(other)
-        || !disks.values().stream().allMatch(each -> Positions.reaches(best.last(), each.last()))) {
+        || !disks.values().stream().allMatch(each -> best.last().reaches(each.last()))) {
       return false;
     }
     long ignorant =
         disks.values().stream()
-            .filter(each -> each.isWhole() && each.term() < best.last().getTerm())
+            .filter(each -> each.isWhole() && each.term() < best.last().term())
             .count();
     return best.history().lacksCommittedOf(other.history())
         || (best.isWaiting() && ignorant == voterCount - 1);

@@ -1,7 +1,6 @@
 package org.crosscut.net.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.apache.ratis.util.JavaUtils.unwrapCompletionException;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,7 +100,7 @@ final class Forwarder {
 
   private void finish(List<Request> batch, @Nullable Throwable failure) {
     if (failure != null) {
-      if (unwrapCompletionException(failure) instanceof RpcException) onBrokenCall.run();
+      if (Peers.causeOf(failure) instanceof RpcException) onBrokenCall.run();
       batch.forEach(request -> request.reply.completeExceptionally(failure));
     }
     synchronized (this) {
@@ -136,7 +135,7 @@ final class Forwarder {
         byte[] reply = result.join();
         out.writeByte(Outcome.DONE.ordinal()).writeBytes(reply);
       } catch (CompletionException e) {
-        Throwable cause = unwrapCompletionException(e);
+        Throwable cause = Peers.causeOf(e);
         Outcome outcome = cause instanceof NotSubmitted ? Outcome.NOT_SUBMITTED : Outcome.UNKNOWN;
         out.writeByte(outcome.ordinal())
             .writeBytes(String.valueOf(cause.getMessage()).getBytes(UTF_8));

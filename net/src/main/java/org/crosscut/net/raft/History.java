@@ -1,12 +1,9 @@
 package org.crosscut.net.raft;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import java.util.UUID;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
@@ -23,38 +20,47 @@ import org.crosscut.base.codec.ByteWriter;
  * @param tenures oldest first; the oldest may have begun before its first index
  */
 record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
-  static final History NONE =
-      new History(List.of(), Positions.NONE.getIndex(), Positions.NONE.getIndex());
+  static final History NONE = new History(List.of(), Position.NONE.index(), Position.NONE.index());
 
-  /** Ratis's own entries do not name their leader. */
+  /** The entry that opens a term does not name its leader. */
   private static final long UNNAMED = 0;
 
   /** A disk that is behind by more has a lower term than all, and so can only be overwritten. */
   private static final int MOST_TENURES = 1024;
 
-  /** The entries of one term, and the random id of the {@link Replica} that made them. */
+  /** The entries of one term, and the random id of the {@link Leadership} that made them. */
   record Tenure(long term, long firstIndex, long leader) {}
 
-  History with(LogEntryProto entry) {
-    return with(TermIndex.valueOf(entry), entry.getStateMachineLogEntry().getClientId());
+  History with(Entry entry) {
+    return with(entry.position(), entry.leader());
   }
 
-  History with(TermIndex position) {
-    return with(position, ByteString.EMPTY);
+  History with(Position position) {
+    return with(position, Entry.UNNAMED);
   }
 
   /** Goes on to that position, unless it is past it. */
-  History with(TermIndex position, ByteString leaderId) {
-    long index = position.getIndex();
-    if (index < lastIndex || position.equals(Positions.NONE)) return this;
-    long term = position.getTerm();
+  History with(Position position, UUID leaderId) {
+    long index = position.index();
+    if (index < lastIndex || position.equals(Position.NONE)) return this;
+    long term = position.term();
     if (namesLeaderOf(term)) return new History(tenures, index, committedIndex);
     List<Tenure> longer = new ArrayList<>(tenures);
     long firstIndex =
-        !tenures.isEmpty() && last().getTerm() == term ? longer.removeLast().firstIndex : index;
-    longer.add(new Tenure(term, firstIndex, new BigInteger(1, leaderId.toByteArray()).longValue()));
-    if (longer.size() > MOST_TENURES) longer.removeFirst();
+        !tenures.isEmpty() && last().term() == term ? longer.removeLast().firstIndex : index;
+    longer.add(new Tenure(term, firstIndex, leaderId.getLeastSignificantBits()));
+    // A term whose entries may yet be replaced is still needed.
+    while (longer.size() > MOST_TENURES && longer.get(1).firstIndex <= committedIndex)
+      longer.removeFirst();
     return new History(List.copyOf(longer), index, committedIndex);
+  }
+
+  /** Without the entries from that index on, none of which is committed. */
+  History before(long index) {
+    return new History(
+        tenures.stream().filter(each -> each.firstIndex < index).toList(),
+        index - 1,
+        committedIndex);
   }
 
   History committed() {
@@ -66,16 +72,14 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
   }
 
   /** Whether that term is the last, and its leader is known. */
-  boolean namesLeaderOf(long term) {
+  private boolean namesLeaderOf(long term) {
     return !tenures.isEmpty()
         && tenures.getLast().term == term
         && tenures.getLast().leader != UNNAMED;
   }
 
-  TermIndex last() {
-    return tenures.isEmpty()
-        ? Positions.NONE
-        : TermIndex.valueOf(tenures.getLast().term, lastIndex);
+  Position last() {
+    return tenures.isEmpty() ? Position.NONE : new Position(tenures.getLast().term, lastIndex);
   }
 
   /** Whether a term was held twice, or an index was committed twice. */
@@ -104,11 +108,21 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
         .orElse(false);
   }
 
-  private Optional<Long> termAt(long index) {
-    return tenures.reversed().stream()
-        .filter(each -> each.firstIndex <= index && index <= lastIndex)
-        .map(Tenure::term)
-        .findFirst();
+  /** Empty beyond the last entry, and before the oldest tenure. */
+  Optional<Long> termAt(long index) {
+    return tenureAt(index).map(Tenure::term);
+  }
+
+  long firstIndexOfTermAt(long index) {
+    return tenureAt(index).orElseThrow().firstIndex;
+  }
+
+  private Optional<Tenure> tenureAt(long index) {
+    if (index > lastIndex) return Optional.empty();
+    for (Tenure each : tenures.reversed()) {
+      if (each.firstIndex <= index) return Optional.of(each);
+    }
+    return Optional.empty();
   }
 
   ByteWriter write(ByteWriter out) {

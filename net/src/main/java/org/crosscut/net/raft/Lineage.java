@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.random.RandomGenerator;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
@@ -28,15 +28,17 @@ record Lineage(List<Generation> generations, Traits past) {
   static final Lineage NONE = new Lineage(List.of(), Traits.NONE);
 
   /** The entries that follow the position {@code after}. */
-  record Generation(String id, TermIndex after, boolean overruled) {}
+  record Generation(String id, Position after, boolean overruled) {}
 
   /** With a new generation, which no other call can draw again. */
-  Lineage continued(TermIndex after, boolean overruled) {
-    return with(new Generation(UUID.randomUUID().toString(), after, overruled));
+  Lineage continued(Position after, boolean overruled, RandomGenerator random) {
+    return with(
+        new Generation(
+            new UUID(random.nextLong(), random.nextLong()).toString(), after, overruled));
   }
 
   /** With a new generation, which is the same at all voters that have heard the same nonces. */
-  Lineage restarted(TermIndex after, List<Long> nonces) {
+  Lineage restarted(Position after, List<Long> nonces) {
     UUID id = UUID.nameUUIDFromBytes((lastId() + after + nonces).getBytes(UTF_8));
     return with(new Generation(id.toString(), after, false));
   }
@@ -52,16 +54,16 @@ record Lineage(List<Generation> generations, Traits past) {
   }
 
   /** Whether this is {@code parent} as {@link #continued} after that position. */
-  boolean continues(Lineage parent, TermIndex after) {
+  boolean continues(Lineage parent, Position after) {
     return generations.size() == parent.generations.size() + 1
         && descendsFrom(parent)
         && generations.getLast().after.equals(after);
   }
 
   /** Without the generations of which a log that ends at {@code last} has no entry. */
-  Lineage upTo(TermIndex last) {
+  Lineage upTo(Position last) {
     List<Generation> begun =
-        generations.stream().takeWhile(each -> !Positions.reaches(each.after, last)).toList();
+        generations.stream().takeWhile(each -> !each.after.reaches(last)).toList();
     return begun.isEmpty() ? NONE : new Lineage(begun, past);
   }
 
@@ -71,7 +73,7 @@ record Lineage(List<Generation> generations, Traits past) {
   }
 
   /** Whether a log of the other lineage that ends at {@code last} is an earlier state of this. */
-  boolean covers(Lineage other, TermIndex last) {
+  boolean covers(Lineage other, Position last) {
     return upTo(last).equals(other.upTo(last));
   }
 
@@ -93,7 +95,7 @@ record Lineage(List<Generation> generations, Traits past) {
   ByteWriter write(ByteWriter out) {
     out.writeVarInt(generations.size());
     for (Generation each : generations) {
-      Positions.write(out.writeString(each.id), each.after).writeByte(each.overruled ? 1 : 0);
+      each.after.write(out.writeString(each.id)).writeByte(each.overruled ? 1 : 0);
     }
     return past.write(out);
   }
@@ -101,7 +103,7 @@ record Lineage(List<Generation> generations, Traits past) {
   static Lineage read(ByteReader in) {
     List<Generation> generations = new ArrayList<>();
     for (int left = in.readVarInt(); left > 0; left--) {
-      generations.add(new Generation(in.readString(), Positions.read(in), in.readByte() != 0));
+      generations.add(new Generation(in.readString(), Position.read(in), in.readByte() != 0));
     }
     return new Lineage(List.copyOf(generations), Traits.read(in));
   }

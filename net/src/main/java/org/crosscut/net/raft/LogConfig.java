@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  *
  * @param folder holds the log and its checkpoints; on the same file system as the machine's files
  * @param voters the names of all voters, as the site's {@code Rpc} knows them; fixed for good
- * @param electionTimeout the longest that a follower waits in silence before it stands
+ * @param electionTimeout the least that a follower waits in silence before it stands
  * @param checkpointBytes how much log forces a checkpoint; a quarter of it does for a small state
  * @param checkpointIdle how long the log must be idle before a checkpoint empties it
  * @param floorBytes the free space below which only control entries are accepted
@@ -116,7 +116,25 @@ public record LogConfig(
     return electionTimeout.dividedBy(8);
   }
 
-  /** The least silence after which a follower stands, or supports another that does. */
+  /** How often a voter looks at its clock. */
+  Duration tick() {
+    return heartbeat().dividedBy(4);
+  }
+
+  /** How often a voter calls each other one, whoever leads. */
+  Duration pulse() {
+    return heartbeat().multipliedBy(voters.size() == 3 ? 2 : 4);
+  }
+
+  /**
+   * The silence after which two voters of three go on without the third: see {@link Bonds}. It is
+   * long, since that one may only be cut off, and can then help neither until both have heard it.
+   */
+  Duration goneAfter() {
+    return contactTimeout().multipliedBy(12);
+  }
+
+  /** The least silence after which a follower supports a candidate. */
   Duration shortestElectionTimeout() {
     return electionTimeout.multipliedBy(3).dividedBy(4);
   }
@@ -126,9 +144,7 @@ public record LogConfig(
     return electionTimeout.multipliedBy(patient.getAsBoolean() ? 6 : 2);
   }
 
-  /**
-   * The slowest vote that {@link ElectionPace} allows for. A disk that is slower counts as hung.
-   */
+  /** The longest that a candidate waits for a vote. A disk that is slower counts as hung. */
   Duration longestVote() {
     return electionTimeout.multipliedBy(5);
   }

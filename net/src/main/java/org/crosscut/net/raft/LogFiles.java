@@ -1,7 +1,8 @@
 package org.crosscut.net.raft;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,14 +15,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a stopped Ratis server, as found. Finding changes nothing, so that damage can wait
- * for the other voters, or for an operator, before {@link #repair} gives anything up.
+ * The files of a closed log, as found. Finding changes nothing, so that damage can wait for the
+ * other voters, or for an operator, before {@link #repair} gives anything up.
  *
  * @param kept the intact entries that continue the checkpoint
  * @param history of the checkpoint and these entries
@@ -29,12 +29,17 @@ import org.jspecify.annotations.Nullable;
  */
 record LogFiles(
     Path folder, long term, List<Segment.Prefix> kept, History history, @Nullable String damage) {
-  private static final String VOTE_FILE = "raft-meta";
+  private static final String TERM_FILE = "raft-meta";
+
+  /** Where releases up to 0.4 had Apache Ratis keep them. */
+  static Path folderOf(LogConfig config) {
+    return config.folder().resolve("ratis/00000000-0000-0000-0000-000000000001/current");
+  }
 
   static LogFiles inspect(Path folder, History before) throws IOException {
-    TermIndex checkpoint = before.last();
+    Position checkpoint = before.last();
     List<Segment> segments = segments(folder);
-    long covered = checkpoint.getIndex();
+    long covered = checkpoint.index();
     List<Segment.Prefix> kept = new ArrayList<>();
     History history = before;
     String damage = null;
@@ -51,7 +56,7 @@ record LogFiles(
           segment.scan(covered, entry -> longer.updateAndGet(known -> known.with(entry)));
       // A copied checkpoint can overtake entries that were never committed. It voids them all.
       if (prefix.sought() != null && !prefix.sought().equals(checkpoint)) break;
-      if (prefix.last().getIndex() > history.lastIndex()) {
+      if (prefix.last().index() > history.lastIndex()) {
         kept.add(prefix);
         history = Objects.requireNonNull(longer.get());
       }
@@ -59,7 +64,7 @@ record LogFiles(
         damage = "%s is damaged at byte %d".formatted(segment.file(), prefix.bytes());
       }
     }
-    long term = Math.max(readTerm(folder), history.last().getTerm());
+    long term = Math.max(readTerm(folder), history.last().term());
     return new LogFiles(folder, term, kept, history, damage);
   }
 
@@ -68,60 +73,57 @@ record LogFiles(
     for (Segment.Prefix prefix : kept) {
       Segment segment = prefix.segment();
       segment.forEachIntact(entry -> {
-        if (!entry.hasStateMachineLogEntry() || entry.getIndex() <= covered) return;
+        byte[] data = entry.data();
+        if (data == null || entry.index() <= covered) return;
         UnsupportedFormat.at(
-            "entry " + entry.getIndex() + " of " + segment.file(),
+            "entry " + entry.index() + " of " + segment.file(),
             () -> {
-              machine.checkFormat(entry.getStateMachineLogEntry().getLogData().toByteArray());
+              machine.checkFormat(data);
               return entry;
             });
       });
     }
   }
 
-  TermIndex last() {
+  Position last() {
     return history.last();
   }
 
-  /**
-   * Leaves only the kept entries, durably, for Ratis to start on in {@code newTerm}. The term's
-   * vote is recorded as spent, since a forgotten one may have been cast.
-   */
-  void repair(long newTerm, String self) throws IOException {
+  /** Leaves only the kept entries, durably, and saves the term. */
+  void repair(long newTerm) throws IOException {
     Disk.createFolder(folder);
     List<Segment> dropped = segments(folder);
     kept.forEach(prefix -> dropped.remove(prefix.segment()));
     // Last first: whatever a crash leaves is then found the same way again.
     for (Segment segment : dropped.reversed()) Files.delete(segment.file());
-    for (Segment.Prefix prefix : kept) close(prefix);
-    // Ratis's note of the members may name an entry that is gone. The members never change.
-    Files.deleteIfExists(folder.resolve(VOTE_FILE + ".conf"));
-    Properties vote = new Properties();
-    vote.setProperty("term", Long.toString(newTerm));
-    vote.setProperty("votedFor", self);
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    vote.store(text, null);
-    Disk.write(folder.resolve(VOTE_FILE), text.toByteArray());
+    for (Segment.Prefix prefix : kept) keepOnly(prefix);
+    saveTerm(folder, newTerm);
+  }
+
+  static void saveTerm(Path folder, long term) throws IOException {
+    Disk.write(folder.resolve(TERM_FILE), ("term=" + term + "\n").getBytes(US_ASCII));
   }
 
   /**
-   * Ratis syncs a segment before it names its last index. Any other may be in the page cache only,
-   * and after a failed sync no later one would write it. So it is copied to a new file.
+   * Makes a closed segment of the prefix. Only a closed one is known to be synced. Any other may be
+   * in the page cache only, and after a failed sync no later one would write it. So it is copied.
    */
-  private static void close(Segment.Prefix prefix) throws IOException {
+  static Segment keepOnly(Segment.Prefix prefix) throws IOException {
     Path file = prefix.segment().file();
-    if (file.equals(prefix.closedFile()) && Files.size(file) == prefix.bytes()) return;
+    Segment closed = prefix.segment().closedAt(prefix.last().index());
+    if (file.equals(closed.file()) && Files.size(file) == prefix.bytes()) return closed;
 
     byte[] intact = Arrays.copyOf(Disk.salvage(file), prefix.bytes());
     if (!prefix
         .segment()
-        .scan(intact, prefix.last().getIndex(), _ -> {})
+        .scan(intact, prefix.last().index(), _ -> {})
         .last()
         .equals(prefix.last())) {
       throw new IOException(file + " no longer gives entries that it gave a moment ago");
     }
     Disk.write(file, intact);
-    Files.move(file, prefix.closedFile(), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(file, closed.file(), StandardCopyOption.ATOMIC_MOVE);
+    return closed;
   }
 
   static List<Segment> segments(Path folder) throws IOException {
@@ -135,7 +137,7 @@ record LogFiles(
   private static long readTerm(Path folder) throws IOException {
     try {
       Properties vote = new Properties();
-      vote.load(new ByteArrayInputStream(Disk.salvage(folder.resolve(VOTE_FILE))));
+      vote.load(new ByteArrayInputStream(Disk.salvage(folder.resolve(TERM_FILE))));
       return Long.parseLong(vote.getProperty("term", ""));
     } catch (NoSuchFileException | IllegalArgumentException unreadable) {
       return 0;

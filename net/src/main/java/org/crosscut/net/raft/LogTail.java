@@ -14,7 +14,7 @@ import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy of the sector in which the committed entries end. Ratis appends the next entry into that
+ * A copy of the sector in which the committed entries end. The next entry is appended into that
  * sector, so a power cut can garble what was acknowledged. A site's only voter has no other copy.
  *
  * <pre>
@@ -51,7 +51,7 @@ record LogTail(long first, int from, byte[] bytes) {
       if (committedIndex < segment.first()) return Optional.empty();
       try (FileChannel channel = FileChannel.open(segment.file())) {
         for (; nextIndex <= committedIndex; nextIndex++) {
-          end += Segment.entryBytes(read(channel, end, Segment.LEAST_ENTRY_BYTES));
+          end += EntryFormat.frameBytes(read(channel, end, EntryFormat.LEAST_FRAME_BYTES));
         }
         int from = end / SECTOR_BYTES * SECTOR_BYTES;
         return Optional.of(new LogTail(segment.first(), from, read(channel, from, end - from)));

@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.crosscut.net.rpc.Rpc;
 
@@ -30,7 +31,14 @@ record Peers(Rpc rpc, List<String> voters) {
     return await(voter, call(voter, method, body, timeout));
   }
 
-  static byte[] await(String voter, CompletableFuture<byte[]> call) throws IOException {
+  /** What a future failed with. */
+  static Throwable causeOf(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  private static byte[] await(String voter, CompletableFuture<byte[]> call) throws IOException {
     try {
       return call.get();
     } catch (InterruptedException e) {

@@ -1,129 +1,66 @@
 package org.crosscut.net.raft;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
-import org.apache.ratis.rpc.CallId;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.LifeCycle;
-import org.crosscut.base.Unavailable;
+import java.util.function.Consumer;
+import org.crosscut.net.raft.Message.Append;
+import org.crosscut.net.raft.Message.Ballot;
+import org.crosscut.net.raft.Message.Barrier;
+import org.crosscut.net.raft.Message.Beat;
+import org.crosscut.net.raft.Message.Failed;
+import org.crosscut.net.raft.Message.Resigned;
+import org.crosscut.net.raft.Message.Stored;
+import org.crosscut.net.raft.Message.Vote;
 import org.crosscut.net.raft.Report.Standing;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One run of a Ratis server, from a repaired disk until it is closed or fails. */
-final class Replica implements AutoCloseable {
-  static final int MAX_PENDING_BYTES = 64 << 20;
-  static final int MIN_ENTRY_COST_BYTES = 16 << 10;
-  private static final Duration DISK_TIMEOUT = Duration.ofMinutes(1);
+/**
+ * One run of Raft at a voter that has been admitted, until it stops or fails. It follows, and
+ * applies what is committed. Its {@link Election} may make it a {@link Leadership}, which any
+ * higher term ends. The run begins with its term's vote spent, so votes need only last in memory.
+ */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
   private final LogConfig config;
-  private final TermIndex floor;
-  private final Lineage lineage;
-  private final Stamp stamp;
-  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-  private long stoodNanos;
-  private int idleLooks;
-  private final Followers followers;
-  private final Applier applier;
-  private final Transport transport;
-  private final RaftServer server;
-  private final RaftServer.Division division;
-  private final ClientId client = ClientId.randomId();
-  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
-
-  /** Held while a leader's entries are stored, so that all earlier ones are durable by then. */
-  private final ReentrantLock storing = new ReentrantLock();
-
+  private final Run run;
+  private final Storage storage;
+  private final Survey.Admit admitted;
+  private final Entries entries;
+  private final Election election;
   private final Contact contact;
-  private final Pledge pledge;
-  private final ElectionPace pace;
   private final Backlog backlog = new Backlog();
-  private final DiskWatch disk;
+  private final Deque<Entry> toApply = new ArrayDeque<>();
+  private long term;
+  private long appliedIndex;
+  private boolean applying;
+  private @Nullable Leadership leadership;
+  private @Nullable String followed;
+  private @Nullable String checkpointSource;
 
-  /** Bounds the threads that wait for the server's lock, should a disk hang under it. */
-  private final Semaphore heartbeats = new Semaphore(8);
-
-  private volatile boolean closing;
-  private volatile boolean outvoted;
-
-  /** Starts the server. The machine must be in the checkpoint's state. */
-  Replica(
-      LogConfig config,
-      Peers peers,
-      Machine machine,
-      @Nullable Checkpoint restored,
-      Survey.Admit admitted,
-      VoterFolder folder,
-      DiskWatch disk)
-      throws IOException {
+  /** The machine must be in the checkpoint's state. */
+  Replica(LogConfig config, Run run, Storage storage, Storage.Found found, Survey.Admit admitted) {
     this.config = config;
-    floor = admitted.floor();
-    lineage = admitted.lineage();
-    stamp = new Stamp(lineage, machine.premise());
-    this.disk = disk;
-    contact = new Contact(config);
-    followers = new Followers(config, this::fail);
-    applier = new Applier(machine, restored, folder, RatisSettings.logFolder(config), this::fail);
-    pledge = new Pledge(config.shortestElectionTimeout());
-    // An earlier replica or process may have answered a leader a moment ago.
-    if (!floor.equals(Positions.NONE) || Files.exists(RatisSettings.logFolder(config))) {
-      pledge.give(System.nanoTime());
-    }
-    pace = new ElectionPace(config);
-    transport = new Transport(config, peers, stamp, floor, followers, disk, pledge, pace);
-    server =
-        RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(config.self()))
-            .setGroup(RatisSettings.group(config))
-            .setProperties(RatisSettings.properties(config))
-            .setParameters(transport.asParameters())
-            .setStateMachine(applier)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
-    try {
-      server.start();
-      division = server.getDivision(RatisSettings.GROUP);
-      pace.steer(division);
-    } catch (IOException | RuntimeException e) {
-      server.close();
-      throw e;
-    }
+    this.run = run;
+    this.storage = storage;
+    this.admitted = admitted;
+    term = admitted.term();
+    appliedIndex = found.checkpoint().index();
+    entries = new Entries(run, storage, found, this::onDurable);
+    election = new Election(config, run, this, storage::hung);
+    contact = new Contact(config, run);
   }
 
-  Applier applier() {
-    return applier;
+  Run run() {
+    return run;
   }
 
-  Followers followers() {
-    return followers;
+  Entries entries() {
+    return entries;
   }
 
   Contact contact() {
@@ -131,299 +68,228 @@ final class Replica implements AutoCloseable {
   }
 
   long term() {
-    return division.getInfo().getCurrentTerm();
+    return term;
   }
 
-  void fail(Throwable cause) {
-    failure.compareAndSet(null, cause);
+  long appliedIndex() {
+    return appliedIndex;
   }
 
-  /** Throws if this run cannot go on. */
-  void checkHealth() throws IOException {
-    Throwable cause = failure.get();
-    if (cause != null) throw new IOException(cause.toString(), cause);
-    if (!running()) throw new IOException("Ratis has stopped");
+  /** No log that ends before it may be elected. */
+  Position floor() {
+    return admitted.floor();
   }
 
-  /**
-   * Throws if this is a candidate that has asked for no vote in ten election timeouts, given one
-   * call a heartbeat. Ratis's election ends for good if it cannot save a term.
-   */
-  void checkElection() throws IOException {
-    pace.look(isLeader() || pledge.binds(System.nanoTime()));
-    long stood = transport.stoodNanos();
-    idleLooks = division.getInfo().isCandidate() && stood == stoodNanos ? idleLooks + 1 : 0;
-    stoodNanos = stood;
-    if (idleLooks > pace.timeout().multipliedBy(10).dividedBy(config.heartbeat())) {
-      throw new IOException("its election has stopped");
-    }
+  /** Whether the log holds all that this voter may ever have acknowledged. */
+  boolean isWhole() {
+    return entries.last().reaches(floor());
   }
 
+  /** Present from its election on. */
+  Optional<Leadership> leadership() {
+    return Optional.ofNullable(leadership);
+  }
+
+  /** Whether it leads, has applied all earlier terms, and lately heard from a majority. */
   boolean isLeader() {
-    return running() && division.getInfo().isLeaderReady() && followers.inContact();
+    return leadership != null && leadership.isInCharge();
+  }
+
+  boolean isCaughtUp() {
+    return isLeader() || contact.caughtUp(appliedIndex);
   }
 
   Optional<String> leader() {
     if (isLeader()) return Optional.of(config.self());
-    if (!running() || !division.getInfo().isFollower() || !contact.leaderSeemsAlive()) {
-      return Optional.empty();
-    }
-    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    return Optional.ofNullable(followed).filter(_ -> contact.leaderSeemsAlive());
   }
 
-  /** Whether the log holds all that this voter may ever have acknowledged. */
-  boolean whole() {
-    return Positions.reaches(last(), floor);
-  }
-
-  /** The last entry that was synced, and so may have been acknowledged. Valid after closing. */
-  long syncedIndex() {
-    return division.getRaftLog().getFlushIndex();
-  }
-
-  /** The first entry that is in the log but not yet on its disk. */
-  OptionalLong unsyncedEntry() {
-    RaftLog log = division.getRaftLog();
-    long next = log.getFlushIndex() + 1;
-    return running() && next < log.getNextIndex() ? OptionalLong.of(next) : OptionalLong.empty();
+  /** The leader that has last said that this voter needs its checkpoint, once. */
+  Optional<String> takeCheckpointSource() {
+    Optional<String> source = Optional.ofNullable(checkpointSource);
+    checkpointSource = null;
+    return source;
   }
 
   Report report() {
-    long term = term();
-    boolean leading = division.getInfo().isLeader() && term == term();
-    Standing standing = leading ? Standing.LEADING : whole() ? Standing.WHOLE : Standing.UNPROVEN;
-    TermIndex last = last();
-    History history = applier.historyUpTo(last.getIndex(), division.getRaftLog());
-    if (!Positions.reaches(history.last(), last)) return Report.LOADING;
-    if (leading && history.last().getTerm() == term) {
-      history = history.with(history.last(), client.toByteString());
+    History history = entries.history();
+    Standing standing = isWhole() ? Standing.WHOLE : Standing.UNPROVEN;
+    if (leadership != null) {
+      standing = Standing.LEADING;
+      history = history.with(history.last(), leadership.id());
     }
-    return new Report(term, history, floor, standing, lineage, 0);
+    return new Report(term, history, floor(), standing, admitted.lineage(), 0);
   }
 
-  /**
-   * Appends as the leader.
-   *
-   * @throws NotSubmitted if the entry is sure not to be in the log
-   */
-  CompletableFuture<byte[]> submit(ByteString entry) throws IOException {
-    if (!isLeader()) throw new NotSubmitted(config.self() + " does not lead");
-    int costBytes = Math.max(entry.size(), MIN_ENTRY_COST_BYTES);
-    if (!pendingBytes.tryAcquire(costBytes)) throw new NotSubmitted("the log is overloaded");
-    RaftClientRequest request =
-        RaftClientRequest.newBuilder()
-            .setClientId(client)
-            .setServerId(server.getId())
-            .setGroupId(RatisSettings.GROUP)
-            .setCallId(CallId.getAndIncrement())
-            .setMessage(Message.valueOf(entry))
-            .setType(RaftClientRequest.writeRequestType())
-            .build();
-    try {
-      // The server would only pass this on to its division, through another thread.
-      return ((RaftClientAsynchronousProtocol) division)
-          .submitClientRequestAsync(request)
-          .whenComplete((_, _) -> pendingBytes.release(costBytes))
-          .thenApply(this::resultOf);
-    } catch (IOException | RuntimeException e) {
-      pendingBytes.release(costBytes);
-      throw e;
+  void tick() {
+    if (leadership == null) {
+      election.tick();
+    } else if (leadership.isLost()) {
+      LOG.info("{} has lost touch with its followers in term {}", config.self(), term);
+      stepDown();
+    } else {
+      if (isLeader()) contact.lead();
+      leadership.tick();
     }
+    catchUp();
+    applyNext();
   }
 
-  /**
-   * A position that covers every entry acknowledged before this call. Ratis's own read index skips
-   * the majority check while the commit index stands still, as a deposed leader's does.
-   */
-  TermIndex confirmCommitted() throws InterruptedException {
-    long term = term();
-    if (isLeader()) {
-      long index = division.getRaftLog().getLastCommittedIndex();
-      if (followers.confirmLeadership() && term == term()) return TermIndex.valueOf(term, index);
-    }
-    throw new NotSubmitted(config.self() + " does not lead");
-  }
-
-  /** Steps down, and stays out of the election that follows. */
-  void resign() throws IOException {
-    transport.abstain();
-    long term = term();
-    long timeoutMillis = config.electionTimeout().toMillis();
-    var _ =
-        server
-            .transferLeadershipAsync(
-                new TransferLeadershipRequest(
-                    client,
-                    server.getId(),
-                    RatisSettings.GROUP,
-                    CallId.getAndIncrement(),
-                    null,
-                    timeoutMillis))
-            .thenRun(() -> {
-              if (!division.getInfo().isLeader()) transport.tellResignation(term);
-            });
-  }
-
-  void onResignation(byte[] body) throws IOException {
-    transport.noteResignation(stamp.open(body, TermIndexProto.parser()).getTerm());
-  }
-
-  byte[] onVote(byte[] body) throws IOException {
-    RequestVoteRequestProto request = stamp.open(body, RequestVoteRequestProto.parser());
-    transport.checkCandidate(request);
-    if (request.getPreVote()) return server.requestVote(request).toByteArray();
-    if (!pledge.beginVote(System.nanoTime())) throw new IOException("it has a leader");
-    long beganNanos = System.nanoTime();
-    try {
-      // Ratis does not sync the vote's name. Losing that is an old disk, which the survey covers.
-      return server.requestVote(request).toByteArray();
-    } finally {
-      pace.voteTook(beganNanos);
-      pledge.endVote();
-    }
-  }
-
-  /** A leader of another log has a majority behind it, so this voter must compare logs anew. */
-  void checkLeader(byte[] call) throws IOException {
-    if (!stamp.sharesLogWith(call)) {
-      outvoted = true;
-      fail(new IOException("the site has a leader with another log"));
-    }
-    stamp.check(call);
-  }
-
-  boolean outvoted() {
-    return outvoted;
-  }
-
-  byte[] onEntries(byte[] body) throws IOException, InterruptedException {
-    checkLeader(body);
-    AppendEntriesRequestProto request = stamp.open(body, AppendEntriesRequestProto.parser());
-    int count = request.getEntriesCount();
-    if (disk.hung() && request.getLeaderTerm() > term()) {
-      throw new IOException("the disk of " + config.self() + " hangs, and cannot save a new term");
-    }
-    if (count == 0 && !request.hasPreviousLog()) return onHeartbeat(request);
-    if (count > 0 && !config.hasRoomForControl(body.length)) {
-      throw new IOException("the disk of " + config.self() + " is full");
-    }
-    if (count > 0) awaitRoomInBacklog();
-    if (!storing.tryLock(config.heartbeat().toNanos(), TimeUnit.NANOSECONDS)) {
-      throw new IOException(config.self() + " is still storing earlier entries");
-    }
-    try {
-      checkHealth();
-      AppendEntriesReplyProto reply = store(request);
-      if (reply.getResult() == AppendResult.SUCCESS) backlog.add(request.getEntriesList());
-      return reply.toByteArray();
-    } finally {
-      storing.unlock();
-    }
-  }
-
-  /** Deletes the log up to an index that the latest checkpoint covers. */
-  void purge(long index) throws IOException, InterruptedException {
-    RaftLog log = division.getRaftLog();
-    if (log.getLastEntryTermIndex() == null || log.getStartIndex() > index) return;
-    awaitDisk(log.purge(index));
-    if (last().getIndex() != index) return;
-    // Ratis never purges its open segment, except after installing a snapshot. That drops queued
-    // writes, so shut out both sources of them: the leader's requests and this voter's own.
-    CompletableFuture<Long> emptied;
-    storing.lock();
-    try {
-      synchronized (division) {
-        if (last().getIndex() != index || log.getFlushIndex() != index) return;
-        emptied = log.onSnapshotInstalled(index);
+  /** {@code hasRoom} is whether the disk can take the call's entries. */
+  void onCall(String from, Message call, boolean hasRoom, Consumer<Message> reply) {
+    switch (call) {
+      case Vote vote -> election.onVote(from, vote, reply);
+      case Append append when follow(from, append.term()) -> onAppend(append, hasRoom, reply);
+      case Beat beat when follow(from, beat.term()) -> {
+        if (beat.behind()) {
+          contact.lapse();
+          checkpointSource = from;
+        }
+        reply.accept(new Stored(term, true, 0, Position.NONE.index()));
       }
-    } finally {
-      storing.unlock();
-    }
-    awaitDisk(emptied);
-  }
-
-  @Override
-  public void close() throws IOException {
-    closing = true;
-    applier.stop();
-    // Closing waits for the thread that applies, which spins for good if it fails after that.
-    RaftLog log = division.getRaftLog();
-    await(() ->
-        applier.offeredIndex() >= log.getLastCommittedIndex() || !division.getInfo().isAlive());
-    server.close();
-    // If Ratis had begun to close by itself, the call above did not wait.
-    await(() -> division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED);
-  }
-
-  private boolean running() {
-    return !closing
-        && failure.get() == null
-        && division.getInfo().isAlive()
-        && division.getRaftLog().isOpened();
-  }
-
-  private TermIndex last() {
-    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-    if (last != null) return last;
-    SnapshotInfo checkpoint = applier.getLatestSnapshot();
-    return checkpoint == null ? Positions.NONE : checkpoint.getTermIndex();
-  }
-
-  /** The leader's heartbeats go on beside a batch that waits here. */
-  private void awaitRoomInBacklog() throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + config.contactTimeout().toNanos();
-    RaftLog log = division.getRaftLog();
-    for (TermIndex applied = applier.getLastAppliedTermIndex();
-        backlog.isFull(applied.getIndex(), log.getLastCommittedIndex());
-        applied = applier.getLastAppliedTermIndex()) {
-      TermIndex next = TermIndex.valueOf(applied.getTerm(), applied.getIndex() + 1);
-      if (!applier.awaitApplied(next, deadlineNanos)) {
-        throw new IOException(config.self() + " is still applying earlier entries");
+      case Resigned(long ended, String heir) when ended == term -> {
+        followed = null;
+        election.onResigned(heir);
+        reply.accept(new Ballot(term, false));
       }
+      case Barrier() when leadership != null -> leadership.confirm(run.answerLater(reply));
+      default -> reply.accept(new Ballot(term, false));
     }
   }
 
-  private byte[] onHeartbeat(AppendEntriesRequestProto request)
-      throws IOException, InterruptedException {
-    if (!heartbeats.tryAcquire()) throw new IOException(config.self() + " is not keeping up");
-    try {
-      return store(request).toByteArray();
-    } finally {
-      heartbeats.release();
+  /** Goes on to a term if it is higher, and says whether it was. */
+  boolean learn(long heardTerm) {
+    if (heardTerm <= term) return false;
+    stepDown();
+    term = heardTerm;
+    followed = null;
+    election.onNewTerm();
+    entries.saveTerm(term);
+    return true;
+  }
+
+  void lead() {
+    LOG.info("{} is elected in term {}", config.self(), term);
+    leadership = new Leadership(config, run, this);
+    leadership.open();
+  }
+
+  /** Steps down, and has the heir stand at once. No lease of this leader's is left to wait out. */
+  void resign(String heir) {
+    stepDown();
+    election.abstain();
+    for (String voter : config.others()) {
+      run.call(voter, new Resigned(term, heir), config.electionTimeout(), _ -> {});
     }
   }
 
-  private AppendEntriesReplyProto store(AppendEntriesRequestProto request)
-      throws IOException, InterruptedException {
-    if (request.getLeaderTerm() >= term() && !pledge.give(System.nanoTime())) {
-      throw new IOException(config.self() + " is voting");
-    }
-    AppendEntriesReplyProto reply = awaitDisk(server.appendEntriesAsync(request));
-    if (reply.getResult() != AppendResult.NOT_LEADER) contact.heard();
-    return reply;
+  void commit(long index) {
+    entries.commit(index);
+    applyNext();
   }
 
-  private <T> T awaitDisk(CompletableFuture<T> write) throws IOException, InterruptedException {
-    try {
-      return write.get(DISK_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      // Entries may now be in memory but not on disk, and a retry would acknowledge them.
-      fail(e);
-      throw new IOException("cannot write the log: " + e, e);
+  void stop() {
+    stepDown();
+    run.end();
+  }
+
+  private void stepDown() {
+    Leadership ended = leadership;
+    if (ended == null) return;
+    leadership = null;
+    ended.end();
+    election.awaitLeader();
+  }
+
+  private boolean follow(String leader, long leaderTerm) {
+    if (leaderTerm < term || election.isVacated(leaderTerm)) return false;
+    learn(leaderTerm);
+    if (leadership != null) throw new IllegalStateException("term " + term + " has two leaders");
+    followed = leader;
+    election.pledge();
+    contact.heard();
+    return true;
+  }
+
+  private void onAppend(Append append, boolean hasRoom, Consumer<Message> reply) {
+    Position previous = append.previous();
+    if (previous.index() > entries.lastIndex()) {
+      reply.accept(new Stored(term, false, entries.lastIndex() + 1, Position.NONE.index()));
+      return;
+    }
+    List<Entry> fresh =
+        append.entries().stream()
+            .dropWhile(
+                each -> each.index() <= entries.lastIndex() && !entries.differsAt(each.position()))
+            .toList();
+    boolean meets = !entries.differsAt(previous);
+    long firstWrong =
+        !meets ? previous.index() : fresh.isEmpty() ? Long.MAX_VALUE : fresh.getFirst().index();
+    if (firstWrong <= entries.committedIndex()) {
+      reply.accept(new Failed(config.self() + " has committed a different history"));
+    } else if (!meets) {
+      long termBegan = entries.history().firstIndexOfTermAt(previous.index());
+      long nextIndex = Math.max(termBegan, entries.committedIndex() + 1);
+      reply.accept(new Stored(term, false, nextIndex, Position.NONE.index()));
+    } else {
+      store(append, fresh, hasRoom, reply);
     }
   }
 
-  private byte[] resultOf(RaftClientReply reply) {
-    if (reply.isSuccess() && !Applier.NOT_APPLIED.equals(reply.getMessage())) {
-      return reply.getMessage().getContent().toByteArray();
+  /** A follower that cannot keep up takes no entries, and lags. */
+  private void store(Append append, List<Entry> fresh, boolean hasRoom, Consumer<Message> reply) {
+    boolean takes =
+        hasRoom && !storage.hung() && !backlog.isFull(appliedIndex, entries.committedIndex());
+    long matchIndex = append.previous().index() + (takes ? append.entries().size() : 0);
+    if (takes && !fresh.isEmpty()) {
+      entries.put(fresh);
+      backlog.add(fresh);
     }
-    throw new Unavailable(config.self() + " stopped leading before it applied the entry");
+    commit(Math.min(append.committedIndex(), matchIndex));
+    catchUp();
+    if (matchIndex == append.previous().index()) {
+      reply.accept(
+          new Stored(term, true, matchIndex + 1, Math.min(matchIndex, entries.durableIndex())));
+    } else {
+      Consumer<Message> later = run.answerLater(reply);
+      entries.whenDurable(() -> later.accept(new Stored(term, true, matchIndex + 1, matchIndex)));
+    }
   }
 
-  private static void await(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + DISK_TIMEOUT.toNanos();
-    while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+  private void catchUp() {
+    if (followed != null) contact.catchUpWith(followed);
+  }
+
+  private void onDurable() {
+    if (leadership != null) leadership.onProgress();
+    applyNext();
+  }
+
+  private void applyNext() {
+    long goal = Math.min(entries.committedIndex(), entries.durableIndex());
+    if (applying || appliedIndex >= goal) return;
+    applying = true;
+    Entry next = toApply.poll();
+    if (next == null) {
+      entries.fetch(
+          appliedIndex + 1,
+          goal,
+          batch -> {
+            toApply.addAll(batch);
+            applying = false;
+            applyNext();
+          });
+    } else {
+      run.work(Host.Lane.APPLIES, () -> storage.apply(next, goal), reply -> onApplied(next, reply));
     }
+  }
+
+  private void onApplied(Entry entry, byte[] reply) {
+    applying = false;
+    appliedIndex = entry.index();
+    entries.forget(
+        Math.min(appliedIndex, leadership == null ? appliedIndex : leadership.neededIndex()));
+    if (leadership != null) leadership.onApplied(appliedIndex, reply);
+    applyNext();
   }
 }

@@ -1,12 +1,15 @@
 package org.crosscut.net.raft;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
@@ -19,15 +22,11 @@ import org.crosscut.net.socket.Threads;
 public final class ReplicatedLog implements AutoCloseable {
   public static final int MAX_ENTRY_BYTES = 8 << 20;
 
-  /** Each new try aims at the leader's newer position, so under load a short one never arrives. */
-  private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(10);
-
-  private final Voter voter;
+  private final LiveVoter voter;
   private final Machine machine;
   private final Requests requests;
-  private CompletableFuture<?> catchingUp = CompletableFuture.allOf();
 
-  private ReplicatedLog(LogConfig config, Peers peers, Machine machine, Voter voter) {
+  private ReplicatedLog(LogConfig config, Peers peers, Machine machine, LiveVoter voter) {
     this.machine = machine;
     this.voter = voter;
     requests = new Requests(config, peers, voter);
@@ -41,13 +40,15 @@ public final class ReplicatedLog implements AutoCloseable {
   public static ReplicatedLog start(LogConfig config, Machine machine, Rpc rpc) throws IOException {
     Peers peers = new Peers(rpc, config.voters());
     VoterFolder folder = new VoterFolder(config);
+    Closeable begun = folder;
     try {
-      ReplicatedLog log =
-          new ReplicatedLog(config, peers, machine, new Voter(config, machine, peers, folder));
-      log.voter.start(log::catchUp);
+      LiveVoter voter = new LiveVoter(config, machine, peers, folder);
+      begun = voter;
+      ReplicatedLog log = new ReplicatedLog(config, peers, machine, voter);
+      voter.start();
       return log;
-    } catch (IOException | RuntimeException e) {
-      folder.close();
+    } catch (IOException | RuntimeException | Error e) {
+      begun.close();
       throw e;
     }
   }
@@ -90,24 +91,22 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** Whether this voter leads, has applied all earlier terms, and lately heard from a majority. */
   public boolean isLeader() {
-    Replica replica = voter.replica();
-    return replica != null && replica.isLeader() && machine.unreadable().isEmpty();
+    return holds(Replica::isLeader) && machine.unreadable().isEmpty();
   }
 
   /** Whether this voter leads and no later leader exists yet, provided that clocks keep pace. */
   public boolean unrivalled() {
-    Replica replica = voter.replica();
-    return replica != null && replica.isLeader() && replica.followers().unrivalled();
+    return holds(replica -> replica.leadership().filter(Leadership::isUnrivalled).isPresent());
   }
 
   /** The current term. No two leaders share one. */
   public long term() {
-    return voter.term();
+    return voter.ask(Voter::term);
   }
 
   /** Drawn when the log was founded, and never again. All voters that have caught up agree. */
   public String identity() {
-    return voter.lineage().firstId();
+    return voter.ask(Voter::lineage).firstId();
   }
 
   /**
@@ -115,32 +114,33 @@ public final class ReplicatedLog implements AutoCloseable {
    * repeats, and all voters that have caught up agree.
    */
   public Optional<String> lastOverrule() {
-    return voter.lineage().lastOverrule();
+    return voter.ask(Voter::lineage).lastOverrule();
   }
 
   /** The leader, if one is in contact. */
   public Optional<String> leader() {
-    return Optional.ofNullable(voter.replica()).flatMap(Replica::leader);
+    return voter.ask(own -> own.replica().flatMap(Replica::leader));
   }
 
   /** Whether the machine has caught up with a leader, and been in contact with one ever since. */
   public boolean caughtUp() {
-    Replica replica = voter.replica();
-    return replica != null
-        && (replica.isLeader() || replica.contact().caughtUp())
-        && machine.unreadable().isEmpty();
+    return holds(Replica::isCaughtUp) && machine.unreadable().isEmpty();
   }
 
   /** For operators: what this voter is doing, or waiting for. */
   public String status() {
-    if (voter.replica() == null) return voter.waitingFor();
     Optional<String> leader = leader();
-    if (leader.isEmpty()) return voter.vacancy().explain("waiting for a leader");
+    if (leader.isEmpty()) return voter.ask(ReplicatedLog::whyNoLeader);
     Optional<String> unreadable = machine.unreadable();
     if (unreadable.isPresent()) return unreadable.get();
     String role =
         isLeader() ? "leading" : (caughtUp() ? "following " : "catching up with ") + leader.get();
-    return voter.disk().nearlyFull() ? role + "; the disk is nearly full" : role;
+    role +=
+        voter
+            .ask(Voter::voucher)
+            .map(name -> "; a voter is gone, and " + name + " vouches for this one")
+            .orElse("");
+    return voter.storage().watch().nearlyFull() ? role + "; the disk is nearly full" : role;
   }
 
   /** Whether a voter with that {@link #status} waits for lost disks, or has a wrong one. */
@@ -153,7 +153,7 @@ public final class ReplicatedLog implements AutoCloseable {
    * for no write.
    */
   public Optional<String> diskTrouble() {
-    return voter.diskTrouble();
+    return voter.ask(Voter::diskTrouble);
   }
 
   /**
@@ -163,33 +163,38 @@ public final class ReplicatedLog implements AutoCloseable {
    */
   public void watch(Path folder, FolderUse... uses) {
     boolean optional = List.of(uses).contains(FolderUse.OPTIONAL);
-    (optional ? voter.disk().optionalFolders() : voter.disk().folders()).add(folder, uses);
+    (optional ? voter.storage().watch().optionalFolders() : voter.storage().watch().folders())
+        .add(folder, uses);
   }
 
   /** What is wrong with a folder that is {@link FolderUse#OPTIONAL}. */
   public Optional<String> optionalFolderTrouble() {
-    return voter.disk().optionalTrouble();
+    return voter.storage().watch().optionalTrouble();
   }
 
   /**
-   * Makes this voter resign soon, and stay out of the next election. Nothing happens unless it
-   * leads and another could take over, or if it gave way in the last half minute.
+   * Makes this voter hand the lead to another, and stay out of the next election. Nothing happens
+   * unless it leads and another could take over, or if it gave way in the last half minute.
    */
   public void giveWay(String why) {
-    voter.giveWay(why);
+    voter.tell(own -> own.giveWay(why));
   }
 
   /** Takes a checkpoint soon, on this voter, if anything was applied since the last. */
   public void requestCheckpoint() {
-    voter.requestCheckpoint();
+    voter.storage().requestCheckpoint();
   }
 
   /** Says that the machine has found its own state damaged. It is restored, as after a throw. */
   public void reportDamage(Throwable cause) {
-    voter.reportDamage(cause);
+    voter.storage().markMachineBroken();
+    Threads.POOL.execute(() -> voter.fail(cause));
   }
 
-  /** Stops. The machine is not called after this returns. */
+  /**
+   * Stops, after handing the lead to another voter if it can. The machine is not called after this
+   * returns.
+   */
   @Override
   public void close() {
     try {
@@ -207,14 +212,13 @@ public final class ReplicatedLog implements AutoCloseable {
     return requests.submit(kind, entry);
   }
 
-  private void catchUp(Replica replica) {
-    Contact contact = replica.contact();
-    if (replica.isLeader()) contact.heard();
-    if (!contact.caughtUp() && catchingUp.isDone() && replica.leader().isPresent()) {
-      Runnable finish = contact.beginCatchingUp();
-      catchingUp =
-          CompletableFuture.runAsync(() -> requests.awaitCurrent(CATCH_UP_LIMIT), Threads.POOL)
-              .thenRun(finish);
-    }
+  private boolean holds(Predicate<Replica> test) {
+    return voter.ask(own -> own.replica().filter(test).isPresent());
+  }
+
+  private static String whyNoLeader(Voter voter) {
+    if (voter.replica().isEmpty()) return voter.waitingFor();
+    return Stream.concat(Stream.of("waiting for a leader"), voter.obstacles().stream())
+        .collect(Collectors.joining("; "));
   }
 }

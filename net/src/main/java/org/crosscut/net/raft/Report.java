@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -22,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 record Report(
     long term,
     History history,
-    TermIndex floor,
+    Position floor,
     Standing standing,
     @Nullable Lineage lineage,
     long nonce) {
-  static final Report LOADING = new Report(0, Positions.NONE, Standing.LOADING, null);
+  static final Report LOADING = new Report(0, Position.NONE, Standing.LOADING, null);
 
   enum Standing {
     /** It runs, but cannot yet say what its disk holds. */
@@ -41,15 +40,15 @@ record Report(
     LEADING
   }
 
-  Report(long term, TermIndex last, Standing standing, @Nullable Lineage lineage) {
-    this(term, last, Positions.NONE, standing, lineage);
+  Report(long term, Position last, Standing standing, @Nullable Lineage lineage) {
+    this(term, last, Position.NONE, standing, lineage);
   }
 
-  Report(long term, TermIndex last, TermIndex floor, Standing standing, @Nullable Lineage lineage) {
+  Report(long term, Position last, Position floor, Standing standing, @Nullable Lineage lineage) {
     this(term, History.NONE.with(last), floor, standing, lineage, 0);
   }
 
-  TermIndex last() {
+  Position last() {
     return history.last();
   }
 
@@ -65,13 +64,13 @@ record Report(
   /** As if its disk were empty. Its voter still waits, if it did. */
   Report emptied(long keptTerm) {
     return new Report(
-        keptTerm, History.NONE, Positions.NONE, Standing.UNPROVEN, Lineage.NONE, nonce);
+        keptTerm, History.NONE, Position.NONE, Standing.UNPROVEN, Lineage.NONE, nonce);
   }
 
   /** Whether it has entries, and only such as a release before 0.4 wrote. */
   boolean predates() {
     return lineage != null
-        && !last().equals(Positions.NONE)
+        && !last().equals(Position.NONE)
         && lineage.upTo(last()).equals(Lineage.NONE);
   }
 
@@ -85,7 +84,7 @@ record Report(
 
   byte[] encode() {
     ByteWriter out = history.write(new ByteWriter().writeVarLong(term));
-    Positions.write(out, floor).writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);
+    floor.write(out).writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);
     if (lineage != null) lineage.write(out);
     return Envelope.seal("voter-report", 5, out.writeLong(nonce).toArray());
   }
@@ -95,7 +94,7 @@ record Report(
     return new Report(
         in.readVarLong(),
         History.read(in),
-        Positions.read(in),
+        Position.read(in),
         Standing.values()[in.readByte()],
         in.readByte() == 0 ? null : Lineage.read(in),
         in.readLong());

@@ -1,21 +1,18 @@
 package org.crosscut.net.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static org.apache.ratis.util.JavaUtils.unwrapCompletionException;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import java.util.function.Consumer;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.net.raft.Message.Confirmed;
 import org.crosscut.net.socket.Threads;
 
 /**
@@ -26,7 +23,7 @@ final class Requests {
   enum Kind {
     DATA,
     CONTROL,
-    /** Has no body. Its reply is a position: {@code term:varlong index:signed-varlong}. */
+    /** Has no body. Its reply is {@code index:signed-varlong}. */
     BARRIER
   }
 
@@ -36,18 +33,18 @@ final class Requests {
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
   private final LogConfig config;
-  private final Voter voter;
+  private final LiveVoter voter;
   private final Forwarder forwarder;
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
-  Requests(LogConfig config, Peers peers, Voter voter) {
+  Requests(LogConfig config, Peers peers, LiveVoter voter) {
     this.config = config;
     this.voter = voter;
     forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
   }
 
-  /** The result fails only with {@link Unavailable}, and never completes on a thread of Ratis's. */
+  /** The result fails only with {@link Unavailable}, and never completes in the voter's turn. */
   CompletableFuture<byte[]> submit(Kind kind, byte[] body) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     attempt(kind, body, deadlineNanos(), result);
@@ -56,18 +53,11 @@ final class Requests {
 
   /** Returns once this voter has applied all that was acknowledged before the call. */
   void awaitCurrent() {
-    awaitCurrent(patience());
-  }
-
-  /** The same, allowing this long for applying it. */
-  void awaitCurrent(Duration applying) {
     try {
-      byte[] reply = submit(Kind.BARRIER, Peers.EMPTY).get();
-      TermIndex committed = Positions.read(new ByteReader(reply));
-      if (!voter
-          .running()
-          .applier()
-          .awaitApplied(committed, System.nanoTime() + applying.toNanos())) {
+      long index = new ByteReader(submit(Kind.BARRIER, Peers.EMPTY).get()).readSignedVarLong();
+      if (!voter.await(
+          own -> own.replica().filter(each -> each.appliedIndex() >= index).isPresent(),
+          patience())) {
         throw new Unavailable(config.self() + " is catching up");
       }
     } catch (InterruptedException e) {
@@ -75,8 +65,6 @@ final class Requests {
       throw new Unavailable("interrupted while waiting for the log", e);
     } catch (ExecutionException e) {
       throw unavailable(Objects.requireNonNull(e.getCause()));
-    } catch (NotSubmitted e) {
-      throw unavailable(e);
     }
   }
 
@@ -96,11 +84,11 @@ final class Requests {
                 (reply, failure) -> {
                   if (failure == null) {
                     result.complete(reply);
-                  } else if (canRetry(kind, unwrapCompletionException(failure))
+                  } else if (canRetry(kind, Peers.causeOf(failure))
                       && System.nanoTime() - deadlineNanos < 0) {
                     afterRetryPause.execute(() -> attempt(kind, body, deadlineNanos, result));
                   } else {
-                    result.completeExceptionally(unavailable(unwrapCompletionException(failure)));
+                    result.completeExceptionally(unavailable(Peers.causeOf(failure)));
                   }
                 },
                 Threads.POOL);
@@ -108,31 +96,56 @@ final class Requests {
 
   private CompletableFuture<byte[]> send(Kind kind, byte[] body, boolean mayForward) {
     try {
-      Replica replica = voter.running();
+      Optional<String> known =
+          voter.ask(
+              own -> own.replica().orElseThrow(() -> new NotSubmitted(own.waitingFor())).leader());
       checkRoom(kind, body);
       String leader =
-          replica
-              .leader()
-              .orElseThrow(() -> new NotSubmitted("no majority of voters is reachable"));
-      CompletableFuture<byte[]> sent;
-      if (!leader.equals(config.self())) {
-        if (!mayForward) throw new NotSubmitted(config.self() + " does not lead");
-        sent = forwarder.forward(leader, kind, body);
-      } else if (kind == Kind.BARRIER) {
-        sent = CompletableFuture.supplyAsync(() -> confirm(replica), Threads.POOL);
-      } else {
-        sent = replica.submit(UnsafeByteOperations.unsafeWrap(body));
-      }
-      watch(sent, replica, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos());
+          known.orElseThrow(() -> new NotSubmitted("no majority of voters is reachable"));
+      if (!leader.equals(config.self()) && !mayForward) throw notLeading();
+      CompletableFuture<byte[]> sent =
+          leader.equals(config.self()) ? lead(kind, body) : forwarder.forward(leader, kind, body);
+      watch(sent, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos());
       return sent;
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
+  private CompletableFuture<byte[]> lead(Kind kind, byte[] body) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    Consumer<Voter> request =
+        own -> {
+          Leadership leader = own.replica().flatMap(Replica::leadership).orElse(null);
+          if (leader == null) {
+            result.completeExceptionally(notLeading());
+          } else if (kind == Kind.BARRIER) {
+            leader.confirm(reply -> answerBarrier(reply, result));
+          } else {
+            leader.submit(body, result);
+          }
+        };
+    // A barrier's caller may be a round or a read, whose threads can be refused memory at any
+    // point.
+    if (kind == Kind.BARRIER) Threads.POOL.execute(() -> voter.tell(request));
+    else voter.tell(request);
+    return result;
+  }
+
+  private void answerBarrier(Message reply, CompletableFuture<byte[]> result) {
+    if (reply instanceof Confirmed(long index)) {
+      result.complete(new ByteWriter().writeSignedVarLong(index).toArray());
+    } else {
+      result.completeExceptionally(notLeading());
+    }
+  }
+
+  private NotSubmitted notLeading() {
+    return new NotSubmitted(config.self() + " does not lead");
+  }
+
   private void doubtLeader() {
-    Replica replica = voter.replica();
-    if (replica != null) replica.contact().doubtLeader();
+    voter.tell(own -> own.replica().ifPresent(replica -> replica.contact().doubtLeader()));
   }
 
   private void checkRoom(Kind kind, byte[] body) {
@@ -146,17 +159,18 @@ final class Requests {
   }
 
   /** Gives a request up once its leader is gone. A paused one would keep the connection open. */
-  private void watch(
-      CompletableFuture<byte[]> sent, Replica replica, String leader, long deadlineNanos) {
+  private void watch(CompletableFuture<byte[]> sent, String leader, long deadlineNanos) {
     Runnable check =
         () -> {
           if (sent.isDone()) return;
-          if (!replica.leader().equals(Optional.of(leader))) {
+          if (!voter
+              .ask(own -> own.replica().flatMap(Replica::leader))
+              .equals(Optional.of(leader))) {
             sent.completeExceptionally(new Unavailable("the leader was lost before it answered"));
           } else if (System.nanoTime() - deadlineNanos > 0) {
             sent.completeExceptionally(new Unavailable("the leader could not commit in time"));
           } else {
-            watch(sent, replica, leader, deadlineNanos);
+            watch(sent, leader, deadlineNanos);
           }
         };
     CompletableFuture.delayedExecutor(config.heartbeat().toNanos(), NANOSECONDS, Runnable::run)
@@ -165,15 +179,6 @@ final class Requests {
 
   private boolean canRetry(Kind kind, Throwable failure) {
     return !voter.isClosed() && (kind == Kind.BARRIER || failure instanceof NotSubmitted);
-  }
-
-  private static byte[] confirm(Replica replica) {
-    try {
-      return Positions.write(new ByteWriter(), replica.confirmCommitted()).toArray();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new CompletionException(e);
-    }
   }
 
   private static Unavailable unavailable(Throwable cause) {

@@ -3,29 +3,24 @@ package org.crosscut.net.raft;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the Ratis log. Ratis's own reader either refuses a torn file or silently drops its
- * rest, so this one finds the intact part and tells a power cut from damage.
+ * One file of the log. Reading it finds the intact part, and tells a power cut from damage.
  *
  * <pre>
  * Name    = "log_" first "-" last | "log_inprogress_" first
- * Segment = "RaftLog1" Entry* 0x00*
- * Entry   = length:varint LogEntryProto crc32c:u32     big-endian, over the length and the entry
+ * Segment = "RaftLog1" Frame* 0x00*            see {@link EntryFormat}
  * </pre>
  *
  * @param namedLast the last index by the file's name, or {@link #OPEN}
@@ -36,11 +31,7 @@ record Segment(Path file, long first, long namedLast) {
   private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
   static final int FIRST_ENTRY_AT = HEADER.length;
 
-  /** Also the most that an entry's length takes. */
-  static final int LEAST_ENTRY_BYTES = 5;
-
   private static final int SECTOR_BYTES = 512;
-  private static final byte TERM_FIELD_TAG = 0x08;
 
   /**
    * The intact entries at the start of a segment.
@@ -49,14 +40,19 @@ record Segment(Path file, long first, long namedLast) {
    * @param damaged whether what follows them was once durable, and not just a torn last write
    */
   record Prefix(
-      Segment segment, TermIndex last, int bytes, @Nullable TermIndex sought, boolean damaged) {
-    /** The name under which Ratis takes exactly these entries for a finished segment. */
-    Path closedFile() {
-      return segment.file.resolveSibling("log_" + segment.first + "-" + last.getIndex());
-    }
+      Segment segment, Position last, int bytes, @Nullable Position sought, boolean damaged) {}
+
+  static byte[] header() {
+    return HEADER.clone();
   }
 
-  private record Entry(LogEntryProto content, int end) {}
+  static Segment open(Path folder, long first) {
+    return new Segment(folder.resolve("log_inprogress_" + first), first, OPEN);
+  }
+
+  Segment closedAt(long last) {
+    return new Segment(file.resolveSibling("log_" + first + "-" + last), first, last);
+  }
 
   static Optional<Segment> named(Path file) {
     Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
@@ -65,21 +61,39 @@ record Segment(Path file, long first, long namedLast) {
     return Optional.of(new Segment(file, Long.parseLong(name.group(1)), last));
   }
 
-  /** The size of the entry that begins with these bytes. */
-  static int entryBytes(byte[] start) throws IOException {
-    CodedInputStream in = CodedInputStream.newInstance(start);
-    return in.readRawVarint32() + in.getTotalBytesRead() + Integer.BYTES;
+  /** Intact entries of that range, from its first on. */
+  List<Entry> read(long firstIndex, long lastIndex, int enoughBytes) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    List<Entry> entries = new ArrayList<>();
+    int at = FIRST_ENTRY_AT;
+    for (long index = first, taken = 0; index <= lastIndex && taken < enoughBytes; index++) {
+      EntryFormat.Framed framed = entryAt(bytes, at, index);
+      if (framed == null) break;
+      at = framed.end();
+      if (index < firstIndex) continue;
+      entries.add(framed.entry());
+      taken += framed.entry().costBytes();
+    }
+    return entries;
   }
 
-  void forEachIntact(Consumer<LogEntryProto> action) throws IOException {
+  /** The part that ends with that entry, which must be intact. */
+  Prefix upTo(long lastIndex) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    for (long index = first, at = FIRST_ENTRY_AT; ; index++) {
+      EntryFormat.Framed framed = entryAt(bytes, Math.toIntExact(at), index);
+      if (framed == null) throw new IOException(file + " is damaged at byte " + at);
+      at = framed.end();
+      if (index == lastIndex)
+        return new Prefix(this, framed.entry().position(), framed.end(), null, false);
+    }
+  }
+
+  void forEachIntact(Consumer<Entry> action) throws IOException {
     var _ = scan(first, action);
   }
 
-  Prefix scan(long soughtIndex) throws IOException {
-    return scan(soughtIndex, _ -> {});
-  }
-
-  Prefix scan(long soughtIndex, Consumer<LogEntryProto> onIntact) throws IOException {
+  Prefix scan(long soughtIndex, Consumer<Entry> onIntact) throws IOException {
     try {
       return scan(Files.readAllBytes(file), soughtIndex, onIntact);
     } catch (IOException unreadable) {
@@ -90,24 +104,24 @@ record Segment(Path file, long first, long namedLast) {
   }
 
   /** As if the file held these bytes. */
-  Prefix scan(byte[] bytes, long soughtIndex, Consumer<LogEntryProto> onIntact) {
+  Prefix scan(byte[] bytes, long soughtIndex, Consumer<Entry> onIntact) {
     boolean headed = Arrays.equals(HEADER, Arrays.copyOf(bytes, HEADER.length));
     int end = headed ? HEADER.length : 0;
-    TermIndex last = Positions.NONE;
-    TermIndex sought = null;
+    Position last = Position.NONE;
+    Position sought = null;
     for (long index = first; end > 0; index++) {
-      Entry entry = entryAt(bytes, end);
-      if (entry == null || entry.content.getIndex() != index) break;
-      onIntact.accept(entry.content);
-      last = TermIndex.valueOf(entry.content);
-      end = entry.end;
+      EntryFormat.Framed framed = entryAt(bytes, end, index);
+      if (framed == null) break;
+      onIntact.accept(framed.entry());
+      last = framed.entry().position();
+      end = framed.end();
       if (index == soughtIndex) sought = last;
     }
-    // Ratis syncs a segment before it names the last index, so a closed one is never torn.
+    // A segment is synced before its name tells the last index, so a closed one is never torn.
     boolean damaged =
         namedLast == OPEN
             ? continuesWithoutHole(bytes, end)
-            : last.getIndex() < namedLast && end < bytes.length;
+            : last.index() < namedLast && end < bytes.length;
     return new Prefix(this, last, end, sought, damaged);
   }
 
@@ -122,26 +136,14 @@ record Segment(Path file, long first, long namedLast) {
         if (allZero) return false;
         allZero = true;
       }
-      if (bytes[at] != 0 && entryAt(bytes, at) != null) return true;
+      if (bytes[at] != 0 && EntryFormat.at(bytes, at) != null) return true;
       allZero &= bytes[at] == 0;
     }
     return false;
   }
 
-  private static @Nullable Entry entryAt(byte[] bytes, int from) {
-    try {
-      CodedInputStream in = CodedInputStream.newInstance(bytes, from, bytes.length - from);
-      int length = in.readRawVarint32();
-      int body = from + in.getTotalBytesRead();
-      if (length <= 0 || length > bytes.length - body - Integer.BYTES) return null;
-      if (bytes[body] != TERM_FIELD_TAG) return null;
-      CRC32C crc = new CRC32C();
-      crc.update(bytes, from, body + length - from);
-      if (ByteBuffer.wrap(bytes).getInt(body + length) != (int) crc.getValue()) return null;
-      LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, length);
-      return new Entry(entry, body + length + Integer.BYTES);
-    } catch (IOException malformed) {
-      return null;
-    }
+  private static EntryFormat.@Nullable Framed entryAt(byte[] bytes, int from, long index) {
+    EntryFormat.Framed framed = from < bytes.length ? EntryFormat.at(bytes, from) : null;
+    return framed != null && framed.entry().index() == index ? framed : null;
   }
 }

@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.net.raft.Report.Standing;
 import org.crosscut.net.raft.Traits.Kinship;
 
@@ -32,10 +33,17 @@ import org.crosscut.net.raft.Traits.Kinship;
  *
  * @param voters the names of all voters
  * @param reports the answers so far, this voter's own included
+ * @param sureties that this voter has left with others, by their names: see {@link Bonds}
  * @param settled whether every election that it voted in before it started has timed out
  */
 record Survey(
-    String self, List<String> voters, Map<String, Report> reports, boolean settled, Order order) {
+    String self,
+    List<String> voters,
+    Map<String, Report> reports,
+    Map<String, Surety> sureties,
+    boolean settled,
+    Order order,
+    RandomGenerator random) {
   private static final String BRING_BACK =
       "acknowledged entries may be gone; bring one back, or overrule";
   private static final String SET_ASIDE = "Set its data folder aside, and start it on an empty one";
@@ -55,7 +63,7 @@ record Survey(
   sealed interface Verdict {}
 
   /** Rejoin in {@code term} with its vote spent, and elect no log that ends before the floor. */
-  record Admit(long term, TermIndex floor, Lineage lineage) implements Verdict {}
+  record Admit(long term, Position floor, Lineage lineage) implements Verdict {}
 
   record Wait(String reason) implements Verdict {}
 
@@ -72,13 +80,19 @@ record Survey(
             new Stop(
                 ("the disks of %s do not all hold the same log, or cannot show that they do, and nothing was changed. %s")
                     .formatted(
-                        names(those(report -> !report.last().equals(Positions.NONE))),
+                        names(those(report -> !report.last().equals(Position.NONE))),
                         advice(SORT_OUT))));
   }
 
   /** Whether the reason of a verdict shows that no further answer will change it. */
   static boolean needsAnOperator(String reason) {
     return Stream.of(BRING_BACK, SET_ASIDE, SORT_OUT, CHOOSE).anyMatch(reason::endsWith);
+  }
+
+  /** Whether all voters have answered, and no log reaches the floor of this one, which runs. */
+  boolean showsFloorIsLost() {
+    Position floor = reportOf(self).floor();
+    return silent().isEmpty() && those(each -> each.last().reaches(floor)).isEmpty();
   }
 
   private String advice(String remedy) {
@@ -102,12 +116,12 @@ record Survey(
     List<String> strangers = related(site, past, Kinship.OTHER);
     List<String> unknown = related(site, past, Kinship.UNKNOWN);
     Survey kin = withEmptyDisks(strangers, unknown);
-    TermIndex floor = kin.floor(site);
+    Position floor = kin.floor(site);
     if (!strangers.isEmpty() && kin.those(each -> !isLost(each, site)).size() < majority()) {
       return Optional.empty();
     }
     List<String> ahead =
-        unknown.stream().filter(name -> !Positions.reaches(floor, reportOf(name).last())).toList();
+        unknown.stream().filter(name -> !floor.reaches(reportOf(name).last())).toList();
     if (!ahead.isEmpty()) {
       return Optional.of(
           new Stop(
@@ -159,47 +173,54 @@ record Survey(
     Map<String, Report> emptied = new HashMap<>(reports);
     strangers.forEach(name -> emptied.put(name, reportOf(name).emptied(0)));
     unknown.forEach(name -> emptied.put(name, reportOf(name).emptied(reportOf(name).term())));
-    return new Survey(self, voters, emptied, settled, order);
+    return new Survey(self, voters, emptied, sureties, settled, order, random);
   }
 
   /** The end of the site's longest log. */
-  private TermIndex floor(Lineage site) {
+  private Position floor(Lineage site) {
     return reports.values().stream()
         .filter(each -> each.belongsTo(site))
         .map(Report::last)
         .max(Comparator.naturalOrder())
-        .orElse(Positions.NONE);
+        .orElse(Position.NONE);
   }
 
   private Verdict verdictWithin(Lineage site, Traits past) {
     List<Report> members = reports.values().stream().filter(each -> each.belongsTo(site)).toList();
-    long term = members.stream().mapToLong(Report::term).max().orElse(0);
-    TermIndex floor = floor(site);
+    long term =
+        LongStream.concat(
+                members.stream().mapToLong(Report::term),
+                sureties.values().stream().mapToLong(Surety::term))
+            .max()
+            .orElse(0);
+    Position floor = floor(site);
     List<String> silent = silent();
     List<String> lost = lost(site, floor);
-    boolean heardEnough = silent.isEmpty() || hasLiveQuorum(members, term);
+    boolean heardEnough =
+        silent.isEmpty() || hasLiveQuorum(members, term) || isVouchedFor(site, floor);
     // If no other voter is admitted, the disks may all be old, so an order always counts.
     boolean cold =
         silent.isEmpty()
             && voters.stream().allMatch(name -> name.equals(self) || reportOf(name).isWaiting());
-    boolean doubted = cold && order != Order.NONE && !floor.equals(Positions.NONE);
+    boolean doubted = cold && order != Order.NONE && !floor.equals(Position.NONE);
     boolean proved = heardEnough && lost.size() < majority() && !doubted;
-    Optional<Lineage> begun =
-        lineages()
-            .filter(each -> each.continues(site, floor))
-            .min(Comparator.comparing(Lineage::lastId));
     // The voter that drew it has spent its order, and may have been killed since.
     boolean ordered =
         silent.isEmpty()
-            && begun.filter(each -> each.generations().getLast().overruled()).isPresent();
+            && begun(site, floor, _ -> true)
+                .anyMatch(each -> each.generations().getLast().overruled());
     if (!proved && !ordered && !mayOverrule(silent, floor)) {
       return new Wait(
           heardEnough
               ? "%s, so %s".formatted(describe(lost, site), BRING_BACK)
               : "waiting to compare logs with " + names(silent));
     }
+    // On a disk that only waits it may be a backup's, in which another history has since gone on.
+    Optional<Lineage> begun =
+        begun(site, floor, each -> !each.isWaiting() || floor.equals(Position.NONE))
+            .min(Comparator.comparing(Lineage::lastId));
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
-    if (proved && !site.equals(Lineage.NONE)) {
+    if (proved && !ordered && !site.equals(Lineage.NONE)) {
       boolean mayFork = cold && voters.size() > 1 && members.size() == voters.size();
       return new Admit(term, floor, mayFork ? site.restarted(floor, nonces()) : site);
     }
@@ -208,7 +229,8 @@ record Survey(
             .min(Comparator.naturalOrder())
             .orElseThrow();
     if (source.equals(self)) {
-      return new Admit(term, floor, site.withPast(past).continued(floor, !proved));
+      return new Admit(
+          term, floor, site.withPast(past).continued(floor, !proved || ordered, random));
     }
     return new Wait(
         proved
@@ -217,10 +239,10 @@ record Survey(
   }
 
   /** An order goes on from a log, and passes over no voter that runs or may be starting. */
-  private boolean mayOverrule(List<String> silent, TermIndex floor) {
+  private boolean mayOverrule(List<String> silent, Position floor) {
     if (silent.isEmpty()) return order != Order.NONE;
     return order == Order.RIPE
-        && !floor.equals(Positions.NONE)
+        && !floor.equals(Position.NONE)
         && voters.size() - silent.size() >= majority()
         && silent.stream().noneMatch(reports::containsKey);
   }
@@ -257,20 +279,27 @@ record Survey(
             .anyMatch(each -> each.standing() == Standing.LEADING && each.term() == term);
   }
 
+  /** Whether a whole voter knows all that this one has promised since the surety that it keeps. */
+  private boolean isVouchedFor(Lineage site, Position floor) {
+    return those(each -> each.isWhole() && site.equals(each.lineage())).stream()
+        .flatMap(name -> Stream.ofNullable(sureties.get(name)))
+        .anyMatch(surety -> floor.reaches(surety.last()));
+  }
+
   /**
    * In a new site every disk is empty and none is lost. Entry 0 only records the first election.
    * Nor is one lost that was admitted empty, while another has all that it was then to copy. If
    * none has, it is lost whatever it holds by now: a repair leaves no other sign of damage.
    */
-  private List<String> lost(Lineage site, TermIndex floor) {
+  private List<String> lost(Lineage site, Position floor) {
     boolean hasHistory =
         reports.values().stream()
             .anyMatch(each ->
-                each.last().getIndex() > 0
-                    || each.floor().getIndex() > 0
+                each.last().index() > 0
+                    || each.floor().index() > 0
                     || each.standing() == Standing.DAMAGED);
     return those(each ->
-        !Positions.reaches(floor, each.floor())
+        !floor.reaches(each.floor())
             || (hasHistory && isLost(each, site) && !isCatchingUp(each, site, floor)));
   }
 
@@ -290,11 +319,11 @@ record Survey(
         .collect(Collectors.joining(", and "));
   }
 
-  private static boolean isCatchingUp(Report report, Lineage site, TermIndex floor) {
+  private static boolean isCatchingUp(Report report, Lineage site, Position floor) {
     Lineage own = report.lineage();
     return report.standing() != Standing.DAMAGED
-        && !report.floor().equals(Positions.NONE)
-        && Positions.reaches(floor, report.floor())
+        && !report.floor().equals(Position.NONE)
+        && floor.reaches(report.floor())
         && own != null
         && !own.generations().isEmpty()
         && (own.equals(site) || own.continues(site, floor));
@@ -303,7 +332,7 @@ record Survey(
   /** A disk from before 0.4 cannot vouch for a lineage, which may be any upgraded site's. */
   private static boolean isLost(Report report, Lineage site) {
     return report.standing() == Standing.DAMAGED
-        || report.last().equals(Positions.NONE)
+        || report.last().equals(Position.NONE)
         || !report.belongsTo(site)
         || (report.lineage() != null
             && report.lineage().generations().isEmpty()
@@ -329,8 +358,12 @@ record Survey(
         .toList();
   }
 
-  private Stream<Lineage> lineages() {
-    return reports.values().stream().flatMap(each -> Stream.ofNullable(each.lineage()));
+  /** The generations that go on from the floor, and have no entry yet. */
+  private Stream<Lineage> begun(Lineage site, Position floor, Predicate<Report> holder) {
+    return reports.values().stream()
+        .filter(holder)
+        .flatMap(each -> Stream.ofNullable(each.lineage()))
+        .filter(each -> each.continues(site, floor));
   }
 
   private int majority() {

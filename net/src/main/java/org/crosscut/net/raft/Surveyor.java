@@ -1,54 +1,67 @@
 package org.crosscut.net.raft;
 
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.crosscut.net.raft.Message.Ask;
+import org.crosscut.net.raft.Message.Told;
 import org.crosscut.net.raft.Survey.Order;
 
-/**
- * Exchanges {@link Report}s with the other voters, as the reply to an empty {@code raft.report}.
- */
+/** Collects the other voters' {@link Report}s for a {@link Survey}. */
 final class Surveyor {
   /** How many contact timeouts an overrule gives silent voters, which may be starting. */
   private static final int GRACE = 4;
 
   private final LogConfig config;
-  private final Peers peers;
-  private long begunNanos = System.nanoTime();
-  private long unorderedNanos = begunNanos;
+  private final Host host;
+  private final Predicate<String> runs;
+  private long begunNanos;
+  private long unorderedNanos;
 
-  Surveyor(LogConfig config, Peers peers, Supplier<Report> own) {
+  /** A voter that is known to run is given time to sync what it reports. */
+  Surveyor(LogConfig config, Host host, Predicate<String> runs) {
+    this.runs = runs;
     this.config = config;
-    this.peers = peers;
-    peers.serve("raft.report", (_, _) -> own.get().encode());
+    this.host = host;
+    begin();
   }
 
   /** Says that the voter has just stopped voting, or has been given another disk. */
   void begin() {
-    begunNanos = System.nanoTime();
+    begunNanos = host.nanos();
     unorderedNanos = begunNanos;
   }
 
   /** Asks every other voter once. */
-  Survey survey(Report own, boolean overruled) {
-    long nowNanos = System.nanoTime();
-    long timeoutNanos = config.contactTimeout().toNanos();
+  void survey(Report own, boolean overruled, Consumer<Survey> onDone) {
+    long nowNanos = host.nanos();
     boolean settled = nowNanos - begunNanos > config.longestElection().toNanos();
     if (!overruled) unorderedNanos = nowNanos;
-    Order given = nowNanos - unorderedNanos > GRACE * timeoutNanos ? Order.RIPE : Order.FRESH;
-    List<String> others = config.others();
-    List<CompletableFuture<byte[]>> calls =
-        others.stream()
-            .map(voter -> peers.call(voter, "raft.report", Peers.EMPTY, config.electionTimeout()))
-            .toList();
+    boolean ripe = nowNanos - unorderedNanos > GRACE * config.contactTimeout().toNanos();
+    Order order = !overruled ? Order.NONE : ripe ? Order.RIPE : Order.FRESH;
     Map<String, Report> reports = new HashMap<>(Map.of(config.self(), own));
-    for (int i = 0; i < others.size(); i++) {
-      byte[] reply = calls.get(i).exceptionally(_ -> Peers.EMPTY).join();
-      if (reply.length > 0) reports.put(others.get(i), Report.decode(reply));
+    Map<String, Surety> sureties = new HashMap<>();
+    Survey survey =
+        new Survey(
+            config.self(), config.voters(), reports, sureties, settled, order, host.random());
+    Set<String> awaited = new HashSet<>(config.others());
+    if (awaited.isEmpty()) onDone.accept(survey);
+    for (String voter : config.others()) {
+      host.call(
+          voter,
+          new Ask(),
+          runs.test(voter) ? config.longestVote() : config.electionTimeout(),
+          reply -> {
+            if (reply instanceof Told(Report report, Surety surety)) {
+              reports.put(voter, report);
+              if (surety != null) sureties.put(voter, surety);
+            }
+            awaited.remove(voter);
+            if (awaited.isEmpty()) onDone.accept(survey);
+          });
     }
-    return new Survey(
-        config.self(), config.voters(), reports, settled, overruled ? given : Order.NONE);
   }
 }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Sha256;
@@ -40,11 +39,10 @@ record Traits(Map<String, String> values) {
     return new Traits(Map.copyOf(values));
   }
 
-  private static void noteLeader(LogEntryProto entry, Map<String, String> values) {
-    if (!entry.hasStateMachineLogEntry()) return;
+  private static void noteLeader(Entry entry, Map<String, String> values) {
+    if (entry.data() == null) return;
     values.computeIfAbsent(
-        "term " + entry.getTerm(),
-        _ -> new Sha256().add(entry.getStateMachineLogEntry().getClientId().toByteArray()).hex());
+        "term " + entry.term(), _ -> new Sha256().add(EntryFormat.bytesOf(entry.leader())).hex());
   }
 
   static Traits union(Collection<Traits> kin) {

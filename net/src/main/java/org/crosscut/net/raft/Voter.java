@@ -1,156 +1,135 @@
 package org.crosscut.net.raft;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.crosscut.base.Errors;
-import org.crosscut.base.codec.UnsupportedFormat;
+import org.crosscut.net.raft.Message.Append;
+import org.crosscut.net.raft.Message.Ask;
+import org.crosscut.net.raft.Message.Beat;
+import org.crosscut.net.raft.Message.Failed;
+import org.crosscut.net.raft.Message.Pulse;
+import org.crosscut.net.raft.Message.Pulsed;
+import org.crosscut.net.raft.Message.Stamped;
+import org.crosscut.net.raft.Message.Told;
 import org.crosscut.net.raft.Report.Standing;
+import org.crosscut.net.raft.Storage.Found;
+import org.crosscut.net.raft.Storage.Look;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A voter's life cycle, on one thread. Every kind of recovery takes the path of an ordinary start.
+ * A voter's life cycle. Every kind of recovery takes the path of an ordinary start. It has no
+ * thread, clock, socket or file of its own: see {@link Host} and {@link Storage}.
  *
  * <pre>
  * load     check the disk, giving nothing up, and restore the machine    → survey
  * survey   wait for {@link Survey}'s verdict; skipped if this process
- *          has had one and finds all that it has synced since            → repair
- * repair   drop what is torn or damaged, and raise the term              → serve
+ *          has had one and finds all that it has synced since            → open
+ * open     drop what is torn or damaged, and raise the term              → serve
  * serve    run a {@link Replica}, and compact its log                    → load, on any failure,
  *                                       after copying a checkpoint, or when an operator overrules
  * </pre>
  */
-final class Voter implements AutoCloseable {
+final class Voter {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-  private static final SecureRandom RANDOM = new SecureRandom();
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
 
-  private record Found(
-      LogFiles files,
-      @Nullable String damage,
-      boolean restored,
-      @Nullable Lineage lineage,
-      long recheckNanos) {
-    /** What looked like damage may have been a passing error, so the disk is read again. */
-    boolean isDoubtful() {
-      return damage != null && System.nanoTime() - recheckNanos > 0;
-    }
-  }
-
-  private interface DiskWork {
-    void run() throws IOException;
-  }
+  /** What looked like damage may have been a passing error, so the disk is read again. */
+  private record Loaded(Found found, Report report, long recheckNanos) {}
 
   private final LogConfig config;
-  private final Machine machine;
-  private final Peers peers;
-  private final VoterFolder folder;
-  private final Checkpoints checkpoints;
-  private final Custody custody;
-  private final CheckpointCopy copy;
-  private final Compactor compactor;
+  private final Host host;
+  private final Storage storage;
+  private final String premise;
+  private final Bonds bonds;
+  private final Neighbours neighbours;
   private final Surveyor surveyor;
-  private final Resignation resignation;
-  private final DiskWatch disk;
-  private final Vacancy vacancy;
-  private final CountDownLatch closed = new CountDownLatch(1);
-  private final AtomicReference<@Nullable String> checkpointSource = new AtomicReference<>();
-  private final List<Thread> threads = new ArrayList<>();
-  private volatile @Nullable Replica replica;
-  private volatile Report stoppedReport = Report.LOADING;
-  private volatile Lineage lineage = Lineage.NONE;
-  private volatile @Nullable String wrongDisk;
-  private volatile String waitingFor = "starting";
-  private volatile long knownTerm;
+  private @Nullable Loaded loaded;
+  private @Nullable Replica replica;
+
+  /** Its work must end before the disk is read again. */
+  private @Nullable Run lastRun;
 
   /** From the last survey. It outlives a replica, but not the process. */
   private Survey.@Nullable Admit admission;
 
+  private Lineage lineage = Lineage.NONE;
+  private long knownTerm;
+
+  /** Where the last replica's log ended, and how far it was synced. */
+  private Position last = Position.NONE;
+
+  private long syncedIndex = Position.NONE.index();
+
   /** An order is spent only once the disk is repaired, or a crash would leave damage without it. */
   private boolean spendsOrder;
 
-  /** How far the last replica had synced its log. */
-  private long syncedIndex = Positions.NONE.getIndex();
+  /** One chore or survey is under way at a time. The first load is the caller's. */
+  private boolean busy = true;
 
-  Voter(LogConfig config, Machine machine, Peers peers, VoterFolder folder) throws IOException {
+  private boolean closed;
+  private long choreNanos;
+  private long loadingNanos;
+  private long giveWayNanos;
+  private Duration backoff;
+  private String waitingFor = "starting";
+  private @Nullable String wrongDisk;
+
+  Voter(LogConfig config, Host host, Storage storage, String premise) {
     this.config = config;
-    this.machine = machine;
-    this.peers = peers;
-    this.folder = folder;
-    checkpoints = new Checkpoints(config.folder());
-    custody = new Custody(machine, checkpoints, folder);
-    copy = new CheckpointCopy(config, peers, checkpoints, this::failOnDamageTo);
-    compactor = new Compactor(config, machine, checkpoints, copy);
-    surveyor = new Surveyor(config, peers, this::report);
-    disk = new DiskWatch(config);
-    disk.folders().add(checkpoints.folder(), FolderUse.SYNCED, FolderUse.REMADE);
-    resignation = new Resignation(config, peers, this, disk);
-    vacancy = new Vacancy(config, peers, this);
-    peers.serve(Transport.VOTE, (_, body) -> running().onVote(body));
-    peers.serve(Transport.ENTRIES, (_, body) -> running().onEntries(body));
-    peers.serve(
-        Transport.RESIGNED,
-        (_, body) -> {
-          running().onResignation(body);
-          return Peers.EMPTY;
-        });
-    peers.serve(
-        Transport.BEHIND,
-        (leader, call) -> {
-          running().checkLeader(call);
-          running().contact().lapse();
-          checkpointSource.set(leader);
-          return Peers.EMPTY;
-        });
+    this.host = host;
+    this.storage = storage;
+    this.premise = premise;
+    bonds = new Bonds(host.random());
+    neighbours = new Neighbours(config, host, bonds, this::promises);
+    surveyor = new Surveyor(config, host, neighbours::answers);
+    backoff = config.heartbeat();
+    choreNanos = host.nanos();
+    loadingNanos = host.nanos();
+    giveWayNanos = host.nanos();
   }
 
-  /** Loads the disk, and does the rest in the background. {@code onTick} must not block. */
-  void start(Consumer<Replica> onTick) throws IOException {
-    Found found = load();
-    if (found.damage != null && config.others().isEmpty() && !folder.overruled()) {
-      throw new IOException(
-          found.damage
-              + ", and this site has no other voter to copy from. Nothing was changed: restore the"
-              + " folder from a backup, or overrule to go on with what is intact");
+  /** Goes on from the first load. Until then it only answers that it is loading. */
+  void start(Found found) {
+    busy = false;
+    onLoaded(found);
+  }
+
+  /** Is called every {@link LogConfig#tick}. */
+  void tick() {
+    if (closed) return;
+    neighbours.tick();
+    if (replica != null) replica.tick();
+    storage.trouble().ifPresent(this::giveWay);
+    if (!busy && host.nanos() - choreNanos >= 0) nextChore();
+  }
+
+  /** {@code hasRoom} is whether the disk can take any entries that the call has. */
+  void onCall(String from, Message call, boolean hasRoom, Consumer<Message> reply) {
+    if (call instanceof Pulse pulse) {
+      boolean fit = replica != null && replica.isCaughtUp() && storage.trouble().isEmpty();
+      boolean loading = admission == null && loaded == null;
+      reply.accept(new Pulsed(bonds.onPulse(from, pulse), loading, fit, obstacle()));
+      return;
     }
-    AtomicReference<@Nullable Found> first = new AtomicReference<>(found);
-    spawn("voter", () -> repeat(config.heartbeat(), () -> run(first.getAndSet(null), onTick)));
-    spawn("disk-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk::probe));
-    spawn("folder-probe", () -> repeat(FolderProbes.EVERY, disk.folders()::probeNext));
-    spawn("optional-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk.optionalFolders()::probeNext));
-    spawn("loan", () -> repeat(CheckpointCopy.RENEW_EVERY, copy::renewLoan));
-    Scrub scrub = new Scrub(checkpoints, this::failOnDamageTo);
-    spawn("scrub", () -> repeat(Scrub.STEP_EVERY, () -> scrubWhileServing(scrub)));
-    spawn("vacancy", () -> repeat(Vacancy.ASK_EVERY, vacancy::ask));
-    spawn("disk-watch", () -> repeat(DiskWatch.LOOK_EVERY, this::watchDisk));
+    neighbours.notePresent(from);
+    if (call instanceof Stamped stamped && replica != null && !bonds.shuns(from)) {
+      onStamped(replica, from, stamped, hasRoom, reply);
+    } else if (call instanceof Ask) {
+      tell(from, reply);
+    } else {
+      reply.accept(new Failed(config.self() + " does not take part"));
+    }
   }
 
-  @Nullable Replica replica() {
-    return replica;
-  }
-
-  /** The replica, which must be serving. */
-  Replica running() {
-    Replica current = replica;
-    if (current == null) throw new NotSubmitted(waitingFor);
-    return current;
-  }
-
-  /** Why there is no replica. */
-  String waitingFor() {
-    return waitingFor;
+  Optional<Replica> replica() {
+    return Optional.ofNullable(replica);
   }
 
   /** The lineage under which this voter was last admitted. */
@@ -158,337 +137,356 @@ final class Voter implements AutoCloseable {
     return lineage;
   }
 
-  /** Why this voter's disk cannot take data, if it cannot. */
-  Optional<String> diskTrouble() {
-    return disk.trouble().or(() -> Optional.ofNullable(wrongDisk));
-  }
-
-  Vacancy vacancy() {
-    return vacancy;
-  }
-
-  DiskWatch disk() {
-    return disk;
-  }
-
   long term() {
-    Replica current = replica;
-    return current == null ? knownTerm : current.term();
+    return replica == null ? knownTerm : replica.term();
   }
 
+  /** Why there is no replica. */
+  String waitingFor() {
+    return waitingFor;
+  }
+
+  /** Why the disk cannot take data, if it cannot. */
+  Optional<String> diskTrouble() {
+    return storage.trouble().or(() -> Optional.ofNullable(wrongDisk));
+  }
+
+  /** The voter on whose word alone this one could restart, if there is one. */
+  Optional<String> voucher() {
+    return bonds
+        .own()
+        .filter(bond -> !bond.leaving() && neighbours.keepsSurety(bond.partner()))
+        .map(Bonds.Bond::partner);
+  }
+
+  /** What keeps each voter from helping to elect a leader. */
+  List<String> obstacles() {
+    return config.voters().stream()
+        .map(voter -> voter.equals(config.self()) ? obstacle() : neighbours.obstacleOf(voter))
+        .filter(obstacle -> !obstacle.isEmpty())
+        .toList();
+  }
+
+  /** Hands the lead to another voter, unless it has lately done so or none could take it. */
   void giveWay(String why) {
-    resignation.request(why);
+    if (replica == null || !replica.isLeader() || host.nanos() - giveWayNanos < 0) return;
+    if (!handOver()) return;
+    LOG.warn("giving up the lead: {}", why);
+    // If it is elected again after all, it should get some rounds done before the next try.
+    giveWayNanos =
+        host.nanos() + config.contactTimeout().multipliedBy(storage.hung() ? 1 : 10).toNanos();
   }
 
-  void requestCheckpoint() {
-    compactor.request();
+  /** Says whether it has begun to hand the lead to another voter. */
+  boolean handOver() {
+    Duration wait = storage.hung() ? Duration.ZERO : config.electionTimeout();
+    return replica()
+        .flatMap(Replica::leadership)
+        .filter(own -> own.handOver(neighbours.fit(), wait))
+        .isPresent();
   }
 
+  /** Stops the replica, and loads the disk again after a pause. */
   void fail(Throwable cause) {
-    Replica current = replica;
-    if (current != null) current.fail(cause);
+    LOG.warn("{} failed, and will reload its disk", config.self(), cause);
+    reload();
+    waitingFor = "recovering from " + cause;
+    boolean repeated = host.nanos() - loadingNanos < LONGEST_BACKOFF.toNanos();
+    backoff =
+        repeated
+            ? Collections.min(List.of(backoff.multipliedBy(2), LONGEST_BACKOFF))
+            : config.heartbeat();
+    choreNanos = host.nanos() + backoff.toNanos();
   }
 
-  private void failOnDamageTo(Path file) {
-    fail(new IOException(file + " is damaged"));
-  }
-
-  /** Only a replica can act on damage. */
-  private void scrubWhileServing(Scrub scrub) {
-    if (replica != null) scrub.step();
-  }
-
-  void reportDamage(Throwable cause) {
-    Replica current = replica;
-    if (current != null) current.applier().markBroken();
+  /** The same, for a voter that can no longer be sure of what it has promised. */
+  void failAndAskAgain(Throwable cause) {
     fail(cause);
+    lapse();
   }
 
-  boolean isClosed() {
-    return closed.getCount() == 0;
-  }
-
-  @Override
-  public void close() throws IOException {
-    closed.countDown();
-    try {
-      for (Thread thread : threads) thread.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      folder.close();
-    }
-  }
-
-  private void spawn(String name, Runnable task) {
-    threads.add(Thread.ofPlatform().daemon().name(name + "-" + config.self()).start(task));
-  }
-
-  private void repeat(Duration pause, Runnable task) {
-    for (; !isClosed(); pause(pause)) {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        Errors.outlive(e);
-        LOG.error("a task of {} failed, and will be run again", config.self(), e);
-      }
-    }
-  }
-
-  /** Not on the voter's own thread, which a hung disk may hold in a checkpoint. */
-  private void watchDisk() {
-    Replica current = replica;
-    try {
-      disk.look(current == null ? OptionalLong.empty() : current.unsyncedEntry());
-      if (current != null) resignation.step(current);
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("{} could not act on the state of its disk", config.self(), e);
-    }
-  }
-
-  private void run(@Nullable Found first, Consumer<Replica> onTick) {
-    Duration backoff = config.heartbeat();
-    for (Found found = first; !isClosed(); found = null) {
-      long beganNanos = System.nanoTime();
-      try {
-        Found current = found == null ? load() : found;
-        Survey.Admit admitted = awaitAdmission(current);
-        if (admitted != null) serve(current, admitted, onTick);
-      } catch (IOException | InterruptedException | RuntimeException | Error e) {
-        Errors.outlive(e);
-        waitingFor = "recovering from " + e;
-        LOG.warn("{} failed, and will reload its disk", config.self(), e);
-        boolean repeated = System.nanoTime() - beganNanos < LONGEST_BACKOFF.toNanos();
-        backoff = repeated ? backoff.multipliedBy(2) : config.heartbeat();
-        if (backoff.compareTo(LONGEST_BACKOFF) > 0) backoff = LONGEST_BACKOFF;
-        pause(backoff);
-      }
-    }
+  /** Begins no further work. */
+  void close() {
+    closed = true;
+    reload();
     waitingFor = "the node is stopping";
-    if (checkpoints.isIncomplete() && folder.isInPlace()) custody.save();
   }
 
-  private Found load() throws IOException {
-    long beganNanos = System.nanoTime();
-    stoppedReport = Report.LOADING;
-    if (folder.swapped()) {
-      admission = null;
-      custody.folderWasSwapped();
-      folder.retake();
-      surveyor.begin();
-    }
-    folder.mark().mendLog();
-    // An order to go on is spent by this start, so it must meet all the damage now.
-    long quickBytes = folder.overruled() ? Long.MAX_VALUE : config.checkpointBytes();
-    String damage = damageIn(() -> checkpoints.load(machine, quickBytes));
-    LogFiles files = inspectLog();
-    files.checkFormats(machine, checkpoints.position().getIndex());
-    if (custody.holdsMoreThan(files.history()) && custody.save()) {
-      damage = null;
-      files = inspectLog();
-    }
-    if (damage == null) damage = damageOf(files);
-    boolean restores =
-        !custody.holdsMoreThan(files.history()) && (damage == null || checkpoints.latest() != null);
-    String unrestorable = restores ? damageIn(custody::restore) : null;
-    if (unrestorable != null) {
-      damage = unrestorable;
-      restores = false;
-      files = inspectLog();
-    }
-    Lineage held = folder.lineage();
-    if (Lineage.NONE.equals(held)) {
-      Map<String, String> ofCheckpoint = restores ? machine.traits() : Map.of();
-      held = Lineage.NONE.withPast(Traits.of(RatisSettings.logFolder(config), ofCheckpoint));
-    }
-    if (!restores
-        || damage != null
-        || files.last().getIndex() < syncedIndex
-        || !lineage.equals(held)) {
-      admission = null;
-    }
-    if (damage != null) LOG.warn("{}: {}", config.self(), damage);
-    knownTerm = Math.max(knownTerm, files.term());
-    Standing standing = damage == null ? Standing.UNPROVEN : Standing.DAMAGED;
-    long nonce = admission == null ? RANDOM.nextLong() | 1 : 0;
-    History history = files.history().committedTo(folder.mark().read());
-    stoppedReport = new Report(knownTerm, history, folder.floor(), standing, held, nonce);
-    long nowNanos = System.nanoTime();
-    long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (nowNanos - beganNanos));
-    return new Found(files, damage, restores, held, nowNanos + pauseNanos);
-  }
-
-  private LogFiles inspectLog() throws IOException {
-    return LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.history());
-  }
-
-  private @Nullable String damageOf(LogFiles files) throws IOException {
-    long committedIndex = folder.mark().read();
-    if (files.damage() != null || files.last().getIndex() >= committedIndex) return files.damage();
-    return "the log in %s is damaged: it ends at entry %d, but had reached %d"
-        .formatted(config.folder(), files.last().getIndex(), committedIndex);
-  }
-
-  private @Nullable String damageIn(DiskWork checkpoint) throws IOException {
-    try {
-      checkpoint.run();
-      return null;
-    } catch (UnsupportedFormat sound) {
-      throw sound;
-    } catch (IOException | RuntimeException e) {
-      // A machine that has no room to work in says nothing about its checkpoint.
-      if (!config.hasRoomForControl(0)) throw e;
-      return "the checkpoint in %s cannot be restored: %s"
-          .formatted(config.folder(), e.getMessage());
-    }
-  }
-
-  /** An operator may now stop the process, or order it to go on without what the machine holds. */
-  private void setStateAside(Survey survey) {
-    if (survey.reports().values().stream()
-        .anyMatch(each -> !custody.holdsMoreThan(each.history()))) {
+  private void onStamped(
+      Replica current, String from, Stamped stamped, boolean hasRoom, Consumer<Message> reply) {
+    Message call = stamped.call();
+    if (stamped.stamp().equals(current.run().stamp())) {
+      current.onCall(from, call, hasRoom, reply);
       return;
     }
-    try {
-      custody.setAside();
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("{} cannot set its state aside", config.self(), e);
+    reply.accept(new Failed("the caller holds another log, or is set up differently"));
+    // A leader has a majority behind it, so this voter must compare logs anew.
+    if ((call instanceof Append || call instanceof Beat)
+        && !stamped.stamp().generation().equals(lineage.lastId())) {
+      failAndAskAgain(new IOException("the site has a leader with another log"));
     }
   }
 
-  /** Returns null if the voter is closed first, or must load its disk again. */
-  private Survey.@Nullable Admit awaitAdmission(Found found) throws IOException {
-    for (; !isClosed() && !folder.swapped() && !found.isDoubtful(); pause(config.heartbeat())) {
-      if (!config.hasRoomForControl(0)) {
-        announce("the disk is full");
-        continue;
-      }
-      if (admission != null) return admission;
-      Survey survey = surveyor.survey(stoppedReport, folder.overruled());
-      Survey.Verdict verdict = survey.verdict();
-      if (verdict instanceof Survey.Admit || Survey.needsAnOperator(waitingFor))
-        setStateAside(survey);
-      wrongDisk = verdict instanceof Survey.Stop(String reason) ? reason : null;
-      switch (verdict) {
-        case Survey.Wait(String reason) -> announce(reason);
-        case Survey.Stop(String reason) -> announce(reason);
-        case Survey.SetAside _ -> {
-          stoppedReport = Report.LOADING;
-          Path aside = folder.setAside();
-          LOG.warn("{} cannot tell whose log it had, and moved it to {}", config.self(), aside);
-          return null;
-        }
-        case Survey.Admit admitted -> {
-          admit(found, admitted);
-          return admitted;
-        }
-      }
-    }
-    return null;
-  }
-
-  private void admit(Found found, Survey.Admit admitted) throws IOException {
-    if (found.damage != null && admitted.floor().equals(Positions.NONE)) {
-      throw new IOException(
-          "no voter has anything intact, so nothing was deleted: " + found.damage);
-    }
-    if (folder.overruled()) {
-      LOG.warn("{} was overruled, and goes on from {}", config.self(), admitted.floor());
-      if (found.damage != null) LOG.warn("the damaged files are kept in {}", folder.linkAside());
-    }
-    if (!admitted.floor().equals(folder.floor())) folder.noteFloor(admitted.floor());
-    if (!admitted.lineage().equals(found.lineage)) folder.adopt(admitted.lineage());
-    spendsOrder = true;
-    lineage = admitted.lineage();
-    knownTerm = admitted.term();
-    admission = admitted;
-  }
-
-  private void serve(Found found, Survey.Admit admitted, Consumer<Replica> onTick)
-      throws IOException, InterruptedException {
-    waitingFor = "starting";
-    stoppedReport = Report.LOADING;
-    if (!found.restored) custody.restore();
-    checkpoints.sweep(List.of());
-    found.files.repair(knownTerm, config.self());
-    folder.mark().reset(found.files.last().getIndex());
-    if (spendsOrder) folder.clearOverrule();
-    spendsOrder = false;
-    checkpointSource.set(null);
-    Replica current = startReplica(admitted);
-    try (current) {
-      replica = current;
-      for (; !isClosed(); pause(config.heartbeat())) {
-        copy.stopRenewing();
-        folder.checkInPlace();
-        current.checkHealth();
-        current.checkElection();
-        onTick.accept(current);
-        if (isOverruled(current) || copiedCheckpoint(current)) return;
-        compactor.step(current);
-      }
-    } finally {
-      knownTerm = Math.max(knownTerm, current.term());
-      syncedIndex = current.syncedIndex();
-      custody.takeBack(current.applier().applied(), lineage, current.applier().sound());
-      if (current.outvoted()) admission = null;
-      replica = null;
-      surveyor.begin();
-    }
-  }
-
-  /** Ratis cannot undo a start that an error has broken off, and keeps its lock. */
-  private Replica startReplica(Survey.Admit admitted) throws IOException {
-    try {
-      return new Replica(config, peers, machine, checkpoints.latest(), admitted, folder, disk);
-    } catch (IOException | RuntimeException | Error e) {
-      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-        if (cause instanceof Error) Errors.giveUp(cause);
-      }
-      throw e;
-    }
-  }
-
-  /** An order is void at a voter that has a leader, unless it is its site's only one. */
-  private boolean isOverruled(Replica current) throws IOException {
-    if (!folder.overruled()) return false;
-    if (current.leader().isPresent() && !config.others().isEmpty()) {
-      folder.clearOverrule();
-      return false;
-    }
-    admission = null;
-    return true;
-  }
-
-  private boolean copiedCheckpoint(Replica current) {
-    String source = checkpointSource.getAndSet(null);
-    if (source == null) return false;
-    try {
-      long appliedIndex = current.applier().getLastAppliedTermIndex().getIndex();
-      if (!copy.copyFrom(source, appliedIndex, this::isClosed)) return false;
-      LOG.info("{} copied checkpoint {} from {}", config.self(), checkpoints.position(), source);
-      return true;
-    } catch (IOException e) {
-      announce("cannot copy a checkpoint yet: " + e.getMessage());
-      return false;
+  private void tell(String asker, Consumer<Message> reply) {
+    // The asker waits until this voter is free, or the partner's death would then stop them both.
+    Told told = new Told(bonds.shuns(asker) ? Report.LOADING : report(), bonds.onAsk(asker));
+    if (replica == null || storage.hung()) {
+      reply.accept(told);
+    } else {
+      // A floor that a crash could put out of everyone's reach would need an operator.
+      Consumer<Message> later = replica.run().answerLater(reply);
+      replica.entries().whenDurable(() -> later.accept(told));
     }
   }
 
   private Report report() {
+    return replica != null ? replica.report() : loaded != null ? loaded.report : Report.LOADING;
+  }
+
+  private Optional<Surety> promises() {
+    if (admission == null) return Optional.empty();
+    Position end = replica == null ? last : replica.entries().last();
+    return Optional.of(new Surety(term(), Collections.max(List.of(end, admission.floor()))));
+  }
+
+  private String obstacle() {
+    return storage
+        .trouble()
+        .or(() -> state().map(state -> config.self() + ": " + state))
+        .orElse("");
+  }
+
+  private Optional<String> state() {
+    if (replica == null) return Optional.of(waitingFor);
+    if (!replica.isWhole()) {
+      return Optional.of("it lacks entries that another voter has, so only that one can lead");
+    }
+    return replica
+        .leader()
+        .map(name -> "its leader is " + name)
+        .or(() ->
+            bonds
+                .own()
+                .map(bond ->
+                    "it went on with %s alone, and needs that to run".formatted(bond.partner())));
+  }
+
+  private void nextChore() {
     Replica current = replica;
-    return current == null ? stoppedReport : current.report();
+    Loaded waiting = loaded;
+    if (current != null) {
+      chore(this::checkAndLook, look -> serve(current, look));
+    } else if (waiting != null) {
+      chore(storage::look, look -> awaitAdmission(waiting, look));
+    } else if (lastRun == null || lastRun.isIdle()) {
+      loadingNanos = host.nanos();
+      chore(storage::load, this::onLoaded);
+    }
+  }
+
+  private Look checkAndLook() throws IOException {
+    storage.check();
+    return storage.look();
+  }
+
+  private void onLoaded(Found found) {
+    if (found.damage() != null) LOG.warn("{}: {}", config.self(), found.damage());
+    if (found.damage() != null
+        || found.doubted()
+        || found.history().lastIndex() < syncedIndex
+        || !lineage.equals(found.lineage())) {
+      lapse();
+    }
+    knownTerm = Math.max(knownTerm, found.term());
+    Standing standing = found.damage() == null ? Standing.UNPROVEN : Standing.DAMAGED;
+    long nonce = admission == null ? host.random().nextLong() | 1 : 0;
+    Report report =
+        new Report(knownTerm, found.history(), found.floor(), standing, found.lineage(), nonce);
+    long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (host.nanos() - loadingNanos));
+    loaded = new Loaded(found, report, host.nanos() + pauseNanos);
+    nextChore();
+  }
+
+  private void awaitAdmission(Loaded waiting, Look look) {
+    if (look.swapped()) {
+      surveyor.begin();
+      reload();
+    } else if (waiting.found.damage() != null && host.nanos() - waiting.recheckNanos > 0) {
+      reload();
+    } else if (!look.hasRoom()) {
+      announce("the disk is full");
+    } else if (admission != null) {
+      open(waiting.found, admission);
+    } else {
+      busy = true;
+      surveyor.survey(
+          waiting.report, look.overruled(), survey -> resume(() -> decide(waiting, survey)));
+    }
+  }
+
+  private void decide(Loaded waiting, Survey survey) {
+    if (waiting != loaded) return;
+    Survey.Verdict verdict = survey.verdict();
+    wrongDisk = verdict instanceof Survey.Stop(String reason) ? reason : null;
+    List<History> logs = survey.reports().values().stream().map(Report::history).toList();
+    switch (verdict) {
+      case Survey.Wait(String reason) -> keepWaiting(reason, logs);
+      case Survey.Stop(String reason) -> keepWaiting(reason, logs);
+      case Survey.SetAside() -> {
+        reload();
+        chore(Run.resultless(storage::setAside), _ -> {});
+      }
+      case Survey.Admit admitted
+          when waiting.found.damage() != null && admitted.floor().equals(Position.NONE) ->
+          fail(
+              new IOException(
+                  "no voter has anything intact, so nothing was deleted: "
+                      + waiting.found.damage()));
+      case Survey.Admit admitted -> admit(waiting, admitted, survey.sureties(), logs);
+    }
+  }
+
+  private void keepWaiting(String reason, List<History> logs) {
+    announce(reason);
+    // The operator may stop the process, and with it a machine that has more than any disk.
+    if (Survey.needsAnOperator(reason))
+      chore(Run.resultless(() -> storage.keepUnlessIn(logs)), _ -> {});
+  }
+
+  private void admit(
+      Loaded waiting, Survey.Admit admitted, Map<String, Surety> sureties, List<History> logs) {
+    chore(
+        Run.resultless(() -> {
+          storage.keepUnlessIn(logs);
+          storage.admit(admitted);
+        }),
+        _ -> {
+          if (waiting != loaded) return;
+          sureties.forEach(bonds::bind);
+          spendsOrder = true;
+          lineage = admitted.lineage();
+          knownTerm = admitted.term();
+          admission = admitted;
+          open(waiting.found, admitted);
+        });
+  }
+
+  private void open(Found found, Survey.Admit admitted) {
+    waitingFor = "starting";
+    loaded = null;
+    long term = knownTerm;
+    boolean spends = spendsOrder;
+    chore(
+        Run.resultless(() -> {
+          storage.open(term);
+          if (spends) storage.clearOverrule();
+        }),
+        _ -> {
+          if (admission == null) return;
+          spendsOrder = false;
+          Run run = new Run(host, new Stamp(lineage.lastId(), premise), bonds::shuns, this::fail);
+          lastRun = run;
+          replica =
+              new Replica(
+                  config, run, storage, found, new Survey.Admit(term, admitted.floor(), lineage));
+          replica.tick();
+        });
+  }
+
+  private void serve(Replica current, Look look) {
+    if (current != replica) return;
+    Optional<String> source = current.takeCheckpointSource();
+    if (look.overruled() && (current.leader().isEmpty() || config.others().isEmpty())) {
+      reload();
+      lapse();
+    } else if (look.overruled()) {
+      // An order is void at a voter that has a leader, unless it is its site's only one.
+      chore(Run.resultless(storage::clearOverrule), _ -> {});
+    } else if (source.isPresent()) {
+      long appliedIndex = current.appliedIndex();
+      chore(
+          () -> storage.copyCheckpoint(source.get(), appliedIndex),
+          copied -> {
+            if (copied) reload();
+            else compact(current);
+          });
+    } else if (!current.isWhole() && current.leader().isEmpty()) {
+      checkFloor(current);
+    } else {
+      compact(current);
+    }
+  }
+
+  /** The disk that it was to copy from may have been lost since, and it would then elect nobody. */
+  private void checkFloor(Replica current) {
+    busy = true;
+    surveyor.survey(
+        current.report(),
+        false,
+        survey ->
+            resume(() -> {
+              if (current != replica || current.isWhole() || !survey.showsFloorIsLost()) return;
+              reload();
+              lapse();
+            }));
+  }
+
+  private void compact(Replica current) {
+    if (current != replica) return;
+    chore(
+        Run.resultless(storage::checkpointIfDue),
+        _ -> {
+          if (current != replica) return;
+          long neededIndex =
+              current.leadership().map(Leadership::neededIndex).orElse(Long.MAX_VALUE);
+          Map<String, Long> matches =
+              current.leadership().map(Leadership::matchIndexes).orElse(Map.of());
+          chore(
+              () -> storage.tidy(neededIndex, matches),
+              index -> {
+                if (current == replica)
+                  current.entries().purge(Math.min(index, current.appliedIndex()));
+              });
+        });
+  }
+
+  /** Ends the replica, if there is one, and has the disk read again. */
+  private void reload() {
+    loaded = null;
+    Replica ended = replica;
+    if (ended == null) return;
+    replica = null;
+    waitingFor = "starting";
+    knownTerm = Math.max(knownTerm, ended.term());
+    last = ended.entries().last();
+    syncedIndex = ended.entries().durableIndex();
+    ended.stop();
+    surveyor.begin();
+  }
+
+  /** This voter must be admitted anew. */
+  private void lapse() {
+    if (admission != null) bonds.lapse();
+    admission = null;
+  }
+
+  private <T> void chore(Callable<T> work, Consumer<T> onDone) {
+    host.work(
+        Host.Lane.CHORES,
+        work,
+        result -> resume(() -> onDone.accept(result)),
+        cause -> resume(() -> fail(cause)));
+    busy = true;
+  }
+
+  private void resume(Runnable step) {
+    busy = false;
+    if (host.nanos() - choreNanos >= 0) choreNanos = host.nanos() + config.heartbeat().toNanos();
+    if (!closed) step.run();
   }
 
   private void announce(String reason) {
     if (!reason.equals(waitingFor)) LOG.info("{}: {}", config.self(), reason);
     waitingFor = reason;
-  }
-
-  private void pause(Duration time) {
-    try {
-      var _ = closed.await(time.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      LOG.warn("{} was interrupted, and goes on until it is closed", config.self(), e);
-    }
   }
 }

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
@@ -124,17 +123,17 @@ final class VoterFolder implements Closeable {
   }
 
   /** NONE if there is no record of it. */
-  TermIndex floor() throws IOException {
+  Position floor() throws IOException {
     try {
       Path file = folder.resolve("floor");
-      return Positions.read(Envelope.read(file, "log-floor", 1, Disk.salvage(file)));
+      return Position.read(Envelope.read(file, "log-floor", 1, Disk.salvage(file)));
     } catch (NoSuchFileException | FormatException none) {
-      return Positions.NONE;
+      return Position.NONE;
     }
   }
 
-  void noteFloor(TermIndex floor) throws IOException {
-    byte[] bytes = Positions.write(new ByteWriter(), floor).toArray();
+  void noteFloor(Position floor) throws IOException {
+    byte[] bytes = floor.write(new ByteWriter()).toArray();
     Disk.write(folder.resolve("floor"), Envelope.seal("log-floor", 1, bytes));
   }
 

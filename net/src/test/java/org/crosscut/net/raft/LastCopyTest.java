@@ -84,7 +84,7 @@ class LastCopyTest {
       Node node = site.nodes.getFirst();
       node.stop();
       List<Long> before = node.machine.ids();
-      Disk.deleteTree(node.checkpoints().getFirst());
+      Disk.deleteTree(node.config.folder().resolve("checkpoints"));
       assertThrows(IOException.class, node::start);
       assertEquals(before, node.machine.ids());
     }

@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.raft.TestSite.Node;
@@ -31,26 +30,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Disks that come back old, empty, torn or damaged. */
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {
-  private static final long LATER_ID = 1_000_000;
-
   @TempDir Path folder;
-
-  /** The control: Ratis with no floor elects the two voters that lack the second hundred. */
-  @Test
-  void withoutASurveyAnOldDiskLosesAcknowledgedEntries() throws Exception {
-    try (TestSite site = TestSite.started(folder, 3)) {
-      List<Node> order = leaveEntriesOnTheFirstVoterAlone(site);
-      try (Replica first = order.get(1).startUnsurveyed(Duration.ZERO);
-          Replica second = order.get(2).startUnsurveyed(Duration.ZERO)) {
-        // A leader that has applied nothing yet would lack every entry, and prove nothing.
-        await("they elect a leader that commits", () -> commits(first) || commits(second));
-        await("both have applied it", () -> hasApplied(order.get(1)) && hasApplied(order.get(2)));
-        assertEquals(200, site.acknowledged());
-        assertEquals(100, site.acknowledgedButMissingAt(order.get(1)));
-        assertEquals(100, site.acknowledgedButMissingAt(order.get(2)));
-      }
-    }
-  }
 
   @Test
   void anOldDiskWaitsForTheVoterThatHasWhatItForgot() throws IOException {
@@ -128,7 +108,7 @@ class RecoveryTest {
           List.of(Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096), holed, new byte[] {-1});
       for (Node node : site.nodes) {
         Files.write(node.segments().getLast(), tails.get(node.number), StandardOpenOption.APPEND);
-        Files.write(RatisSettings.logFolder(node.config).resolve("raft-meta"), new byte[0]);
+        Files.write(LogFiles.folderOf(node.config).resolve("raft-meta"), new byte[0]);
       }
       site.startAll().append(site.nodes.getLast(), 1, 100);
       site.assertNothingLost();
@@ -270,8 +250,34 @@ class RecoveryTest {
   }
 
   @Test
-  @KnownBug("with one of three voters down, restarting a second stops the site")
-  void aRestartBesideADeadVoterStopsNothing() throws IOException {
+  void aRestartBesideADeadVoterStopsNothingWhateverItsDiskHolds() throws Exception {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.nodes.get(1).backUp();
+      site.startAll().append(site.nodes.getFirst(), 5, 100);
+      site.nodes.get(2).stopForGood();
+      for (int restart = 0; restart < 4; restart++) {
+        Node node = site.nodes.get(restart == 0 ? 0 : 1);
+        site.append(node, 5, 100);
+        await(
+            "both have noticed",
+            () ->
+                site.nodes.stream()
+                    .limit(2)
+                    .allMatch(each -> each.log().status().contains("vouches")));
+        node.stop();
+        if (restart == 2) node.restoreBackup();
+        if (restart == 3) node.wipe();
+        node.start();
+        site.append(node, 5, 100);
+        site.assertNothingLost();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(
+      "a site of three stops if a second voter dies before it has noticed the first one's death")
+  void aRestartAtTheMomentOfAnothersDeathStopsNothing() throws IOException {
     try (TestSite site = TestSite.started(folder, 3)) {
       site.append(site.nodes.getFirst(), 5, 100);
       site.nodes.get(2).stop();
@@ -292,20 +298,5 @@ class RecoveryTest {
     site.nodes.getFirst().stop();
     site.nodes.get(1).restoreBackup();
     return site.nodes;
-  }
-
-  private static boolean commits(Replica replica) {
-    try {
-      return replica
-          .submit(ByteString.copyFrom(IdMachine.entry(LATER_ID, 8)))
-          .handle((_, failure) -> failure == null)
-          .join();
-    } catch (IOException | NotSubmitted e) {
-      return false;
-    }
-  }
-
-  private static boolean hasApplied(Node node) {
-    return node.machine.ids().contains(LATER_ID);
   }
 }

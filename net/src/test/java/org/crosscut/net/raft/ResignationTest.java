@@ -1,7 +1,6 @@
 package org.crosscut.net.raft;
 
 import static org.crosscut.net.TestNetwork.await;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -12,48 +11,35 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.crosscut.net.raft.TestSite.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ResignationTest {
-  private static final Duration TIMEOUT = Duration.ofMillis(400);
-
-  /** Patient followers wait for six timeouts, and would then vote for whoever stands first. */
   @Test
-  void aLeaderThatHasResignedStandsNoSoonerThanPatientFollowersCanElectAnother(@TempDir Path folder)
-      throws IOException {
-    try (TestSite site =
-        new TestSite(
-            folder, 3, config -> config.withElectionTimeout(TIMEOUT).withPatience(() -> true))) {
-      Node node = site.nodes.getFirst();
-      LogConfig config = node.config;
-      Transport transport = transportOf(node, new Pledge(TIMEOUT));
-      long resignedNanos = System.nanoTime();
-      transport.abstain();
-      await("it stands", () -> !abstains(transport));
-      Duration abstained = Duration.ofNanos(System.nanoTime() - resignedNanos);
-      assertTrue(abstained.compareTo(config.leadTimeout().plus(TIMEOUT)) > 0, abstained.toString());
-    }
-  }
-
-  @Test
-  void noPatienceIsSpentOnALeaderThatHasResigned(@TempDir Path folder) throws IOException {
+  void aLeaderThatIsStoppedHasAnHeirBeforeItIsGone(@TempDir Path folder) throws IOException {
+    // With this patience, only a leader that has resigned is replaced within the test's time.
     UnaryOperator<LogConfig> patient =
-        config -> config.withElectionTimeout(Duration.ofHours(1)).withPatience(() -> true);
-    try (TestSite site = new TestSite(folder, 3, patient)) {
-      Pledge pledge = new Pledge(Duration.ZERO);
-      pledge.give(System.nanoTime() - 1);
-      Transport transport = transportOf(site.nodes.getFirst(), pledge);
-      assertThrows(IOException.class, () -> transport.checkCandidate(candidate(7, true)));
+        config -> config.withElectionTimeout(Duration.ofSeconds(2)).withPatience(() -> true);
+    try (TestSite site = new TestSite(folder, 3, patient).startAll()) {
+      List<Node> order = site.leaderFirst();
+      long term = order.getFirst().log().term();
+      await(
+          "the leader has heard that the others are fit",
+          () -> {
+            order.getFirst().log().giveWay("the test asks");
+            return order.get(1).log().term() > term;
+          });
+      Node heir = site.leaderFirst().getFirst();
+      site.append(heir, 5, 100);
 
-      transport.noteResignation(7);
+      heir.shutDown();
 
-      transport.checkCandidate(candidate(7, true));
-      transport.checkCandidate(candidate(8, false));
-      assertThrows(IOException.class, () -> transport.checkCandidate(candidate(8, true)));
-      assertThrows(IOException.class, () -> transport.checkCandidate(candidate(9, false)));
+      assertTrue(
+          site.nodes.stream()
+              .flatMap(node -> node.running().stream())
+              .allMatch(log -> log.term() == term + 2));
+      site.startAll().assertNothingLost();
     }
   }
 
@@ -79,29 +65,5 @@ class ResignationTest {
       }
       site.assertNothingLost();
     }
-  }
-
-  private static RequestVoteRequestProto candidate(long term, boolean preVote) {
-    return RequestVoteRequestProto.newBuilder().setCandidateTerm(term).setPreVote(preVote).build();
-  }
-
-  private static Transport transportOf(Node node, Pledge pledge) throws IOException {
-    LogConfig config = node.config;
-    return new Transport(
-        config,
-        new Peers(node.listen(), config.voters()),
-        new Stamp(Lineage.NONE, ""),
-        Positions.NONE,
-        new Followers(config, _ -> {}),
-        new DiskWatch(config),
-        pledge,
-        new ElectionPace(config));
-  }
-
-  /** A request that gets past the abstention fails too, since it is for no voter. */
-  private static boolean abstains(Transport transport) {
-    RequestVoteRequestProto request = RequestVoteRequestProto.getDefaultInstance();
-    Exception refusal = assertThrows(Exception.class, () -> transport.requestVote(request));
-    return "it has just resigned".equals(refusal.getMessage());
   }
 }

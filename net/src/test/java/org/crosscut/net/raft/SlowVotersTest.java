@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.crosscut.net.raft.TestSite.Node;
 import org.junit.jupiter.api.Test;
@@ -78,21 +77,6 @@ class SlowVotersTest {
       }
       site.assertNothingLost();
       assertEquals(copied, slow.checkpoints());
-    }
-  }
-
-  @Test
-  void electionsLengthenUntilVotesArriveInTime() throws Exception {
-    List<Replica> replicas = new ArrayList<>();
-    try (TestSite site = new TestSite(folder, 3, config -> config.withElectionTimeout(TIMEOUT))) {
-      try {
-        for (Node node : site.nodes.subList(0, 2)) {
-          replicas.add(node.startUnsurveyed(TIMEOUT.multipliedBy(2)));
-        }
-        await("one leads", () -> replicas.stream().anyMatch(Replica::isLeader));
-      } finally {
-        for (Replica replica : replicas) replica.close();
-      }
     }
   }
 

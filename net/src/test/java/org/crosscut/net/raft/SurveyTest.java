@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import java.util.Random;
+import java.util.UUID;
 import org.crosscut.net.raft.Report.Standing;
 import org.crosscut.net.raft.Survey.Admit;
 import org.crosscut.net.raft.Survey.Order;
@@ -23,12 +23,12 @@ import org.junit.jupiter.api.Test;
 
 /** The first report of each survey is the voter's own. */
 class SurveyTest {
+  private static final Random RANDOM = new Random(1);
   private static final List<String> THREE = List.of("a", "b", "c");
   private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
-  private static final Report EMPTY =
-      new Report(0, Positions.NONE, Standing.UNPROVEN, Lineage.NONE);
-  private static final Lineage SITE = Lineage.NONE.continued(Positions.NONE, false);
-  private static final Lineage OTHER = Lineage.NONE.continued(Positions.NONE, false);
+  private static final Report EMPTY = new Report(0, Position.NONE, Standing.UNPROVEN, Lineage.NONE);
+  private static final Lineage SITE = Lineage.NONE.continued(Position.NONE, false, RANDOM);
+  private static final Lineage OTHER = Lineage.NONE.continued(Position.NONE, false, RANDOM);
 
   @Test
   void aNewSiteFormsOnceAllHaveAnswered() {
@@ -37,17 +37,17 @@ class SurveyTest {
       assertInstanceOf(Wait.class, verdict(FIVE, true, order, EMPTY, EMPTY, EMPTY, EMPTY));
     }
     Admit founded = admitted(verdict(THREE, false, Order.NONE, EMPTY, EMPTY, EMPTY));
-    assertEquals(new Admit(0, Positions.NONE, founded.lineage()), founded);
-    assertTrue(founded.lineage().continues(Lineage.NONE, Positions.NONE));
-    Report founder = new Report(0, Positions.NONE, Standing.WHOLE, founded.lineage());
+    assertEquals(new Admit(0, Position.NONE, founded.lineage()), founded);
+    assertTrue(founded.lineage().continues(Lineage.NONE, Position.NONE));
+    Report founder = new Report(0, Position.NONE, Standing.WHOLE, founded.lineage());
     assertEquals(founded, verdict(THREE, false, Order.NONE, EMPTY, founder, EMPTY));
   }
 
   @Test
   void theFloorIsTheLatestTermsLogAndNotTheLongest() {
-    Report longest = new Report(7, TermIndex.valueOf(2, 90), Standing.UNPROVEN, SITE);
+    Report longest = new Report(7, new Position(2, 90), Standing.UNPROVEN, SITE);
     assertEquals(
-        new Admit(7, TermIndex.valueOf(3, 50), SITE),
+        new Admit(7, new Position(3, 50), SITE),
         verdict(THREE, false, Order.NONE, EMPTY, longest, report(3, Standing.WHOLE)));
   }
 
@@ -70,7 +70,7 @@ class SurveyTest {
 
   @Test
   void aLostMajorityNeedsAnOrderAndNeverPassesForANewSite() {
-    Report damaged = new Report(3, Positions.NONE, Standing.DAMAGED, SITE);
+    Report damaged = new Report(3, Position.NONE, Standing.DAMAGED, SITE);
     Report whole = report(3, Standing.WHOLE);
     assertInstanceOf(Wait.class, unordered(THREE, damaged, EMPTY, EMPTY));
     assertInstanceOf(Wait.class, unordered(THREE, damaged, EMPTY, whole));
@@ -88,8 +88,8 @@ class SurveyTest {
   @Test
   void aDamagedDiskIsStillLostAfterItsRepairWhileNobodyHasWhatItWasToCopy() {
     Report whole = report(3, Standing.UNPROVEN);
-    Report lagging = new Report(3, TermIndex.valueOf(3, 20), Standing.UNPROVEN, SITE);
-    Report repaired = new Report(3, TermIndex.valueOf(3, 9), whole.last(), Standing.UNPROVEN, SITE);
+    Report lagging = new Report(3, new Position(3, 20), Standing.UNPROVEN, SITE);
+    Report repaired = new Report(3, new Position(3, 9), whole.last(), Standing.UNPROVEN, SITE);
     assertTrue(
         ReplicatedLog.needsAnOperator(
             assertInstanceOf(Wait.class, unordered(THREE, lagging, repaired, EMPTY)).reason()));
@@ -116,8 +116,7 @@ class SurveyTest {
   }
 
   private static Report oneShort() {
-    return new Report(
-        3, TermIndex.valueOf(3, 20), TermIndex.valueOf(3, 21), Standing.UNPROVEN, SITE);
+    return new Report(3, new Position(3, 20), new Position(3, 21), Standing.UNPROVEN, SITE);
   }
 
   @Test
@@ -165,14 +164,13 @@ class SurveyTest {
   /** They would not hear of a new generation, and so nobody could be elected. */
   @Test
   void aVoterThatStartsBesideOthersThatAreCatchingUpKeepsTheirLineage() {
-    Report behind =
-        new Report(3, TermIndex.valueOf(3, 9), starting(1).last(), Standing.UNPROVEN, SITE);
+    Report behind = new Report(3, new Position(3, 9), starting(1).last(), Standing.UNPROVEN, SITE);
     assertEquals(SITE, admitted(unordered(THREE, starting(1), behind, behind)).lineage());
   }
 
   @Test
   void aDiskWithATermThatNoRunningVoterKnowsIsOfAHistoryThatWasGivenUp() {
-    Report returning = waiting(8, History.NONE.with(TermIndex.valueOf(8, 50)), SITE);
+    Report returning = waiting(8, History.NONE.with(new Position(8, 50)), SITE);
     Report leader = report(3, Standing.LEADING);
     assertInstanceOf(Stop.class, unordered(THREE, returning, leader, report(3, Standing.WHOLE)));
     admitted(unordered(THREE, returning, leader, report(8, Standing.WHOLE)));
@@ -186,11 +184,11 @@ class SurveyTest {
     for (int term = 1; term < 6; term++) {
       for (int count : new int[] {5, 20, 50}) {
         History given = written(shared, term, count, term == 1 ? "first" : "theirs").committed();
-        for (Lineage lineage : List.of(SITE, SITE.continued(given.last(), false))) {
+        for (Lineage lineage : List.of(SITE, SITE.continued(given.last(), false, RANDOM))) {
           Report returning = waiting(term + 1, written(given, term + 1, 1, "later"), lineage);
           assertInstanceOf(Stop.class, unordered(THREE, returning, ours, ours));
           assertInstanceOf(Stop.class, verdict(THREE, true, Order.RIPE, ours, returning, EMPTY));
-          if (lineage.equals(SITE) || Positions.reaches(given.last(), ours.last())) {
+          if (lineage.equals(SITE) || given.last().reaches(ours.last())) {
             Lineage restarted = SITE.restarted(ours.last(), List.of(1L, 1L, 1L));
             assertEquals(
                 new Admit(3, ours.last(), restarted), unordered(THREE, ours, returning, ours));
@@ -217,7 +215,7 @@ class SurveyTest {
     History shared = written(History.NONE, 1, 40, "first");
     Report returning = waiting(2, written(shared, 2, 9, "theirs"), SITE);
     Report running =
-        new Report(2, written(shared, 2, 5, "ours"), Positions.NONE, Standing.WHOLE, SITE, 0);
+        new Report(2, written(shared, 2, 5, "ours"), Position.NONE, Standing.WHOLE, SITE, 0);
     assertInstanceOf(Stop.class, unordered(THREE, returning, returning, running));
   }
 
@@ -225,19 +223,18 @@ class SurveyTest {
     History history = before;
     for (int i = 0; i < count; i++) {
       history =
-          history.with(
-              TermIndex.valueOf(term, history.lastIndex() + 1), ByteString.copyFromUtf8(leader));
+          history.with(new Position(term, history.lastIndex() + 1), new UUID(0, leader.hashCode()));
     }
     return history;
   }
 
   private static Report waiting(long term, History history, Lineage lineage) {
-    return new Report(term, history, Positions.NONE, Standing.UNPROVEN, lineage, 1);
+    return new Report(term, history, Position.NONE, Standing.UNPROVEN, lineage, 1);
   }
 
   private static Report starting(long nonce) {
-    History history = History.NONE.with(TermIndex.valueOf(3, 50));
-    return new Report(3, history, Positions.NONE, Standing.UNPROVEN, SITE, nonce);
+    History history = History.NONE.with(new Position(3, 50));
+    return new Report(3, history, Position.NONE, Standing.UNPROVEN, SITE, nonce);
   }
 
   @Test
@@ -252,7 +249,7 @@ class SurveyTest {
   @Test
   void anotherSitesLogCountsForNothingAndIsNeverOverruled() {
     Report own = report(3, Standing.UNPROVEN);
-    Report foreign = new Report(9, TermIndex.valueOf(9, 70), Standing.UNPROVEN, OTHER);
+    Report foreign = new Report(9, new Position(9, 70), Standing.UNPROVEN, OTHER);
     assertEquals(new Admit(3, own.last(), SITE), unordered(THREE, own, foreign, own));
     for (Order order : Order.values()) {
       assertInstanceOf(Stop.class, verdict(THREE, true, order, foreign, own, own));
@@ -264,7 +261,7 @@ class SurveyTest {
   @Test
   void aStopNeedsAnOperatorOnceAllHaveAnswered() {
     Report own = report(3, Standing.UNPROVEN);
-    Report foreign = new Report(9, TermIndex.valueOf(9, 70), Standing.UNPROVEN, OTHER);
+    Report foreign = new Report(9, new Position(9, 70), Standing.UNPROVEN, OTHER);
     assertFalse(needsAnOperator(unordered(THREE, own, foreign)));
     assertTrue(needsAnOperator(unordered(THREE, own, foreign, EMPTY)));
     Report early = old(3, "clustering 7", "ours");
@@ -277,8 +274,8 @@ class SurveyTest {
 
   @Test
   void aDiskFromBeforeAnOverruleRejoinsOnlyIfItHoldsNothingThatWasGivenUp() {
-    Lineage restored = SITE.continued(TermIndex.valueOf(3, 50), true);
-    Report current = new Report(4, TermIndex.valueOf(4, 60), Standing.UNPROVEN, restored);
+    Lineage restored = SITE.continued(new Position(3, 50), true, RANDOM);
+    Report current = new Report(4, new Position(4, 60), Standing.UNPROVEN, restored);
     Report backup = report(3, Standing.UNPROVEN);
     Report lost = report(8, Standing.UNPROVEN);
     assertEquals(new Admit(4, current.last(), restored), unordered(THREE, backup, current, lost));
@@ -288,15 +285,15 @@ class SurveyTest {
 
   @Test
   void disksOfEarlierReleasesShareTheLineageThatTheLongestDraws() {
-    Report behind = new Report(3, TermIndex.valueOf(3, 40), Standing.UNPROVEN, Lineage.NONE);
-    Report longest = new Report(3, TermIndex.valueOf(3, 50), Standing.UNPROVEN, Lineage.NONE);
+    Report behind = new Report(3, new Position(3, 40), Standing.UNPROVEN, Lineage.NONE);
+    Report longest = new Report(3, new Position(3, 50), Standing.UNPROVEN, Lineage.NONE);
     assertInstanceOf(Wait.class, unordered(THREE, behind, longest, behind));
     Admit first = admitted(unordered(THREE, longest, behind, behind));
     assertEquals(Optional.empty(), first.lineage().lastOverrule());
     Report drawn = new Report(3, longest.last(), Standing.WHOLE, first.lineage());
     assertEquals(first, unordered(THREE, behind, drawn, behind));
 
-    Report upgraded = new Report(4, TermIndex.valueOf(4, 51), Standing.WHOLE, first.lineage());
+    Report upgraded = new Report(4, new Position(4, 51), Standing.WHOLE, first.lineage());
     assertEquals(first.lineage(), admitted(unordered(THREE, behind, upgraded, drawn)).lineage());
     assertInstanceOf(Wait.class, unordered(THREE, behind, upgraded, behind));
   }
@@ -310,7 +307,7 @@ class SurveyTest {
     assertInstanceOf(Stop.class, unordered(THREE, foreign, own, own));
     assertInstanceOf(Stop.class, verdict(THREE, true, Order.RIPE, foreign, own, EMPTY));
 
-    Report upgraded = new Report(4, TermIndex.valueOf(4, 51), Standing.WHOLE, first.lineage());
+    Report upgraded = new Report(4, new Position(4, 51), Standing.WHOLE, first.lineage());
     admitted(unordered(THREE, old(2, "clustering 1", "ours"), upgraded, upgraded));
     Report behind = old(2, "clustering 1", "theirs");
     assertInstanceOf(Stop.class, unordered(THREE, behind, upgraded, upgraded));
@@ -331,26 +328,40 @@ class SurveyTest {
 
   @Test
   void anOverruleThatHasBegunNeedsNoSecondOrderWhileItsSourceHasItsLog() {
-    TermIndex cut = TermIndex.valueOf(3, 50);
-    Lineage begun = SITE.continued(cut, true);
+    Position cut = new Position(3, 50);
+    Lineage begun = SITE.continued(cut, true, RANDOM);
     Report source = new Report(3, cut, Standing.UNPROVEN, begun);
     assertEquals(new Admit(3, cut, begun), unordered(THREE, source, EMPTY, EMPTY));
     assertInstanceOf(Wait.class, unordered(THREE, source, EMPTY));
 
-    Report elected = new Report(4, TermIndex.valueOf(4, 51), Standing.UNPROVEN, begun);
-    Report copying = new Report(4, Positions.NONE, cut, Standing.UNPROVEN, begun);
+    Report elected = new Report(4, new Position(4, 51), Standing.UNPROVEN, begun);
+    Report copying = new Report(4, Position.NONE, cut, Standing.UNPROVEN, begun);
     assertEquals(new Admit(4, elected.last(), begun), unordered(THREE, elected, copying, copying));
     assertInstanceOf(Wait.class, unordered(THREE, elected, EMPTY, EMPTY));
     assertInstanceOf(Wait.class, unordered(THREE, EMPTY, copying, copying));
   }
 
+  /** A backup that was taken just after a start has a generation with no entry yet. */
+  @Test
+  void aGenerationThatOnlyABackupHadBegunVoidsNoOrder() {
+    Report intact = starting(1);
+    Lineage stale = SITE.restarted(intact.last(), List.of(7L, 8L, 9L));
+    Report backup = waiting(3, intact.history(), stale);
+    Report empty = waiting(0, History.NONE, Lineage.NONE);
+    Lineage overruled =
+        admitted(verdict(THREE, false, Order.FRESH, backup, empty, empty)).lineage();
+    assertTrue(overruled.continues(SITE, intact.last()));
+    assertTrue(overruled.lastOverrule().isPresent());
+    assertNotEquals(stale, admitted(unordered(THREE, backup, backup, backup)).lineage());
+  }
+
   private static Report old(long term, String trait, String value) {
     Lineage none = Lineage.NONE.withPast(new Traits(Map.of(trait, value)));
-    return new Report(term, TermIndex.valueOf(term, 50), Standing.UNPROVEN, none);
+    return new Report(term, new Position(term, 50), Standing.UNPROVEN, none);
   }
 
   private static Report report(long term, Standing standing) {
-    return new Report(term, TermIndex.valueOf(term, 50), standing, SITE);
+    return new Report(term, new Position(term, 50), standing, SITE);
   }
 
   private static Admit admitted(Verdict verdict) {
@@ -366,6 +377,6 @@ class SurveyTest {
     Map<String, Report> reports = new HashMap<>();
     for (Report answer : answers)
       reports.put(voters.get(reports.size()), Report.decode(answer.encode()));
-    return new Survey("a", voters, reports, settled, order).verdict();
+    return new Survey("a", voters, reports, Map.of(), settled, order, RANDOM).verdict();
   }
 }

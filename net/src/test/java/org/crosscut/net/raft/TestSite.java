@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.Relay;
@@ -80,34 +79,25 @@ final class TestSite implements AutoCloseable {
       log = ReplicatedLog.start(config, machine, listen());
     }
 
-    /** Runs Ratis with no survey and no floor. Each vote, but no pre-vote, takes that long. */
-    Replica startUnsurveyed(Duration voting) throws IOException {
-      machine.restore(null);
-      Peers peers = new Peers(listen(), config.voters());
-      Replica replica;
-      try (VoterFolder own = new VoterFolder(config)) {
-        own.mark().reset(Long.MAX_VALUE);
-        Survey.Admit unproved = new Survey.Admit(0, Positions.NONE, Lineage.NONE);
-        replica = new Replica(config, peers, machine, null, unproved, own, new DiskWatch(config));
-      }
-      Stamp stamp = new Stamp(Lineage.NONE, machine.premise());
-      peers.serve(
-          Transport.VOTE,
-          (_, body) -> {
-            if (!stamp.open(body, RequestVoteRequestProto.parser()).getPreVote())
-              Thread.sleep(voting);
-            return replica.onVote(body);
-          });
-      peers.serve(Transport.ENTRIES, (_, body) -> replica.onEntries(body));
-      return replica;
-    }
-
     /** The network goes first, so that the others see a crash and not a farewell. */
     void stop() {
       Optional<ReplicatedLog> stopping = running();
       log = null;
       Optional.ofNullable(rpc).ifPresent(Rpc::close);
       stopping.ifPresent(ReplicatedLog::close);
+    }
+
+    /** As before a planned stop: the log goes first, and can say farewell. */
+    void shutDown() {
+      log().close();
+      log = null;
+      stop();
+    }
+
+    /** From now on calls to it are refused, as they are by a machine whose process is gone. */
+    void stopForGood() throws IOException {
+      stop();
+      for (Node from : nodes) relays.get(from.number * nodes.size() + number).close();
     }
 
     void wipe() throws IOException {
@@ -134,20 +124,13 @@ final class TestSite implements AutoCloseable {
       copy(folder.resolve("backup" + number), config.folder());
     }
 
-    /** What heads this voter's calls. It must be stopped. */
-    Stamp stamp() throws IOException {
-      try (VoterFolder stopped = new VoterFolder(config)) {
-        return new Stamp(Objects.requireNonNull(stopped.lineage()), machine.premise());
-      }
-    }
-
     /** Waits until its status says so. */
     void awaitStatus(String part) {
       await(number + " says: " + part, () -> log().status().contains(part));
     }
 
     List<Path> segments() {
-      return files(RatisSettings.logFolder(config)).stream()
+      return files(LogFiles.folderOf(config)).stream()
           .flatMap(file -> Segment.named(file).stream())
           .sorted((a, b) -> Long.compare(a.first(), b.first()))
           .map(Segment::file)

@@ -22,7 +22,7 @@ class UnsavedTermTest {
       List<Path> obstacles =
           order.stream()
               .skip(1)
-              .map(node -> RatisSettings.logFolder(node.config).resolve("raft-meta.tmp"))
+              .map(node -> LogFiles.folderOf(node.config).resolve("raft-meta.tmp"))
               .toList();
       for (Path obstacle : obstacles) Files.createDirectory(obstacle);
       order.getFirst().stop();

@@ -1,0 +1,226 @@
+package org.crosscut.net.raft;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.crosscut.net.raft.Message.Confirmed;
+import org.jspecify.annotations.Nullable;
+
+/** What the log promises, checked against a record of its own as a {@link Simulation} runs. */
+final class Promises {
+  enum Promise {
+    /** No two voters lead in one term. */
+    ONE_LEADER_A_TERM,
+    /** Every voter applies the same entries in the same order, each once. */
+    ONE_HISTORY,
+    /** An acknowledged entry has the place that its reply named, and every later leader has it. */
+    ACKNOWLEDGED_SURVIVES,
+    /** An entry is on a majority of the disks when it is acknowledged, unless a disk was harmed. */
+    ACKNOWLEDGED_IS_DURABLE,
+    /** An entry that was said not to be submitted is never applied. */
+    REFUSED_IS_ABSENT,
+    /** A confirmed read covers all that was acknowledged before it began. */
+    READS_ARE_CURRENT,
+    /** While a leader says that it is unrivalled, no later one has been elected. */
+    UNRIVALLED_HAS_NO_SUCCESSOR,
+    /** Once the faults end, every voter catches up and entries are acknowledged. */
+    NEVER_STUCK
+  }
+
+  static final class Broken extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    final Promise promise;
+
+    Broken(Promise promise, String detail) {
+      super(promise + ": " + detail);
+      this.promise = promise;
+    }
+  }
+
+  private final Simulation world;
+  private final List<Long> history = new ArrayList<>();
+  private final Map<Long, Long> indexById = new HashMap<>();
+  private final Set<Long> refused = new HashSet<>();
+  private final Map<Long, UUID> leaderByTerm = new HashMap<>();
+  private long newestTerm;
+  private int acknowledgedCount;
+  private long acknowledgedIndex = Position.NONE.index();
+  private long newestAcknowledged = -1;
+  private boolean diskWasHarmed;
+  private boolean termsMayRepeat;
+
+  /** A throw inside a future's callback would be swallowed. */
+  private @Nullable Broken broken;
+
+  Promises(Simulation world) {
+    this.world = world;
+  }
+
+  long newestAcknowledged() {
+    return newestAcknowledged;
+  }
+
+  /** Two disks that go back at once can forget a term that left no entry, and hold it again. */
+  void noteHarmToADisk(boolean besideAnother) {
+    termsMayRepeat |= besideAnother;
+    diskWasHarmed = true;
+  }
+
+  /** Whether the disk holds all that any voter has applied. */
+  boolean isCompleteOn(SimulatedDisk disk) {
+    List<Long> ids = disk.ids();
+    return ids.size() >= history.size() && ids.subList(0, history.size()).equals(history);
+  }
+
+  /** An operator has given up all that this disk lacks. Every voter is stopped. */
+  void restoreFrom(SimulatedDisk disk) {
+    List<Long> ids = disk.ids();
+    int shared = 0;
+    while (shared < Math.min(ids.size(), history.size())
+        && ids.get(shared).equals(history.get(shared))) shared++;
+    List<Long> givenUp = history.subList(shared, history.size());
+    givenUp.forEach(indexById::remove);
+    givenUp.clear();
+    acknowledgedCount = Math.min(acknowledgedCount, shared);
+    acknowledgedIndex =
+        acknowledgedCount == 0
+            ? Position.NONE.index()
+            : indexOf(history.get(acknowledgedCount - 1));
+    leaderByTerm.clear();
+    newestTerm = 0;
+    diskWasHarmed = true;
+  }
+
+  void onApplied(SimulatedVoter voter, List<Long> ids, long index) {
+    int place = ids.size() - 1;
+    long id = ids.getLast();
+    demand(!refused.contains(id), Promise.REFUSED_IS_ABSENT, () -> "entry " + id);
+    if (place == history.size() && indexById.putIfAbsent(id, index) == null) history.add(id);
+    demand(
+        place < history.size() && history.get(place) == id && indexOf(id) == index,
+        place < acknowledgedCount ? Promise.ACKNOWLEDGED_SURVIVES : Promise.ONE_HISTORY,
+        () -> "%s has applied %d as entry %d".formatted(voter.name(), id, index));
+  }
+
+  CompletableFuture<byte[]> beginWrite(long id) {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    var _ =
+        reply.whenComplete((place, failure) -> {
+          if (failure == null) onAcknowledged(id, ByteBuffer.wrap(place).getInt());
+          else if (failure instanceof NotSubmitted) refused.add(id);
+          else world.count("entries in doubt");
+        });
+    return reply;
+  }
+
+  Consumer<Message> beginRead() {
+    long neededIndex = acknowledgedIndex;
+    return reply -> {
+      if (!(reply instanceof Confirmed(long index))) return;
+      world.count("reads");
+      demand(
+          index >= neededIndex,
+          Promise.READS_ARE_CURRENT,
+          () -> index + " is before " + neededIndex);
+    };
+  }
+
+  void afterTurn() {
+    for (SimulatedVoter voter : world.voters) {
+      Leadership leader = voter.replica().flatMap(Replica::leadership).orElse(null);
+      if (leader == null) continue;
+      if (termsMayRepeat && !leader.id().equals(leaderByTerm.get(leader.term())))
+        forgetEndedTerms();
+      UUID known = leaderByTerm.putIfAbsent(leader.term(), leader.id());
+      if (known == null) onElected(voter, leader);
+      demand(
+          known == null || known.equals(leader.id()),
+          Promise.ONE_LEADER_A_TERM,
+          () -> "term " + leader.term());
+      demand(
+          leader.term() == newestTerm || !leader.isUnrivalled(),
+          Promise.UNRIVALLED_HAS_NO_SUCCESSOR,
+          () -> "%s in term %d".formatted(voter.name(), leader.term()));
+    }
+    if (broken != null) throw broken;
+  }
+
+  /** No client may be running. */
+  void atTheEnd() {
+    for (SimulatedVoter voter : world.voters) {
+      List<Long> ids = voter.process().orElseThrow().storage.ids;
+      demand(
+          ids.equals(history),
+          Promise.ACKNOWLEDGED_SURVIVES,
+          () -> "%s has %d entries of %d".formatted(voter.name(), ids.size(), history.size()));
+    }
+    afterTurn();
+  }
+
+  private void forgetEndedTerms() {
+    List<UUID> running =
+        world.voters.stream()
+            .flatMap(each -> each.replica().flatMap(Replica::leadership).stream())
+            .map(Leadership::id)
+            .toList();
+    leaderByTerm.values().retainAll(running);
+    newestTerm = leaderByTerm.keySet().stream().max(Comparator.naturalOrder()).orElse(0L);
+  }
+
+  /** One whose votes were long on their way may be elected after its successor. */
+  private void onElected(SimulatedVoter voter, Leadership leader) {
+    world.count("elections");
+    world.note(voter.name() + " is elected in term " + leader.term());
+    if (leader.term() < newestTerm) return;
+    newestTerm = leader.term();
+    long lastIndex = voter.replica().orElseThrow().entries().lastIndex();
+    demand(
+        termsMayRepeat || lastIndex > acknowledgedIndex,
+        Promise.ACKNOWLEDGED_SURVIVES,
+        () -> voter.name() + " lacks entry " + acknowledgedIndex);
+  }
+
+  private void onAcknowledged(long id, int place) {
+    world.count("entries acknowledged");
+    demand(
+        place < history.size() && history.get(place) == id,
+        Promise.ACKNOWLEDGED_SURVIVES,
+        () -> "entry " + id + " is not in place " + place);
+    long index = indexOf(id);
+    long holders =
+        world.voters.stream()
+            .filter(each ->
+                each.disk.checkpoint.history().lastIndex() >= index
+                    || holds(each.disk.entries.get(index), id))
+            .count();
+    demand(
+        diskWasHarmed || 2 * holders > world.voters.size(),
+        Promise.ACKNOWLEDGED_IS_DURABLE,
+        () -> holders + " disks have entry " + index);
+    acknowledgedCount = Math.max(acknowledgedCount, place + 1);
+    acknowledgedIndex = Math.max(acknowledgedIndex, index);
+    newestAcknowledged = Math.max(newestAcknowledged, id);
+  }
+
+  private static boolean holds(@Nullable Entry entry, long id) {
+    return entry != null && entry.data() != null && SimulatedDisk.idOf(entry) == id;
+  }
+
+  private long indexOf(long id) {
+    return indexById.getOrDefault(id, Position.NONE.index());
+  }
+
+  private void demand(boolean kept, Promise promise, Supplier<String> detail) {
+    if (!kept && broken == null) broken = new Broken(promise, detail.get());
+  }
+}
