@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LocalLedger implements AutoCloseable {
   private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount\n";
   private static final int BATCH_CHARS = 1 << 19;
-  private static final Terms LITERAL = Terms.of(Map.of("Literal-Ids", "true"));
+  private static final Terms LITERAL = Terms.of(Map.of("Literal-Ids", "true", "Outsiders", "true"));
 
   private final String name;
   private final Ledger ledger;
@@ -31,7 +31,10 @@ public final class LocalLedger implements AutoCloseable {
     intake = new Intake(ledger, this::append);
   }
 
-  /** Adds a transfer or a mirror. A row between two other banks is ignored. */
+  /**
+   * Adds a transfer, a mirror or a payment with a non-member. A row between two other banks is
+   * ignored.
+   */
   public void add(
       String fromBank, String fromAccount, String toBank, String toAccount, String amount) {
     if (fromBank.equals(name) || toBank.equals(name)) {

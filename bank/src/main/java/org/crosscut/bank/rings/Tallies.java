@@ -46,10 +46,8 @@ public final class Tallies {
     return places;
   }
 
-  /** The encoded {@link TallySums}. */
-  public byte[] sum(int tallies) {
-    double[] sums = new double[FIELDS * tallies];
-    double[] edges = new double[sums.length];
+  /** The encoded {@link TallySums}. Adds to this rank's sums, and its counts of what they sum. */
+  public byte[] sum(double[] sums, double[] edges) {
     double[] degrees = share.degrees();
     for (int place = 0; place < vertex.length; place++) {
       int v = vertex[place] - share.first();

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bsp.Partition;
-import org.crosscut.graph.Graph;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Candidate.FoundAs;
 import org.crosscut.protocol.outcome.ClusterTable;
@@ -44,27 +43,29 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
   @SuppressWarnings("ArrayRecordComponent")
   public record Proposal(int[] members, double links, double score) {}
 
-  /**
-   * The best groups by the score that the sparsifier gives them; none except at rank 0. Collective.
-   */
-  public static Shortlist of(Graph graph, Partition banks, int[] label, int limit) {
-    int places = places(banks.total());
-    RingSearch search =
-        new RingSearch(
-            banks, places, g -> Math.max(0, Candidate.score(g.acrossBanks(), g.links(), g.kept())));
+  /** For so many of the best groups, by the score that the sparsifier gives them. */
+  public static RingSearch search(Partition banks, int most) {
+    return new RingSearch(banks, most, Shortlist::score);
+  }
+
+  private static double score(Group group) {
+    return Math.max(0, Candidate.score(group.acrossBanks(), group.links(), group.kept()));
+  }
+
+  /** The best of these groups, as many as there are places. */
+  public static Shortlist of(List<Group> found, Partition banks) {
     return new Shortlist(
-        search.find(graph, label, limit).stream()
+        found.stream()
             .map(group ->
-                new Proposal(
-                    group.members(),
-                    Candidate.roundLinks(group.links()),
-                    search.score().applyAsDouble(group)))
+                new Proposal(group.members(), Candidate.roundLinks(group.links()), score(group)))
+            .sorted(Comparator.comparingDouble(Proposal::score).reversed())
+            .limit(places(banks.total()))
             .toList(),
         banks);
   }
 
   /** The most groups that a list may have. */
-  static int places(long accounts) {
+  public static int places(long accounts) {
     return Math.clamp(accounts / VERTICES_A_CANDIDATE, FEWEST_PLACES, Watchlist.MOST_GROUPS);
   }
 
@@ -114,7 +115,7 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
     return IntStream.range(0, groups.size())
         .filter(n ->
             Group.qualifies(
-                sums.leastInside(n), sums.mostCut(n), sums.acrossBanks(n), groups.get(n).links()))
+                sums.leastInside(n), sums.mostLeak(n), sums.acrossBanks(n), groups.get(n).links()))
         .mapToObj(number -> candidate(number, sums, byCluster.get(number), k, clusters))
         .sorted(Comparator.<Candidate>comparingDouble(Candidate::score).reversed())
         .toList();
@@ -138,6 +139,7 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
         byBank,
         sums.volume(number),
         sums.cut(number),
+        sums.nonMembers(number),
         sums.smallerSide(number),
         sums.acrossBanks(number) / sums.inside(number),
         groups.get(number).links(),

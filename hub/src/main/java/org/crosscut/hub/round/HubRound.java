@@ -77,7 +77,7 @@ public final class HubRound {
     LabelPost post = new LabelPost(merged, solution.label(), limit);
     post.send(courier, k);
     progress.stage("refine at banks");
-    Shortlist found = Shortlist.of(graph, merged.tiling().banks(), solution.label(), limit);
+    Shortlist found = new Screening(merged, courier).run(solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
     int[] refined = post.receiveChanges(courier, k);
     History.Names names = history.name(refined, k, limit, previous);

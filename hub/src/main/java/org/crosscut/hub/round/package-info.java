@@ -14,7 +14,7 @@
  *       more if the indexes name a repair.
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.
- *   <li>{@code RingPost} has the banks score ring candidates.
+ *   <li>{@code Screening} finds ring candidates, and {@code RingPost} has the banks score them.
  *   <li>{@code Promises} refuses a round that has broken one.
  * </ol>
  *

@@ -64,7 +64,7 @@ class SuccessionTest {
     List<Candidate> candidates =
         IntStream.range(0, rings.size())
             .mapToObj(
-                n -> new Candidate(n, List.of(3L), 6, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN))
+                n -> new Candidate(n, List.of(3L), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN))
             .toList();
     List<Listing> known = last.known();
     List<RingOverlaps.Cell> cells =

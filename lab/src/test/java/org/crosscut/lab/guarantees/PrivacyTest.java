@@ -81,6 +81,7 @@ class PrivacyTest {
           "earlier-labels",
           "earlier-page",
           "earlier-rings",
+          "non-members",
           "ring-probe",
           "label-changes",
           "cluster-sums",

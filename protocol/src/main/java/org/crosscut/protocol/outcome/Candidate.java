@@ -14,12 +14,16 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * <pre>
  * Candidate = group accounts{banks} volume:amount cut:amount crossBankShare:thousandths
  *             links:tenths cluster foundAs rest:amount        0 unless it is below the volume
+ *             nonMembers:amount
+ *
  * </pre>
  *
- * <p>Outcomes before version 4 have no rest.
+ * <p>Outcomes before version 4 have no rest, and those before 5 nothing of non-members.
  *
  * @param group its number in the banks' label tables, which are written before the ranks are known
  * @param accountsByBank one count for each member, in the round's order of banks
+ * @param nonMembers the weight of its payments with banks that are no members, which is in neither
+ *     its volume nor its cut
  * @param smallerSide the lesser of its volume and that of all other accounts
  * @param crossBankShare of the money between its accounts, the part that goes from bank to bank
  * @param links how many equal pairs would spread that money as evenly, from the sparsifier
@@ -30,6 +34,7 @@ public record Candidate(
     List<Long> accountsByBank,
     double volume,
     double cut,
+    double nonMembers,
     double smallerSide,
     double crossBankShare,
     double links,
@@ -51,7 +56,8 @@ public record Candidate(
   /** After the trails', since stored outcomes fix the contexts between. */
   private static final int REST = Trail.CONTEXTS;
 
-  static final int LAST_CONTEXT = REST + 1;
+  private static final int NON_MEMBERS = REST + 2;
+  static final int LAST_CONTEXT = NON_MEMBERS + 1;
 
   /** The first context that this class leaves to others. */
   static final int CONTEXTS = FOUND_AS + 1;
@@ -70,6 +76,7 @@ public record Candidate(
   public Candidate {
     volume = ClusterTable.SCALE.round(volume);
     cut = ClusterTable.SCALE.round(cut);
+    nonMembers = ClusterTable.SCALE.round(nonMembers);
     smallerSide = ClusterTable.SCALE.round(smallerSide) < volume ? smallerSide : volume;
     crossBankShare = Math.round(crossBankShare * SHARE_STEPS) / SHARE_STEPS;
     links = roundLinks(links);
@@ -89,8 +96,13 @@ public record Candidate(
     return (volume - cut) / 2;
   }
 
+  /** The share of all its accounts' weight that stays among them. */
+  public double kept() {
+    return 1 - (cut + nonMembers) / (volume + nonMembers);
+  }
+
   public double score() {
-    return score(inside() * crossBankShare, links, 1 - cut / volume);
+    return score(inside() * crossBankShare, links, kept());
   }
 
   /**
@@ -111,16 +123,23 @@ public record Candidate(
           case LOG -> "weight";
         };
     return String.format(
-        Locale.ROOT,
-        "%d accounts at %d banks keep %.0f%% of their %s among themselves: about %s, spread"
-            + " over the equal of %.1f pairs, and %.0f%% of it crosses banks.",
-        accounts(),
-        banks(),
-        Math.floor(100 * (1 - cut / volume)),
-        unit,
-        roughly(inside()),
-        links,
-        100 * crossBankShare);
+            Locale.ROOT,
+            "%d accounts at %d banks keep %.0f%% of their %s among themselves: about %s, spread"
+                + " over the equal of %.1f pairs, and %.0f%% of it crosses banks.",
+            accounts(),
+            banks(),
+            Math.floor(100 * kept()),
+            unit,
+            roughly(inside()),
+            links,
+            100 * crossBankShare)
+        + (nonMembers == 0
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                " Of all their %s, %.0f%% is with non-members.",
+                unit,
+                100 * nonMembers / (volume + nonMembers)));
   }
 
   private static String roughly(double amount) {
@@ -138,9 +157,10 @@ public record Candidate(
     out.put(CLUSTER, cluster);
     out.put(FOUND_AS, foundAs.ordinal());
     ClusterTable.SCALE.put(out, REST, smallerSide < volume ? smallerSide : 0);
+    ClusterTable.SCALE.put(out, NON_MEMBERS, nonMembers);
   }
 
-  static Candidate read(SymbolReader in, ClusterTable clusters, boolean hasRest) {
+  static Candidate read(SymbolReader in, ClusterTable clusters, int version) {
     int group = in.get(GROUP);
     Long[] accounts = new Long[clusters.banks()];
     Arrays.setAll(accounts, _ -> (long) in.get(ACCOUNTS));
@@ -151,9 +171,22 @@ public record Candidate(
     int cluster = in.getBelow(CLUSTER, clusters.size());
     FoundAs foundAs = FoundAs.values()[in.getBelow(FOUND_AS, FoundAs.values().length)];
     double rest =
-        hasRest ? ClusterTable.SCALE.get(in, REST) : Math.max(cut, clusters.volume() - volume);
+        version >= Outcome.VERSION_WITH_KIN
+            ? ClusterTable.SCALE.get(in, REST)
+            : Math.max(cut, clusters.volume() - volume);
+    double nonMembers =
+        version >= Outcome.VERSION_WITH_UNLISTED ? ClusterTable.SCALE.get(in, NON_MEMBERS) : 0;
     double smallerSide = rest == 0 ? volume : Math.min(volume, rest);
     return new Candidate(
-        group, List.of(accounts), volume, cut, smallerSide, share, links, cluster, foundAs);
+        group,
+        List.of(accounts),
+        volume,
+        cut,
+        nonMembers,
+        smallerSide,
+        share,
+        links,
+        cluster,
+        foundAs);
   }
 }

@@ -98,7 +98,7 @@ public record Outcome(
     ClusterTable clusters = ClusterTable.read(in);
     List<Candidate> candidates = new ArrayList<>();
     for (int left = in.getCount(0); left > 0; left--) {
-      candidates.add(Candidate.read(in, clusters, version >= VERSION_WITH_KIN));
+      candidates.add(Candidate.read(in, clusters, version));
     }
     Lineage lineage = Lineage.read(in, clusters.size());
     List<Trail> trails =

@@ -3,11 +3,12 @@ package org.crosscut.protocol.wire;
 import org.crosscut.base.codec.WeightCode;
 
 /**
- * A bank's answer to a {@link Watchlist}: three sums of its raw edges for each tally, and the
- * volume outside them. An instance adds up the answers, by group.
+ * A bank's answer to a {@link Watchlist}: for each tally three sums of its raw edges and one of
+ * payments with non-members, and the volume outside them. An instance adds up the answers, by
+ * group.
  *
  * <pre>
- * Sums = Envelope("tally-sums", 2, Symbols((withinBank acrossBanks cut){tallies} outside))
+ * Sums = Envelope("tally-sums", 3, Symbols((withinBank acrossBanks cut nonMembers){tallies} outside))
  * </pre>
  *
  * <p>Each is an amount on {@link LogScale#SUMS}.
@@ -24,9 +25,14 @@ public final class TallySums {
   /** Edges with exactly one end in the tally. */
   public static final int CUT = 2;
 
-  public static final int FIELDS = 3;
+  /**
+   * What its members at the bank paid to non-members and received from them. These are no edges.
+   */
+  public static final int NON_MEMBERS = 3;
 
-  private static final int VERSION = 2;
+  public static final int FIELDS = 4;
+
+  private static final int VERSION = 3;
 
   /** Of a sum of several edges. */
   private static final double ERROR = StrictMath.pow(2, 0.5 / LogScale.SUMS.stepsAnOctave()) - 1;
@@ -101,9 +107,16 @@ public final class TallySums {
         - errors[FIELDS * group + WITHIN_BANK];
   }
 
-  /** The most that {@link #cut} can have been. */
-  public double mostCut(int group) {
-    return cut(group) + errors[FIELDS * group + CUT];
+  public double nonMembers(int group) {
+    return sums[FIELDS * group + NON_MEMBERS];
+  }
+
+  /** The most that {@link #cut} and {@link #nonMembers} together can have been. */
+  public double mostLeak(int group) {
+    return cut(group)
+        + errors[FIELDS * group + CUT]
+        + nonMembers(group)
+        + errors[FIELDS * group + NON_MEMBERS];
   }
 
   /**

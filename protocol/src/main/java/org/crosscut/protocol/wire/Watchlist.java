@@ -1,6 +1,8 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 
 /**
  * From the hub to a bank: the sets of accounts over which to sum its edges, one <em>tally</em> for
@@ -9,6 +11,7 @@ import java.util.Arrays;
  * <pre>
  * Watchlist = Envelope("watchlist", 1, Symbols(groups:set tallies seats:set tally{seats}))
  * Touched   = Envelope("ring-probe", 1, Symbols(tallies:set))
+ * HasAny    = Envelope("non-members", 1, hasAny:u8)
  * </pre>
  *
  * @param groups the candidates' numbers, ascending, for the first tallies: those with a member at
@@ -27,6 +30,15 @@ public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
    * account whose payments have changed.
    */
   public static final String PROBE_TOPIC = "ring-probe";
+
+  /** From each bank to the hub: whether any of its accounts has payments with non-members. */
+  public static final String NON_MEMBERS_TOPIC = "non-members";
+
+  /**
+   * A list that only such banks get, before all others. It is longer, and has only rows and no
+   * groups' numbers. They answer under the same topic, with {@link TallySums} of those payments.
+   */
+  public static final String SCREEN_TOPIC = "ring-screen";
 
   /** No round has more candidates. */
   public static final int MOST_GROUPS = 1 << 16;
@@ -54,6 +66,14 @@ public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
     return out.seal(PROBE_TOPIC, 1);
   }
 
+  public static byte[] encodeHasNonMembers(boolean hasAny) {
+    return Envelope.seal(NON_MEMBERS_TOPIC, 1, new ByteWriter().writeBoolean(hasAny).toArray());
+  }
+
+  public static boolean decodeHasNonMembers(byte[] bytes) {
+    return Envelope.read(NON_MEMBERS_TOPIC, 1, bytes).readBoolean();
+  }
+
   public static int[] decodeTouched(byte[] bytes) {
     SymbolReader in = SymbolReader.open(PROBE_TOPIC, 1, bytes);
     int[] tallies = in.getSet(0, MOST_GROUPS);
@@ -64,7 +84,7 @@ public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
   public static Watchlist decode(byte[] bytes, int allSeats) {
     SymbolReader in = SymbolReader.open(TOPIC, 1, bytes);
     int[] groups = in.getSet(0, MOST_GROUPS);
-    int tallies = in.getBelow(TALLIES, MOST_GROUPS + 1L);
+    int tallies = in.getBelow(TALLIES, allSeats + 1L);
     int[] seats = in.getSet(SEATS, allSeats);
     int[] tally = new int[seats.length];
     Arrays.setAll(tally, _ -> in.getBelow(TALLY, tallies));

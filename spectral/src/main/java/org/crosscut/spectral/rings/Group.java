@@ -35,6 +35,15 @@ public record Group(
     return 2 * inside / volume;
   }
 
+  /** The same group, with so much more weight that leaves it. */
+  public Group leaking(double weight) {
+    return new Group(members, volume + weight, inside, acrossBanks, squares);
+  }
+
+  public boolean qualifies() {
+    return isTight(volume, inside, acrossBanks, squares);
+  }
+
   /** Most of a graph is no ring in it, however small the graph. */
   static int mostAccounts(long accountsInGraph) {
     return (int) Math.min(MOST_ACCOUNTS, accountsInGraph / 2);

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.close;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -21,6 +22,9 @@ import org.crosscut.protocol.wire.Watchlist;
  * Which seats' edges have changed since the last clustering, by checksums that its label table
  * keeps: 16 bits for each bucket of seats. A seat that shares a bucket with a changed one counts as
  * changed too.
+ *
+ * <p>An account's payments with {@link NonMembers} are in the bucket of its number in the ledger. A
+ * last, odd byte says that the checksums have any.
  */
 final class Activity {
   private static final int BUCKETS_A_SEAT = 16;
@@ -43,9 +47,13 @@ final class Activity {
   private final boolean[] changed;
 
   private final boolean isQuiet;
+  private final NonMembers nonMembers;
+  private final boolean hadNonMembers;
 
   /** {@code earlier} is empty if there is nothing to compare with. Collective. */
-  Activity(BuiltShare built, OwnNames names, RowMap map, byte[] earlier) {
+  Activity(BuiltShare built, OwnNames names, RowMap map, NonMembers nonMembers, byte[] earlier) {
+    this.nonMembers = nonMembers;
+    this.hadNonMembers = earlier.length % Short.BYTES > 0;
     this.map = map;
     this.key = keys(built, names);
     long wanted = Long.highestOneBit((long) BUCKETS_A_SEAT * map.seats().total());
@@ -56,6 +64,10 @@ final class Activity {
     this.isQuiet = before.length > 0 && compare(folded(before), folded(sums));
   }
 
+  static int keyOf(int numberInLedger) {
+    return (int) Hashing.mix(0, numberInLedger);
+  }
+
   /** A row goes by its name, since the ledger may lack it, and a ghost by its id there. */
   private int[] keys(BuiltShare built, OwnNames names) {
     Graph graph = map.graph();
@@ -63,8 +75,7 @@ final class Activity {
     int[] byVertex = new int[graph.owned()];
     new Remote(map.team(), graph.partition(), Tables.select(built.vertexOfPlace(), places))
         .storeInto(
-            byVertex,
-            Arrays.stream(places).map(p -> (int) Hashing.mix(0, built.places().idAt(p))).toArray());
+            byVertex, Arrays.stream(places).map(p -> keyOf(built.places().idAt(p))).toArray());
     int[] bySeat = map.fromVertices(byVertex, map.seats().table(0));
     int[] byName =
         Tables.join(
@@ -112,6 +123,7 @@ final class Activity {
     for (int seat = 0; seat < key.length; seat++) {
       own[key[seat] & buckets - 1] += (short) Hashing.mix(key[seat], bySeat[seat]);
     }
+    nonMembers.addChecksums(own);
     long[] all = Collectives.sum(map.team(), own);
     short[] low = new short[buckets];
     IntStream.range(0, buckets).forEach(bucket -> low[bucket] = (short) all[bucket]);
@@ -144,12 +156,20 @@ final class Activity {
   }
 
   /** At rank 0 of a quiet bank, the tallies that have a changed seat, ascending. Collective. */
-  int[] touchedIn(Watchlist list) {
-    int[] own =
+  int[] touchedIn(Watchlist list, TableDraft table, int bank) {
+    int[] numbered =
+        hadNonMembers || nonMembers.hasAny()
+            ? table.inLedger(new Int2IntOpenHashMap(list.seats(), list.tally()), bank)
+            : new int[0];
+    IntStream byNonMembers =
+        IntStream.range(0, numbered.length / 2)
+            .filter(i -> changed[keyOf(numbered[2 * i]) & changed.length - 1])
+            .map(i -> numbered[2 * i + 1]);
+    IntStream byEdges =
         IntStream.range(0, list.seats().length)
             .filter(i -> isTouchedHere(list.seats()[i] - map.seats().first()))
-            .map(i -> list.tally()[i])
-            .toArray();
+            .map(i -> list.tally()[i]);
+    int[] own = IntStream.concat(byEdges, byNonMembers).toArray();
     return Arrays.stream(Collectives.gather(map.team(), own)).sorted().distinct().toArray();
   }
 
@@ -159,7 +179,8 @@ final class Activity {
 
   /** For the next round. */
   byte[] checksums() {
-    ByteBuffer bytes = ByteBuffer.allocate(Short.BYTES * sums.length);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Short.BYTES * sums.length + (nonMembers.hasAny() ? 1 : 0));
     bytes.asShortBuffer().put(sums);
     return bytes.array();
   }

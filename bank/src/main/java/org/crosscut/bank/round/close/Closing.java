@@ -41,8 +41,12 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
     try (TableDraft table = new TableDraft(map, names, voters)) {
       long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
       int[] labels = earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table());
+      NonMembers nonMembers = new NonMembers(post, voters);
+      post.tellHub(
+          Watchlist.NON_MEMBERS_TOPIC, () -> Watchlist.encodeHasNonMembers(nonMembers.hasAny()));
       Activity activity =
-          new Activity(built, names, map, earlier == null ? new byte[0] : earlier.checksums());
+          new Activity(
+              built, names, map, nonMembers, earlier == null ? new byte[0] : earlier.checksums());
       boolean isQuiet = activity.isQuiet();
 
       HubPost hub = new HubPost(post);
@@ -54,7 +58,7 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
       List<String> audit = spec.audit() ? storePseudonyms(voters) : List.of();
       byte[] memory = earlier == null ? new byte[0] : earlier.rings();
       LabelIndex.Rings rings =
-          refine(hub, table, activity, RingMemory.decode(memory), voters, progress);
+          refine(hub, table, activity, nonMembers, RingMemory.decode(memory), voters, progress);
       List<String> files = table.awaitFiles();
       if (map.team().rank() > 0) {
         return Optional.empty();
@@ -87,6 +91,7 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
       HubPost hub,
       TableDraft table,
       Activity activity,
+      NonMembers nonMembers,
       RingMemory memory,
       Voters voters,
       Progress progress) {
@@ -97,8 +102,14 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
       HubPost.Labels assigned = hub.receiveLabels();
       progress.stage("refine");
       Refining refining = new Refining(built.share(), post, hub, assigned);
+      if (nonMembers.hasAny()) {
+        nonMembers.screen(
+            Watchlist.decode(post.hearHub(Watchlist.SCREEN_TOPIC), map.seats().rows()), table);
+      }
+      refining.awaitIds();
       if (activity.isQuiet()) {
-        int[] touched = activity.touchedIn(hub.receiveWatchlist(Watchlist.PROBE_TOPIC));
+        int[] touched =
+            activity.touchedIn(hub.receiveWatchlist(Watchlist.PROBE_TOPIC), table, post.bank());
         post.tellHub(Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(touched));
       }
       Watchlist list = hub.receiveWatchlist(Watchlist.TOPIC);
@@ -106,7 +117,7 @@ public record Closing(BuiltShare built, OwnNames names, Post post) {
       Function<RingIncome.Judge, LabelIndex.Rings> rings = evidence.of(table.members());
       RingIncome income = new RingIncome(built, post);
       income.tell(list, evidence.pairs());
-      RingScoring.answer(built, post, list);
+      RingScoring.answer(built, post, list, nonMembers, table);
       post.tellHub(RingOverlaps.TOPIC, table.ringOverlaps(memory)::encode);
       RingIncome.Judge judge = income.hear();
       refining.sendSums();

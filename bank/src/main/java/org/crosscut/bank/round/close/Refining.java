@@ -35,9 +35,9 @@ final class Refining {
   private final int[] bySlot;
 
   /** By label, the id under which it is published. */
-  private final int[] ids;
+  private int[] ids = new int[0];
 
-  /** Refines the hub's labels, tells the other sites, and waits for the ids. Collective. */
+  /** Refines the hub's labels, and tells the other sites. Collective. */
   Refining(Share share, Post post, HubPost hub, HubPost.Labels assigned) {
     this.post = post;
     this.map = post.map();
@@ -55,6 +55,10 @@ final class Refining {
     bySeat = assigned.labels().clone();
     Arrays.setAll(bySeat, seat -> moved[seat] == UNMOVED ? bySeat[seat] : moved[seat]);
     hub.sendChanges(assigned, bySeat);
+  }
+
+  /** Comes before {@link #labels} and {@link #sendSums}. */
+  void awaitIds() {
     ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), limit);
   }
 

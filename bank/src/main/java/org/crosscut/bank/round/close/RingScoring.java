@@ -30,7 +30,8 @@ final class RingScoring {
   }
 
   /** Sends the sums. Collective. */
-  static void answer(BuiltShare built, Post post, Watchlist list) {
+  static void answer(
+      BuiltShare built, Post post, Watchlist list, NonMembers nonMembers, TableDraft table) {
     Graph graph = built.share().graph();
     Int2IntMap tallyOfSeat = new Int2IntOpenHashMap(list.seats(), list.tally());
     int[] seatOfVertex = post.map().seatOfVertex();
@@ -42,7 +43,10 @@ final class RingScoring {
             built.share().runs()::isOwn,
             Collectives.allGather(graph.team(), Arrays.stream(own).map(graph::globalId).toArray()),
             Arrays.stream(seats).map(tallyOfSeat).toArray());
-    byte[] sums = tallies.sum(list.tallies());
-    post.tellHub(TallySums.TOPIC, () -> sums);
+    double[] sums = new double[TallySums.FIELDS * list.tallies()];
+    double[] parts = new double[sums.length];
+    nonMembers.addTo(list, table, sums, parts);
+    byte[] answer = tallies.sum(sums, parts);
+    post.tellHub(TallySums.TOPIC, () -> answer);
   }
 }

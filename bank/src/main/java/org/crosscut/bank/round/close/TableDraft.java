@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ import org.crosscut.protocol.wire.RingOverlaps;
  * solves, so that only the labels are left for the end of the round.
  */
 public final class TableDraft implements AutoCloseable {
+  private static final int NAMES_A_CALL = 1 << 15;
+
   private final RowMap map;
   private final Voters voters;
   private final Partition writers;
@@ -109,11 +112,8 @@ public final class TableDraft implements AutoCloseable {
     candidates = candidateOfRow;
     members =
         Arrays.stream(Indices.where(rows.length, i -> candidateOfRow.containsKey(rows[i])))
-            .mapToObj(i -> {
-              int part = accountsOfParts.owner(i);
-              byte[] name = parts.get(part).name(i - accountsOfParts.first(part));
-              return new LabelIndex.Member(rows[i], name, cluster[i], candidateOfRow.get(rows[i]));
-            })
+            .mapToObj(i ->
+                new LabelIndex.Member(rows[i], name(i), cluster[i], candidateOfRow.get(rows[i])))
             .toList();
     store(part -> {
       int first = accountsOfParts.first(part);
@@ -124,6 +124,30 @@ public final class TableDraft implements AutoCloseable {
               account ->
                   candidateOfRow.getOrDefault(rows[first + account], LabelTable.NO_CANDIDATE));
     });
+  }
+
+  private byte[] name(int account) {
+    int part = accountsOfParts.owner(account);
+    return parts.get(part).name(account - accountsOfParts.first(part));
+  }
+
+  /**
+   * For this rank's part of the rows that have a value, pairs of the account's number in the ledger
+   * and that value. The ledger lacks an account that only other banks know of.
+   */
+  int[] inLedger(Int2IntMap valueOfRow, int bank) {
+    int[] chosen = Indices.where(rows.length, i -> valueOfRow.containsKey(rows[i]));
+    IntArrayList pairs = new IntArrayList();
+    for (int from = 0; from < chosen.length; from += NAMES_A_CALL) {
+      int to = Math.min(chosen.length, from + NAMES_A_CALL);
+      int[] numbers =
+          voters.numbers(bank, Arrays.stream(chosen, from, to).mapToObj(this::name).toList());
+      for (int i = from; i < to; i++) {
+        if (numbers[i - from] >= 0)
+          pairs.addAll(IntArrayList.of(numbers[i - from], valueOfRow.get(rows[chosen[i]])));
+      }
+    }
+    return pairs.toIntArray();
   }
 
   private void store(IntFunction<byte[]> fileOfPart) {

@@ -109,6 +109,7 @@ export async function candidatePage(view) {
     neighbours(view, candidate),
     evidence(view, candidate, mergedId),
   ]);
+    const nonMembers = ['Non-members', amount(candidate.non_members), 'paid and received'];
   return [
     pager,
     heading(
@@ -117,11 +118,12 @@ export async function candidatePage(view) {
       candidate.id && ['Its lasting id is ', link(href(lasting), candidate.id), '.'],
     ),
     mergedId && mergeNotice(mergedId, unlisted, candidate, clusterings),
-    figures(['Score', amount(candidate.score), 'what it is ranked by'], ...groupFigures(candidate), [
-      'Cross-bank',
-      percent(candidate.cross_bank_share),
-      `of the ${unitOf(view)} inside it`,
-    ]),
+    figures(
+      ['Score', amount(candidate.score), 'what it is ranked by'],
+      ...groupFigures(candidate),
+      ['Cross-bank', percent(candidate.cross_bank_share), `of the ${unitOf(view)} inside it`],
+      ...(candidate.non_members > 0 ? [nonMembers] : []),
+    ),
     columns(reason(view, candidate, clusterings), bankMix(view, candidate)),
     own,
   ];
