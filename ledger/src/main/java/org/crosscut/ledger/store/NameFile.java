@@ -29,6 +29,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
  * An immutable part of a {@link NameTable}, as {@link NameLayout} describes it. Opening it reads
@@ -66,7 +67,8 @@ final class NameFile {
     arena = Arena.ofShared();
     try {
       mapped = BlockFile.map(path, arena);
-      layout = NameLayout.read(BlockFile.sealedIndex(path.toString(), mapped));
+      byte[] footer = BlockFile.sealedIndex(path.toString(), mapped);
+      layout = UnsupportedFormat.at(path, () -> NameLayout.read(footer));
       while (readers.size() < Math.clamp(mapped.byteSize() / BYTES_A_LANE, 1, LANES)) {
         readers.add(new RandomAccessFile(path.toFile(), "r"));
       }

@@ -97,6 +97,10 @@ class UnreadableFilesTest {
 
       if (voters == 1) {
         await("it stops and says why", () -> node.log().status().contains("damaged"));
+        node.stop();
+        ReplicatedLog.overrule(node.config.folder());
+        node.start();
+        await("it weighs the order", () -> node.log().status().contains("anything intact"));
       } else {
         await(
             "it has a sound copy",
