@@ -28,6 +28,19 @@ class FeedTest {
       String live =
           succeed("feed", dir, "--accounts", 10_000, "--night", 1, "--rate", 2000, "--seconds", 1);
       assertContains(live, "p99");
+      for (int run = 0; run < 2; run++) {
+        succeed(
+            "feed",
+            dir,
+            "--accounts",
+            10_000,
+            "--night",
+            2,
+            "--transfers",
+            5000,
+            "--day=2027-03-01",
+            "--transaction-ids");
+      }
       refuse("another graph", "feed", dir, "--accounts", 20_000);
       succeed("round", dir, "--k", 10);
 
@@ -43,7 +56,7 @@ class FeedTest {
           stray.resolve("bank0.csv"),
           "from_bank,from_account,to_bank,to_account,amount\nbank0,%s,bank0,%s,5\n"
               .formatted(id, id));
-      succeed("ingest", dir, stray);
+      succeed("ingest", dir, stray, "--as-new");
       succeed("round", dir, "--k", 10);
       refuse("the cut of bank0 holds", "score", dir);
     } finally {
