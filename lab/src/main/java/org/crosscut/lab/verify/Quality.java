@@ -3,10 +3,10 @@ package org.crosscut.lab.verify;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
-import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 import org.crosscut.lab.central.ClusterScores;
 import org.crosscut.spectral.eigen.SpectralClustering;
@@ -71,9 +71,7 @@ final class Quality {
       excused.put("independent runs", "their eigenvectors would have over 20 million entries");
       return;
     }
-    int[] place = new int[graph.owned()];
-    Arrays.setAll(place, v -> Math.max(-1, Arrays.binarySearch(clustered, v)));
-    Graph core = graph.contract(place, Partition.even(clustered.length, 1));
+    Graph core = GrainCeiling.among(graph, clustered);
     int[] textbook = byVertex(SpectralClustering.textbook(core, k, 0));
     if (method == Method.TEXTBOOK) {
       bounds.put("textbook", conductances(textbook));
@@ -88,6 +86,29 @@ final class Quality {
       excused.put("textbook", "it spends its clusters on scraps");
     } else {
       admit("textbook", textbook, planted);
+      excuseTextbookOnProof(core, wanted.leastShare * wanted.value);
+    }
+  }
+
+  /** That no such partition is known is no excuse: a longer search has often found one. */
+  private void excuseTextbookOnProof(Graph core, double leastGrain) {
+    double[] theirs = bounds.get("textbook");
+    if (theirs == null) {
+      return;
+    }
+    double bound = FACTOR * theirs[k - 1] + SLACK;
+    double ceiling = GrainCeiling.of(core, k, bound);
+    if (ceiling < leastGrain) {
+      bounds.remove("textbook");
+      excused.put(
+          "textbook",
+          String.format(
+              Locale.ROOT,
+              "it is proved that conductances of at most %.4f leave a grain of at most %.3f, and"
+                  + " %.3f is promised",
+              bound,
+              ceiling,
+              leastGrain));
     }
   }
 
