@@ -9,6 +9,7 @@ import org.crosscut.client.input.TransferInput;
 import org.crosscut.lab.central.Central;
 import org.crosscut.lab.central.ClusterScores;
 import org.crosscut.lab.central.WholeGraph;
+import org.crosscut.spectral.Solution;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,10 +60,12 @@ final class CentralCommand extends Action {
     Files.createDirectories(out);
     terminal.note("Reading " + input);
     WholeGraph whole = WholeGraph.read(transfers);
-    int[] label = Central.cluster(whole.graph(), k, method, seed, terminal::progress);
+    Solution solution = Central.solve(whole.graph(), k, method, seed, terminal::progress);
+    int[] label = solution.label();
     ClusterScores scores = Central.write(whole, label, out);
     terminal.print(
         "Wrote %s: %,d accounts in %,d clusters and %,d islands, mean conductance %.4f.",
         out, label.length, k, scores.accounts().length - k, scores.meanConductance(k));
+    solution.warning(k).ifPresent(terminal::note);
   }
 }

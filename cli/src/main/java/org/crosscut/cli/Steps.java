@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import java.util.Optional;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Doubts;
@@ -71,6 +72,7 @@ final class Steps {
         bytes.total(),
         (double) bytes.total() / manifest.vertices(),
         100.0 * bytes.total() / bytes.bound());
+    Optional.ofNullable(manifest.solver()).map(Manifest.Solver::warning).ifPresent(terminal::note);
     return manifest;
   }
 

@@ -1,6 +1,7 @@
 package org.crosscut.cli;
 
 import static org.crosscut.cli.Commands.assertContains;
+import static org.crosscut.cli.Commands.notesOf;
 import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
+import org.crosscut.lab.generate.Towns;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code run}, with real processes. */
 @Timeout(300)
 class OneNodeASiteTest {
+  private static final String NOISE = "These clusters may be noise";
+
   @TempDir Path scratch;
 
   @Test
@@ -67,11 +71,23 @@ class OneNodeASiteTest {
     DatasetFiles.write(new Payments(600, 6_000, 1, 1).banks(2).build(), input, true);
     List<List<String>> labels = new ArrayList<>();
     for (String out : List.of("first", "second")) {
-      succeed("run", input, "--k", 6, "--seed", 5, "--out", scratch.resolve(out));
+      String notes = notesOf("run", input, "--k", 6, "--seed", 5, "--out", scratch.resolve(out));
+      assertContains(notes, NOISE);
+      assertContains(Files.readString(scratch.resolve(out).resolve("clustering.json")), NOISE);
       labels.add(Files.readAllLines(scratch.resolve(out).resolve("labels.csv")));
     }
     assertEquals(601, labels.getFirst().size());
     assertEquals(labels.getFirst(), labels.getLast());
+  }
+
+  @Test
+  void centralWarnsOfNoiseAndNotOfCommunities() throws IOException {
+    for (double leaving : new double[] {1, 0.1}) {
+      Path input = scratch.resolve("towns" + leaving);
+      DatasetFiles.write(new Towns(6, 100, 10, leaving, 1).build(1), input, false);
+      String notes = notesOf("central", input, "--k", 6, "--out", scratch.resolve("central"));
+      assertEquals(leaving == 1, notes.contains(NOISE), notes);
+    }
   }
 
   @Test

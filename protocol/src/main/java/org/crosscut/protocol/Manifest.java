@@ -71,8 +71,9 @@ public record Manifest(
    *
    * @param weakClusters those that keep no more inside than a cut through a random graph would
    * @param sketched whether so many were weak at first that it began again from a spectral sketch
+   * @param warning if weak clusters hold most accounts: that, in words, with what to try
    */
-  public record Solver(int weakClusters, boolean sketched) {}
+  public record Solver(int weakClusters, boolean sketched, @Nullable String warning) {}
 
   /**
    * Traffic between sites during the round.

@@ -8,6 +8,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.multilevel.Multilevel;
+import org.crosscut.spectral.tuning.Effort;
 
 /** Clusters a whole graph: the hub's merged sparsifier, or the centralized run's raw graph. */
 public final class Solver {
@@ -27,7 +28,7 @@ public final class Solver {
    * is impossible, throws {@link Refusal} on every rank. Collective.
    */
   public static Solution solve(Graph graph, int k, Method method, long seed, Progress progress) {
-    return solve(graph, islands(graph, k, progress), k, method, seed, false, progress);
+    return solve(graph, islands(graph, k, progress), k, method, seed, progress);
   }
 
   /** Refuses an empty graph. Collective. */
@@ -42,19 +43,10 @@ public final class Solver {
     return Islands.split(graph, k);
   }
 
-  /**
-   * Solves a graph whose islands are known.
-   *
-   * @param sampled whether it is a sample of the graph on which the clusters are judged
-   */
+  /** Solves a graph whose islands are known. */
   public static Solution solve(
-      Graph graph,
-      Islands islands,
-      int k,
-      Method method,
-      long seed,
-      boolean sampled,
-      Progress progress) {
+      Graph graph, Islands islands, int k, Method method, long seed, Progress progress) {
+
     if (islands.clusteredVertices() < k) {
       throw new Refusal(whyTooFew(graph, islands, k));
     }
@@ -69,7 +61,7 @@ public final class Solver {
               islands.apart(graph, rest -> SpectralClustering.textbook(rest, k, seed)),
               islands.count());
     } else {
-      solution = Multilevel.cluster(graph, islands, k, seed, sampled, progress);
+      solution = Multilevel.cluster(graph, islands, k, seed, Effort.DEFAULT, progress);
     }
     labelIslands(solution.label(), island, k);
 

@@ -58,7 +58,7 @@ class ConsoleTest {
     long percent = Math.round(100.0 * manifest.bytes().total() / manifest.bytes().bound());
     assertThat(browser.page().locator(".figures")).containsText(percent + "% of the bound");
     assertThat(browser.card("Size against conductance").locator("circle.cluster")).hasCount(K);
-    assertEquals(new Manifest.Solver(0, false), manifest.solver());
+    assertEquals(new Manifest.Solver(0, false, null), manifest.solver());
     assertThat(browser.page().locator("main"))
         .containsText("No cluster is weak. The spectral sketch did not run.");
     browser.photograph("overview");

@@ -129,7 +129,10 @@ public final class HubRound {
     Manifest.Solver solver =
         spec.method() == Method.TEXTBOOK
             ? null
-            : new Manifest.Solver(solution.weakClusters(), solution.sketched());
+            : new Manifest.Solver(
+                solution.weakClusters(),
+                solution.sketched(),
+                solution.warning(spec.k()).orElse(null));
     return new HubResult(
         new HubResult.Figures(accounts, cuts, errors, solver, clock.stop()),
         encoded,

@@ -105,6 +105,6 @@ final class Solving {
     Graph graph = merged.graph();
     Islands known = merged.islands();
     Islands islands = known == null ? Solver.islands(graph, spec.k(), progress) : known;
-    return Solver.solve(graph, islands, spec.k(), spec.method(), spec.seed(), true, progress);
+    return Solver.solve(graph, islands, spec.k(), spec.method(), spec.seed(), progress);
   }
 }

@@ -11,6 +11,7 @@ import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.Graph;
 import org.crosscut.ledger.rows.Cells;
+import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.refine.RawRefinement;
 
@@ -20,11 +21,15 @@ public final class Central {
 
   /** A label for each vertex; islands have k or more. */
   public static int[] cluster(Graph graph, int k, Method method, long seed, Progress progress) {
-    Solver.checkFeasible(graph.owned(), k, method, Runtime.getRuntime().maxMemory());
+    return solve(graph, k, method, seed, progress).label();
+  }
 
-    int[] label = Solver.solve(graph, k, method, seed, progress).label();
+  /** The same labels, with the solver's test of them. */
+  public static Solution solve(Graph graph, int k, Method method, long seed, Progress progress) {
+    Solver.checkFeasible(graph.owned(), k, method, Runtime.getRuntime().maxMemory());
+    Solution solution = Solver.solve(graph, k, method, seed, progress);
     progress.stage("refine");
-    return RawRefinement.refineWhole(graph, label, k, seed);
+    return solution.relabelled(RawRefinement.refineWhole(graph, solution.label(), k, seed));
   }
 
   /** Writes {@code labels.csv} and {@code clusters.csv}, as an export has them. */

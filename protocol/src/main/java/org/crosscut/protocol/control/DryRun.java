@@ -166,7 +166,7 @@ public final class DryRun {
               2,
               List.of(0L),
               Map.of(BANKS.getFirst(), Map.of("error", 0.1)),
-              new Manifest.Solver(0, false),
+              new Manifest.Solver(0, false, null),
               Map.of("stage", 0.1),
               0,
               new Stored(FILE, null, null)));

@@ -38,9 +38,6 @@ public final class SpectralClustering {
    */
   private static final int RANDOM_STARTS = 6;
 
-  private static final int CHEAP_WIDTH = 160;
-  private static final int CHEAP_ENTRIES = 1 << 20;
-
   private SpectralClustering() {}
 
   /** Refuses if {@link #textbook} cannot hold its vectors in {@code memoryBytes}. */
@@ -107,12 +104,6 @@ public final class SpectralClustering {
       }
     }
     return best;
-  }
-
-  /** Whether k eigenvectors take no more than some tens of megabytes, and seconds. */
-  public static boolean isCheap(long vertices, int k) {
-    int width = Eigensolver.blockWidth(vertices, k);
-    return width <= CHEAP_WIDTH && vertices * width <= CHEAP_ENTRIES;
   }
 
   /**

@@ -64,9 +64,9 @@ public final class LastingIds {
   /**
    * A graph without crisp clusters has many partitions that are about as good, and each round would
    * pick another. So if the matched solution moves many accounts, this gives the earlier partition,
-   * refined on today's graph, provided that its cuts and grain are nearly as good and it passes the
-   * bar that the fresh one had to. Islands are always today's, and so is every cluster that is far
-   * tighter than those in which its accounts were.
+   * refined on today's graph, provided that its cuts and grain are nearly as good. Islands are
+   * always today's, and so is every cluster that is far tighter than those in which its accounts
+   * were.
    */
   public static Solution steady(Graph graph, Solution matched, int[] earlier, int k, long seed) {
     int[] fresh = matched.label();
@@ -97,8 +97,7 @@ public final class LastingIds {
     Standing kept = Standing.measure(graph, refined, k);
     boolean passes =
         isNearlyAsGood(kept.ranks(), today.ranks())
-            && kept.grain() >= TUNING.keptGrain() * today.grain()
-            && matched.bar().admits(kept, today);
+            && kept.grain() >= TUNING.keptGrain() * today.grain();
     return passes ? matched.relabelled(refined) : matched;
   }
 

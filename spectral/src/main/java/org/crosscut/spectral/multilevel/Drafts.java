@@ -4,21 +4,25 @@ import static org.crosscut.spectral.search.Goal.Cut.PIECES;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.eigen.SpectralClustering;
+import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.search.Goal;
+import org.crosscut.spectral.search.Merit;
 import org.crosscut.spectral.search.Search;
 import org.crosscut.spectral.search.Search.Verdict;
 import org.crosscut.spectral.sketch.Cells;
 import org.crosscut.spectral.sketch.Sketch;
+import org.crosscut.spectral.tuning.Effort;
 
 /**
  * The ways to a {@link Draft}. Each makes aggregates, gives them first labels, and lets the {@link
@@ -26,6 +30,9 @@ import org.crosscut.spectral.sketch.Sketch;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
+  /** A tight community keeps its accounts if its conductance would rise by this factor. */
+  private static final double MOST_EROSION = 1.2;
+
   /** From the communities that tiles show, and regions that grow around random seeds. */
   Draft fromSeeds(long seed) {
     progress.stage("regions");
@@ -34,10 +41,10 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
   }
 
   /**
-   * From the cells of a spectral sketch. The second search starts with each aggregate alone, so it
-   * does not share what misleads the eigenvectors.
+   * From the cells of a spectral sketch. The search starts with each aggregate alone, so it does
+   * not share what has misled the eigenvectors.
    */
-  List<Draft> fromSketch(long seed) {
+  Draft fromSketch(long seed) {
     progress.stage("sketch");
     int cells = TUNING.cellsACluster() * k;
     Level level =
@@ -46,9 +53,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
                 regions.growFrom(
                     free -> Cells.of(graph, Sketch.of(votes.graph(), free, k, seed), cells, seed)),
             seed);
-    return List.of(
-        level.search(goal(k, WHOLE), this::byEigenvectors),
-        level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node)));
+    return level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node));
   }
 
   Drafts with(Core other) {
@@ -64,36 +69,21 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
 
   /** By label below k, its accounts, each with its owned vertex's weight. */
   double[] sizes(int[] label, IntToDoubleFunction weight) {
-    double[] own = new double[k];
-    for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] >= 0) {
-        own[label[v]] += weight.applyAsDouble(v);
-      }
-    }
-    return Collectives.sum(graph.team(), own);
+    return Vertices.sizes(graph, v -> label[v], k, weight);
+  }
+
+  /** Of at most k clusters, given by slot. */
+  Merit merit(int[] label, Goal.Cut cut) {
+    return Merit.of(
+        ClusterTotals.measure(votes.graph(), label, k),
+        ClusterTotals.measure(graph, label, k),
+        sizes(label, votes::weightOfAccounts),
+        goal(k, cut));
   }
 
   /** Cuts the communities into new aggregates, and searches on from where the draft was. */
-  Draft recut(Draft draft, Goal.Cut cut, long seed) {
-    return recut(draft.community(), core, goal(k, cut), seed);
-  }
-
-  /** The same from any k clusters, given by slot. */
-  Draft fromClusters(int[] label, long seed) {
-    int[] community =
-        Vertices.map(label.length, v -> core.label()[v] == Regions.OUT ? Regions.OUT : label[v]);
-    return recut(community, core, goal(k, WHOLE), seed);
-  }
-
-  /**
-   * Cuts all communities into k pieces, and then straightens and searches those once more. Where
-   * they are close communities, aggregates that grew before any was known lie across their borders.
-   */
-  Draft evenPieces(Draft draft, long seed) {
-    boolean[] all = new boolean[k];
-    Arrays.fill(all, true);
-    Draft rough = smoothed(pieces(draft, all, k, seed), seed);
-    return smoothed(recut(rough, PIECES, seed + 1), seed + 1);
+  Draft recut(Draft draft, long seed) {
+    return recut(draft.community(), core, goal(k, WHOLE), seed);
   }
 
   /** Cuts the chosen communities into so many pieces in all. Other vertices get no label. */
@@ -106,17 +96,74 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
     return recut(community, Core.of(graph, core.trees(), label, 0), goal(pieces, PIECES), seed);
   }
 
-  /** The same communities with straighter borders. Rings and processors stay where they are. */
-  Draft smoothed(Draft draft, long seed) {
-    progress.stage("smooth");
-    int[] open = draft.community().clone();
-    Arrays.setAll(
-        open,
-        v -> core.label()[v] == Regions.FREE && !votes.isProcessor(v) ? open[v] : Regions.OUT);
-    int[] label = Smoothing.of(votes.graph(), open, draft.communities(), seed);
-    return new Draft(
-        Vertices.map(graph.slots(), v -> label[v] < 0 ? draft.community()[v] : label[v]),
-        draft.verdict());
+  /** The same communities after single accounts have moved. */
+  Draft settled(Draft draft, long seed) {
+    return settled(draft, open(draft), draft.communities(), WHOLE, seed);
+  }
+
+  /**
+   * With each community halved that is really several. Beyond k, those that lose least by it are
+   * joined again. Empty if there is nothing to halve, or that gains too little: any part of a map
+   * can be halved, and joining such halves again only leaves ragged borders.
+   */
+  Optional<Draft> halved(Draft draft, Effort effort, long seed) {
+    progress.stage("halve");
+    Halving.Halves halves =
+        Halving.of(votes.graph(), open(draft), draft.communities(), effort.firmness(), seed);
+    if (halves.count() == draft.communities()) {
+      return Optional.empty();
+    }
+    return Optional.of(settled(draft, halves.label(), halves.count(), PIECES, seed))
+        .filter(finer -> halves.count() <= k || gain(draft, finer, PIECES) > effort.leastGain());
+  }
+
+  /** By what share one draft has more merit than another. */
+  double gain(Draft from, Draft to, Goal.Cut cut) {
+    return merit(core.trees().inherit(to.community()), cut).worth()
+            / merit(core.trees().inherit(from.community()), cut).worth()
+        - 1;
+  }
+
+  /** By slot, the community of an account that votes. Rings, processors and chains do not. */
+  private int[] open(Draft draft) {
+    int[] open =
+        Vertices.map(
+            graph.slots(),
+            v ->
+                v < graph.owned()
+                        && core.label()[v] == Regions.FREE
+                        && !votes.isProcessor(v)
+                        && !votes.inChain()[v]
+                    ? draft.community()[v]
+                    : Regions.OUT);
+    graph.refresh(open);
+    return open;
+  }
+
+  /** The search that follows can only join whole communities, and move rings. */
+  private Draft settled(Draft draft, int[] open, int count, Goal.Cut cut, long seed) {
+    progress.stage("settle");
+    int[] moved = Settling.of(votes.graph(), open, count, seed);
+    int[] before = Vertices.map(open.length, v -> open[v] < 0 ? draft.community()[v] : open[v]);
+    int[] after = Vertices.map(open.length, v -> open[v] < 0 ? before[v] : moved[v]);
+    IntPredicate eroded = eroded(before, after, count);
+    int[] community =
+        Vertices.map(open.length, v -> open[v] >= 0 && eroded.test(open[v]) ? open[v] : after[v]);
+    int[] label = core.label().clone();
+    Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
+    regions.adopt(community, count);
+    return searched(label, regions, community, goal(k, cut));
+  }
+
+  /** The tight communities that settling has harmed. Beliefs are faint where edges are few. */
+  private IntPredicate eroded(int[] before, int[] after, int count) {
+    ClusterTotals was = ClusterTotals.measure(votes.graph(), before, count);
+    ClusterTotals is = ClusterTotals.measure(votes.graph(), after, count);
+    double tight = (1 - votes.noiseRetention()) / 2;
+    return c ->
+        was.cut(c) < tight * was.volume(c)
+            && (is.accounts(c) == 0
+                || is.cut(c) * was.volume(c) > MOST_EROSION * was.cut(c) * is.volume(c));
   }
 
   /** Rings beyond k leave the communities no fewer aggregates. */
@@ -155,6 +202,11 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
         new Regions(votes.within(community), label, part.rings(), part.free(), parts, seed);
     regions.grow();
     regions.merge(core.trees()::inherit, spareNodes());
+    return searched(label, regions, community, goal);
+  }
+
+  /** Searches on from the community of each region. */
+  private Draft searched(int[] label, Regions regions, int[] community, Goal goal) {
     long[] own = new long[regions.count()];
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0) {

@@ -11,17 +11,17 @@ import java.util.stream.IntStream;
  *
  * <p>The plan is the least that comes near the best <em>grain</em>: the bits that a label tells of
  * an account, times the share of its money that stays in its cluster. That is predicted from sizes
- * alone, since pieces look better in a sample of the edges than they are. It takes no labels unless
- * a community holds about a third of the accounts, or k is many times their number.
+ * and heavy edges, since pieces come out unlike in each search. It takes no labels unless a
+ * community holds about a third of the accounts, k is many times their number, or few edges hold
+ * the money.
  */
 record PiecePlan(int communities, int labels) {
-  /** Sampling makes a few more trees, so their share counts in steps of one over this. */
-  private static final double TREE_STEPS = 4;
-
-  /** The sizes descend. Accounts in trees stay with their money in any piece. */
-  static PiecePlan of(long[] size, long inTrees, int spare) {
-    double trees = Math.rint(TREE_STEPS * inTrees / Arrays.stream(size).sum()) / TREE_STEPS;
-    double stays = trees + (1 - trees) * TUNING.pieceRetention();
+  /**
+   * @param size descending
+   * @param topShare the mean over accounts of the share of their money that their heaviest edge has
+   */
+  static PiecePlan of(long[] size, double topShare, int spare) {
+    double stays = TUNING.pieceRetention() + TUNING.pieceRetentionByTop() * topShare;
     double enough = (1 - TUNING.grainSlack()) * best(size, spare, stays).grain(size, stays);
     int tooFew = -1;
     int labels = spare;

@@ -166,6 +166,15 @@ final class Regions {
     voteAgain(growth());
   }
 
+  /** Makes a region of the free vertices of each given label below {@code count}. */
+  void adopt(int[] given, int count) {
+    for (int v = 0; v < graph.owned(); v++) {
+      label[v] = label[v] == FREE ? closed + given[v] : label[v];
+    }
+    cover.adopt(closed + count);
+    cover.dropEmpty();
+  }
+
   /**
    * Joins the regions until a few for each cluster are left; see {@link Merging}.
    *

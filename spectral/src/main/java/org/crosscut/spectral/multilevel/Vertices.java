@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
@@ -30,6 +31,19 @@ final class Vertices {
     Parallel.RangeSum part =
         (from, to) -> IntStream.range(from, to).mapToLong(ofOwned::applyAsInt).sum();
     return (long) Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, part));
+  }
+
+  /** By label below {@code count}, the sum of a weight over all ranks' vertices. Collective. */
+  static double[] sizes(
+      Graph graph, IntUnaryOperator label, int count, IntToDoubleFunction weight) {
+    double[] own = new double[count];
+    for (int v = 0; v < graph.owned(); v++) {
+      int of = label.applyAsInt(v);
+      if (of >= 0) {
+        own[of] += weight.applyAsDouble(v);
+      }
+    }
+    return Collectives.sum(graph.team(), own);
   }
 
   /** The new label for each old one, and -1 for a negative one. */

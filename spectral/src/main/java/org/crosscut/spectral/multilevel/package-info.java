@@ -13,15 +13,15 @@
  *       Regions} makes a {@code Cover} of the rest by plurality {@code Ballot}, and {@code Merging}
  *       joins those into at most about 3k {@code Aggregates}.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
- *       {@link org.crosscut.spectral.search.Search}. A weak {@code Draft} is made again from a
- *       {@link org.crosscut.spectral.sketch.Sketch}, and an unclear one is cut into new aggregates,
- *       with light {@code Paths} as further rings. {@code Smoothing} then straightens its borders.
+ *       {@link org.crosscut.spectral.search.Search}.
+ *   <li>A {@code Draft} in doubt is clarified. {@code Settling} moves single vertices, it is cut
+ *       into new aggregates with light {@code Paths} as further rings, and {@code Halving} parts
+ *       close communities. Both pass beliefs along {@code Couplings}.
+ *   <li>A {@code Contest} holds it against one from a {@link org.crosscut.spectral.sketch.Sketch},
+ *       and one without rings, each where there is cause.
  *   <li>{@code SpareLabels} gives the labels that no community needs to pieces, by a {@code
  *       PiecePlan}, or to {@code TightPairs}. {@code ChainHalves} then cuts chains in the middle.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
- *   <li>Where the first {@code Finished} draft is in doubt, a {@code Contest} holds it against
- *       rivals, and against each {@code Reference} that is cheap to make. {@code Separation} tells
- *       close communities from the halves of one.
  * </ol>
  *
  * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank

@@ -97,7 +97,7 @@ public final class ClusterTotals {
     return values[FIELDS * cluster + ACCOUNTS];
   }
 
-  double allAccounts() {
+  public double allAccounts() {
     return IntStream.range(0, k()).mapToDouble(this::accounts).sum();
   }
 

@@ -337,13 +337,17 @@ public final class Refinement {
       allEvidence = 0;
       allUnheard = 0;
       float all = 0;
+      float top = 0;
       for (int e = from; e < to; e++) {
         all += neighbours.weights()[e];
+        top = Math.max(top, neighbours.weights()[e]);
       }
+      // One cap for all edges, or the second heaviest could say more than the heaviest.
+      float cap = Math.max(TUNING.dampedShare() * (all - top), top / MOST_DAMPING);
       for (int e = from; e < to; e++) {
         boolean quiet = heard[e] < QUIET + k;
         float weight = neighbours.weights()[e] * (quiet ? QUIET_SHARE : 1);
-        add(quiet ? heard[e] - QUIET : heard[e], weight, evidenceOf(weight, all));
+        add(quiet ? heard[e] - QUIET : heard[e], weight, Math.sqrt(Math.min(weight, cap)));
         if (quiet) {
           unheard.add(heard[e] - QUIET, neighbours.weights()[e] - weight);
           allUnheard += neighbours.weights()[e] - weight;
@@ -351,11 +355,6 @@ public final class Refinement {
       }
       double unseen = Holds.ratio(hold[v]);
       add(firstLabel[v], unseen * degree, unseen * allEvidence);
-    }
-
-    private static double evidenceOf(float weight, float all) {
-      float limit = Math.max(TUNING.dampedShare() * (all - weight), weight / MOST_DAMPING);
-      return Math.sqrt(Math.min(weight, limit));
     }
 
     private void add(int cluster, double weight, double itsEvidence) {

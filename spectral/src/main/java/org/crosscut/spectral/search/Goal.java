@@ -11,9 +11,10 @@ public record Goal(int k, double noiseRetention, Cut cut) {
   public enum Cut {
     /** If the halves keep 79% of its retention, which those of a true community never do. */
     WHOLE,
-    /** At 63%, which parts close communities, and now and then a true one. */
-    CLOSE,
-    /** It must cut through communities, so size counts far more than retention. */
+    /**
+     * It must cut through communities or keep close ones apart, so size counts far more than
+     * retention.
+     */
     PIECES
   }
 

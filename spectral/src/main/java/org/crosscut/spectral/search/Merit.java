@@ -8,12 +8,11 @@ import org.crosscut.spectral.refine.ClusterTotals;
  *
  * @param worth the sum of what the {@link Objective} gives whole communities for their size
  * @param weak the clusters, scraps apart, that keep no more of their votes than a cut through noise
- * @param clearness the least that one of them keeps, as a multiple of what such a cut does
+ * @param mostlyWeak whether those hold most of the accounts
  */
-public record Merit(double worth, int weak, double clearness) {
+public record Merit(double worth, int weak, boolean mostlyWeak) {
   /** {@code size} is by cluster: its accounts, with those in chains discounted. */
-  public static Merit of(
-      ClusterTotals votes, ClusterTotals money, double[] size, double noiseRetention) {
+  public static Merit of(ClusterTotals votes, ClusterTotals money, double[] size, Goal goal) {
     Body[] clusters = new Body[size.length];
     Arrays.setAll(
         clusters,
@@ -26,14 +25,13 @@ public record Merit(double worth, int weak, double clearness) {
                 money.volume(c),
                 money.cut(c),
                 false));
-    Objective objective =
-        new Objective(clusters, new Goal(size.length, noiseRetention, Goal.Cut.WHOLE));
+    Objective objective = new Objective(clusters, goal);
     Body[] sizable =
         Arrays.stream(clusters).filter(c -> !objective.isScrap(c)).toArray(Body[]::new);
     return new Merit(
         Arrays.stream(sizable).mapToDouble(objective::bySize).sum(),
         (int) Arrays.stream(sizable).filter(objective::isWeak).count(),
-        Arrays.stream(sizable).mapToDouble(objective::votesRetention).min().orElse(0)
-            / noiseRetention);
+        2 * Arrays.stream(sizable).filter(objective::isWeak).mapToDouble(Body::size).sum()
+            > Arrays.stream(size).sum());
   }
 }

@@ -92,7 +92,11 @@ final class Objective {
     double square = retention * retention;
     double worth =
         body.ring()
-            ? TUNING.ringWorth() * power(money) * goal.k() / (goal.k() + TUNING.scarceLabels())
+            ? TUNING.ringWorth()
+                * money
+                * Math.sqrt(money)
+                * goal.k()
+                / (goal.k() + TUNING.scarceLabels())
             : TUNING.tightWorth() * square * square;
     double fade = Math.min(1, (usualLoss + TUNING.tightSlack()) / (1 - money));
     return worth * fade * fade;
@@ -116,11 +120,7 @@ final class Objective {
 
   private double power(double retention) {
     double root = Math.sqrt(retention);
-    return switch (goal.cut()) {
-      case WHOLE -> retention * root;
-      case CLOSE -> root * Math.sqrt(root);
-      case PIECES -> Math.sqrt(root);
-    };
+    return goal.pieces() ? Math.sqrt(root) : retention * root;
   }
 
   /** What noise could explain counts less, so that a sample's chance cuts do not gain. */

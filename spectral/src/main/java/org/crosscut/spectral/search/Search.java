@@ -17,7 +17,6 @@ import org.crosscut.graph.Graph;
 public final class Search {
   private static final int MOST_PASSES = 4;
   private static final int MOST_SWEEPS = 8;
-  private static final int ADJACENT_IN_CHANCES = 4;
   private static final double LAST_PASS_GAIN = 1e-3;
   private static final double LEAST_GAIN = 1e-9;
 
@@ -45,25 +44,16 @@ public final class Search {
    * @param suspect those, and the spare labels if the clusters are nearer to noise than to perfect:
    *     they may then be communities that the votes could not tell apart
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
-   * @param adjacent those that blur into a neighbour far more than its size explains, as on a map
-   * @param worth the objective, with the least price for each spare label
    * @param gain over the first labels, as a share
    */
-  public record Verdict(
-      int clusters, int weak, int suspect, int unclear, int adjacent, double worth, double gain) {
+  public record Verdict(int clusters, int weak, int suspect, int unclear, double gain) {
     public double[] fields() {
-      return new double[] {clusters, weak, suspect, unclear, adjacent, worth, gain};
+      return new double[] {clusters, weak, suspect, unclear, gain};
     }
 
     public static Verdict of(double[] fields) {
       return new Verdict(
-          (int) fields[0],
-          (int) fields[1],
-          (int) fields[2],
-          (int) fields[3],
-          (int) fields[4],
-          fields[5],
-          fields[6]);
+          (int) fields[0], (int) fields[1], (int) fields[2], (int) fields[3], fields[4]);
     }
   }
 
@@ -71,7 +61,7 @@ public final class Search {
   @SuppressWarnings("ArrayRecordComponent")
   public record Found(int[] label, Verdict verdict) {
     /** What the ranks have that do not search. */
-    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0, 0));
+    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0));
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -117,7 +107,6 @@ public final class Search {
     double allVotes = Arrays.stream(state.clusters).mapToDouble(Body::votes).sum();
     int weak = 0;
     int unclear = goal.k() - clusters.count();
-    int adjacent = 0;
     for (int c = 0; c < clusters.count(); c++) {
       Body body = state.clusters[c];
       Links links = clusters.links()[c];
@@ -128,13 +117,8 @@ public final class Search {
         boolean blurs = share > TUNING.blurredShare();
         weak += isWeak ? 1 : 0;
         unclear += isWeak || blurs ? 1 : 0;
-        if (blurs) {
-          double byChance = state.clusters[links.other(closest)].votes() / allVotes;
-          adjacent += share > ADJACENT_IN_CHANCES * byChance ? 1 : 0;
-        }
       }
     }
-    double worth = worth(state);
     double retention =
         Arrays.stream(state.clusters)
                 .mapToDouble(c -> c.votes() * objective.votesRetention(c))
@@ -142,8 +126,7 @@ public final class Search {
             / allVotes;
     int suspect =
         weak + (2 * retention < 1 + goal.noiseRetention() ? goal.k() - clusters.count() : 0);
-    return new Verdict(
-        clusters.count(), weak, suspect, unclear, adjacent, worth, worth / firstWorth - 1);
+    return new Verdict(clusters.count(), weak, suspect, unclear, worth(state) / firstWorth - 1);
   }
 
   private double worth(State state) {

@@ -2,7 +2,7 @@ package org.crosscut.spectral.tuning;
 
 /**
  * The numbers that steer the default method, in the order of its steps. The journal's "one
- * objective" has the races behind them.
+ * objective" has the races behind them. {@link Effort} has those for a draft that is in doubt.
  *
  * @param dampedShare an edge is cut down to this share of the other weight at its lighter end
  * @param mostDamping but by no more than this factor
@@ -45,36 +45,16 @@ package org.crosscut.spectral.tuning;
  * @param leastPrice a label is left spare unless it gains this much, in usual clusters
  * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
  *     votes
- * @param doubtfulShare a draft is done again if more of its k labels are in doubt
  * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
  * @param cellsACluster made from the sketch
- * @param mostRecuts of one draft
- * @param leastRecutGain as a share of the objective
- * @param mostSmoothingSweeps on a lattice
- * @param leastSmoothingGain as a share of the conductances, in four sweeps
  * @param pieceRetention the share of a community's inner weight that each of many pieces is
  *     expected to keep
+ * @param pieceRetentionByTop plus this times the share of an account's money on its heaviest edge
  * @param grainSlack pieces are cut until the grain is within this share of the best
  * @param pairFloor pairs with less than this share of the median community's conductance come last
  * @param loosePair from this conductance on, spare labels go to pieces instead
- * @param evenShare a draft may be too coarse if the entropy of its sizes is under this share of log
- *     k
- * @param leastRivalGain the first draft stays unless another has this share more merit
- * @param goodShare a good draft has this share of the leader's merit
- * @param trueShare and one that stands for the true communities has this share, as must the
- *     textbook run, or its bound is given up
- * @param clear each true community keeps this many times the votes of a cut through noise
+ * @param pairOverHalf or from this multiple of that of a community's best half
  * @param keptGrain the share of the winner's grain that a kept partition must have
- * @param keptTrueGrain the share of the true communities' that the winner must have
- * @param keptRegularizedGrain the same of a regularized run's
- * @param regularizedOfFinest that run's grain as a share of the finest draft's, where it would cost
- *     too much
- * @param grainDoubt on a sample, a draft with this share of the wanted grain may have it all
- * @param likelyShare but the centralized run will not take one with less of the winner's merit
- * @param overLowest the hub keeps each rank within this factor of the lowest among good drafts and
- *     independent runs
- * @param mostOverCentral and refuses the round beyond this one, over any draft that the centralized
- *     run may take
  */
 public record Tuning(
     float dampedShare,
@@ -114,30 +94,15 @@ public record Tuning(
     int fewestAccounts,
     double leastPrice,
     double welcomeShare,
-    double doubtfulShare,
     double blurredShare,
     int cellsACluster,
-    int mostRecuts,
-    double leastRecutGain,
-    int mostSmoothingSweeps,
-    double leastSmoothingGain,
     double pieceRetention,
+    double pieceRetentionByTop,
     double grainSlack,
     double pairFloor,
     double loosePair,
-    double evenShare,
-    double leastRivalGain,
-    double goodShare,
-    double trueShare,
-    double clear,
-    double keptGrain,
-    double keptTrueGrain,
-    double keptRegularizedGrain,
-    double regularizedOfFinest,
-    double grainDoubt,
-    double likelyShare,
-    double overLowest,
-    double mostOverCentral) {
+    double pairOverHalf,
+    double keptGrain) {
   public static final Tuning TUNING =
       new Tuning(
           /* dampedShare= */ 0.25f,
@@ -177,28 +142,13 @@ public record Tuning(
           /* fewestAccounts= */ 10,
           /* leastPrice= */ 0.1,
           /* welcomeShare= */ 0.25,
-          /* doubtfulShare= */ 0.02,
           /* blurredShare= */ 0.33,
           /* cellsACluster= */ 8,
-          /* mostRecuts= */ 3,
-          /* leastRecutGain= */ 0.005,
-          /* mostSmoothingSweeps= */ 512,
-          /* leastSmoothingGain= */ 0.001,
-          /* pieceRetention= */ 0.35,
+          /* pieceRetention= */ 0.33,
+          /* pieceRetentionByTop= */ 0.5,
           /* grainSlack= */ 0.08,
           /* pairFloor= */ 0.33,
           /* loosePair= */ 0.6,
-          /* evenShare= */ 0.85,
-          /* leastRivalGain= */ 0.03,
-          /* goodShare= */ 0.75,
-          /* trueShare= */ 0.8,
-          /* clear= */ 1.1,
-          /* keptGrain= */ 0.97,
-          /* keptTrueGrain= */ 0.98,
-          /* keptRegularizedGrain= */ 0.95,
-          /* regularizedOfFinest= */ 0.84,
-          /* grainDoubt= */ 0.97,
-          /* likelyShare= */ 0.9,
-          /* overLowest= */ 1.5,
-          /* mostOverCentral= */ 1.8);
+          /* pairOverHalf= */ 1.6,
+          /* keptGrain= */ 0.97);
 }

@@ -63,6 +63,9 @@ function headline(manifest, summary) {
 }
 
 function soundness({ k, solver }) {
+  if (solver.warning) {
+    return el('p', { class: 'caution' }, solver.warning);
+  }
   const weak = solver.weak_clusters;
   return el(
     'p',

@@ -1,0 +1,3 @@
+# One solver for all sizes
+
+See [the methods](../docs/methods.md).

@@ -1,0 +1,33 @@
+package org.crosscut.spectral.tuning;
+
+/**
+ * What the default method does about a draft that is in doubt. No number depends on the size of the
+ * graph, and each step is linear in its edges. The journal's "one solver" has the measurements.
+ *
+ * @param doubtfulShare of the k labels may be in doubt without cause for more work
+ * @param evenShare a draft is uneven if its sizes tell less than this share of k even ones would
+ * @param mostRecuts of one draft
+ * @param leastRecutGain as a share of the objective
+ * @param mostHalvings of one draft, each of all its communities
+ * @param firmness the mean square of the beliefs in a large community from which it is really two
+ * @param leastGain the share more merit that a later draft needs, so that near ties fall alike in
+ *     all runs
+ */
+public record Effort(
+    double doubtfulShare,
+    double evenShare,
+    int mostRecuts,
+    double leastRecutGain,
+    int mostHalvings,
+    double firmness,
+    double leastGain) {
+  public static final Effort DEFAULT =
+      new Effort(
+          /* doubtfulShare= */ 0.02,
+          /* evenShare= */ 0.75,
+          /* mostRecuts= */ 2,
+          /* leastRecutGain= */ 0.005,
+          /* mostHalvings= */ 3,
+          /* firmness= */ 0.3,
+          /* leastGain= */ 0.03);
+}
