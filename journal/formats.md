@@ -17,7 +17,7 @@ Bytes from the network are decoded outside `at`, so no peer can end a node that 
 "Changes nothing" took two more steps: a start looks at each entry of the log before it repairs the log's end, and `origin` is written only after that.
 
 `NewerFormatTest` finds envelopes by scanning for a name and a fitting checksum, so it knows no layout. It caught the table of names, a format that was written after it, for not naming its file.
-The files of clusterings are refused in the same way, but only when they are read, and the test leaves them out.
+The files of clusterings are refused in the same way, but only when they are read.
 
 ## Converting the ledger
 

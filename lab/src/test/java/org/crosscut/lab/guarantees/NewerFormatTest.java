@@ -1,5 +1,7 @@
 package org.crosscut.lab.guarantees;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,9 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
+import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.guarantees.NewerFormats.Found;
 import org.junit.jupiter.api.Test;
@@ -27,7 +32,7 @@ class NewerFormatTest {
   private static final List<String> NODES = List.of("bank0-1", "hub-1");
 
   @Test
-  void eachStoredFormatIsRefusedByName() {
+  void eachStoredFormatIsRefusedByName() throws IOException {
     ClusterSpec spec = ClusterSpec.of(Scene.BANKS.subList(0, 2), 1);
     try (Scene scene = new Scene(spec)) {
       scene.ingest(Scene.payments(2000, 2), 1);
@@ -45,6 +50,47 @@ class NewerFormatTest {
 
       scene.cluster().up(spec.forSmallGraphs(), Reporter.SILENT);
       assertEquals(last + 1, scene.round().id());
+      assertRefusedWhenRead(scene, "bank0", "outcome", "clusters");
+      assertRefusedWhenRead(scene, "bank1", "labels", "labels");
+    }
+  }
+
+  /** A file of the first clustering, which the checkpoint names by its content. */
+  private static void assertRefusedWhenRead(Scene scene, String bank, String kind, String path)
+      throws IOException {
+    String node = bank + "-1";
+    Path checkpoints = scene.cluster().data(node).resolve("log/checkpoints");
+    assertTrue(Tasks.await(PATIENCE, () -> hasCheckpoint(checkpoints)));
+    scene.cluster().kill(node);
+    Path rounds =
+        Scene.files(checkpoints).stream()
+            .filter(file -> file.endsWith("rounds") && !file.toString().contains("draft"))
+            .max(Path::compareTo)
+            .orElseThrow();
+    byte[] state = Files.readAllBytes(rounds);
+    Matcher name =
+        Pattern.compile('"' + kind + "\":\"(\\w{64})").matcher(new String(state, ISO_8859_1));
+    assertTrue(name.find(), kind);
+    Path files = scene.cluster().data(node).resolve("files");
+    byte[] bytes = Files.readAllBytes(files.resolve(name.group(1)));
+    byte[] raised = NewerFormats.raised(bytes, NewerFormats.envelopesIn(bytes).getLast());
+    Path file = Files.write(files.resolve(ContentName.of(raised)), raised);
+    replace(rounds, NewerFormats.replacing(state, name.group(1), ContentName.of(raised)));
+
+    scene.cluster().launch(node);
+    Request read = Request.get("/v1/clusterings/1/" + path).withTimeout(Duration.ofSeconds(2));
+    assertTrue(Tasks.await(PATIENCE, () -> endsOn(scene, bank, read)), kind);
+    String said = scene.log(node).lines().toList().getLast();
+    assertTrue(said.startsWith(file + " is in a newer format"), said);
+    assertArrayEquals(raised, Files.readAllBytes(file));
+  }
+
+  private static boolean endsOn(Scene scene, String bank, Request read) {
+    try {
+      var _ = scene.client().site(bank).ask(bank + "-1", read);
+      return false;
+    } catch (IOException notYetOrNoLonger) {
+      return !scene.cluster().isRunning(bank + "-1");
     }
   }
 
@@ -86,11 +132,16 @@ class NewerFormatTest {
     for (var original : originals.entrySet()) Files.write(original.getKey(), original.getValue());
   }
 
-  /** Returns what the changed files held. */
   private static Map<Path, byte[]> raise(Path file, Found envelope) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     byte[] raised = NewerFormats.raised(bytes, envelope);
     if (String.valueOf(file.getFileName()).startsWith("log_")) NewerFormats.sealEntries(raised);
+    return replace(file, raised);
+  }
+
+  /** Also in a checkpoint's manifest. Returns what the changed files held. */
+  private static Map<Path, byte[]> replace(Path file, byte[] raised) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
     Files.write(file, raised);
     Map<Path, byte[]> originals = new HashMap<>(Map.of(file, bytes));
     Path manifest = file.resolveSibling("../manifest");
