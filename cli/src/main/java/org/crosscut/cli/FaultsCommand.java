@@ -25,6 +25,7 @@ import org.crosscut.lab.faults.clients.Wire;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.nemesis.Promotions;
 import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.StageSweep;
 import org.crosscut.lab.faults.nemesis.Sweep;
@@ -63,6 +64,12 @@ final class FaultsCommand extends Action {
         names = "--steady",
         description = "Strike every two seconds on average, and give no round time to end.")
     private boolean steady;
+
+    @Option(
+        names = "--promotions",
+        description =
+            "Have two hubs take turns in mid-round, with a further fault during each promotion.")
+    private boolean promotions;
 
     @Option(
         names = "--against",
@@ -112,7 +119,7 @@ final class FaultsCommand extends Action {
       names = "--staffed",
       paramLabel = "N",
       description =
-          "Sites that also have four workers: the hub, then the first banks. None with --sweep or --stages.")
+          "Sites that also have four workers: the hub, then the first banks. None with --sweep, --stages or --promotions.")
   private int staffed = 2;
 
   /**
@@ -179,8 +186,11 @@ final class FaultsCommand extends Action {
     FaultRun run = new FaultRun(plan(chosen, names), folder, terminal);
     try (Testbed bed = Testbed.at(folder)) {
       LocalCluster cluster = bed.cluster();
-      cluster.up(
-          Testbed.spec(names, chosen, large).withWan(ClusterSpec.DEFAULT_WAN_MBPS), terminal);
+      ClusterSpec spec = Testbed.spec(names, chosen, large).withWan(ClusterSpec.DEFAULT_WAN_MBPS);
+      cluster.up(source.promotions ? spec.withStandby() : spec, terminal);
+      if (source.promotions) {
+        return run.record(bed, new Promotions(chosen, count)::run);
+      }
       if (source.sweep) {
         return run.record(bed, new Sweep(cluster, chosen, count)::run);
       }

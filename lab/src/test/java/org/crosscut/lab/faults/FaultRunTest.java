@@ -17,6 +17,7 @@ import org.crosscut.lab.faults.check.Promise;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.nemesis.Promotions;
 import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.Testbed;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,7 @@ class FaultRunTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
     Set<Fault.Kind> quick = EnumSet.complementOf(SLOW);
     quick.removeAll(HINDRANCES);
+    quick.removeIf(Fault.Kind::needsStandby);
     assertPromisesHold(folder, quick, false, List.of("north"));
   }
 
@@ -65,6 +67,28 @@ class FaultRunTest {
   void everyPromiseHoldsThroughAllOtherFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
     assertPromisesHold(folder, SLOW, true, List.of("north", "hub"));
+  }
+
+  @Test
+  void everyPromiseHoldsWhileTheHubsTakeTurns(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000);
+    History history;
+    try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
+      bed.cluster().up(Testbed.spec(plan.banks(), 0, false).withStandby(), Reporter.SILENT);
+      history =
+          new FaultRun(plan, folder, Reporter.SILENT).record(bed, new Promotions(SEED, 2)::run);
+    }
+
+    Findings findings = Checker.check(history, Reporter.SILENT);
+    String report = String.join("\n", findings.lines()) + "\nThe evidence is in " + folder;
+    assertEquals(Set.of(), findings.broken().keySet(), report);
+    assertEquals(
+        List.of("standby", "hub"),
+        history.faults().stream()
+            .filter(fault -> fault.kind() == Fault.Kind.PROMOTION)
+            .map(Fault::site)
+            .toList());
   }
 
   private static void assertPromisesHold(

@@ -75,6 +75,47 @@ class PlantedRepliesTest {
   }
 
   @Test
+  void aSecondHubThatOpensEndsOrServesTheSameRoundInAnotherWayIsCaught() throws IOException {
+    long at = end();
+    String round = "{\"id\":%d,\"state\":\"refused\",\"vertices\":1}".formatted(last);
+    Map<Call.Kind, String> breaches =
+        Map.of(
+            Call.Kind.ASK_ROUND, "and then opened by standby",
+            Call.Kind.RECALL_ROUND, "was published, and then refused",
+            Call.Kind.READ_NUMBERED, "with 1 vertices");
+    Call served =
+        new Call(
+            Call.Kind.READ_NUMBERED,
+            "hub",
+            "hub-1",
+            (int) last,
+            at,
+            at,
+            200,
+            last,
+            false,
+            null,
+            Files.readString(run.exported(last, "clustering.json")));
+    for (var breach : breaches.entrySet()) {
+      Call second =
+          new Call(
+              breach.getKey(),
+              "standby",
+              "standby-1",
+              (int) last,
+              at,
+              at,
+              200,
+              0,
+              false,
+              null,
+              round);
+      assertCaught(
+          brokenWith(List.of(served, second), List.of()), Promise.ONE_HUB, breach.getValue());
+    }
+  }
+
+  @Test
   void aMissingStaleMarkIsCaught() throws IOException {
     Call read = anyRead();
     long end = read.answeredMillis() + 1;

@@ -13,7 +13,6 @@ import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.protocol.Manifest;
-import org.crosscut.site.NodeConfig;
 
 /**
  * The size of a run, and what its faults cost in time. Times depend on the machine and fail no run.
@@ -126,7 +125,7 @@ record Figures(History history, Receipts receipts, Rounds rounds, Findings findi
         Fault fault = faults.getFirst();
         costs
             .computeIfAbsent(
-                fault.kind() + (fault.site().equals(NodeConfig.HUB) ? " at the hub" : " at a bank"),
+                fault.kind() + (history.isHub(fault.site()) ? " at the hub" : " at a bank"),
                 _ -> new ArrayList<>())
             .add(
                 "%s %.1f"

@@ -84,7 +84,7 @@ record MeterCheck(History history, Rounds rounds, Findings findings) {
     int restarts =
         atEnd.stream()
             .filter(fault -> fault.kind().hindersVoters())
-            .mapToInt(fault -> fault.nodes().size() * (fault.site().equals(NodeConfig.HUB) ? 2 : 1))
+            .mapToInt(fault -> fault.nodes().size() * (history.isHub(fault.site()) ? 2 : 1))
             .sum();
     long handshakes = Math.min(restarts * RESTART_BYTES_A_BANK, ELECTION_BYTES_A_BANK);
     return history.plan().banks().size() * (REPORT_BYTES_A_BANK + handshakes);

@@ -10,7 +10,6 @@ import java.util.stream.StreamSupport;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Workload;
-import org.crosscut.site.NodeConfig;
 
 /**
  * Looks for account ids in all that the hub answered, and in its nodes' logs and disks if the
@@ -19,7 +18,7 @@ import org.crosscut.site.NodeConfig;
 record PrivacyCheck(History history, Findings findings) {
   void run() throws IOException {
     history.calls().stream()
-        .filter(call -> call.site().equals(NodeConfig.HUB) && call.status() != Call.NO_REPLY)
+        .filter(call -> history.isHub(call.site()) && call.status() != Call.NO_REPLY)
         .forEach(call -> check(history.text(call), call));
     for (Path file : hubFiles()) {
       check(Files.readString(file, StandardCharsets.ISO_8859_1), file);
@@ -41,7 +40,7 @@ record PrivacyCheck(History history, Findings findings) {
           .filter(Files::isRegularFile)
           .filter(path ->
               StreamSupport.stream(history.folder().relativize(path).spliterator(), false)
-                  .anyMatch(name -> name.toString().matches(NodeConfig.HUB + "-\\d+(\\.log)?")))
+                  .anyMatch(name -> name.toString().matches("(hub|standby)-\\d+(\\.log)?")))
           .toList();
     }
   }

@@ -69,11 +69,14 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
   private void checkTurnedAway(Call ask) {
     Set<String> blamed =
         new HashSet<>(List.of(history.json(ask).path("detail").asString("").split(",? ")));
-    blamed.add(NodeConfig.HUB);
+    blamed.addAll(List.of(NodeConfig.HUB, NodeConfig.STANDBY));
     findings.expect(
         Promise.ROUNDS_SURVIVE,
         history.faultsNear(ask.sentMillis(), ask.answeredMillis()).stream()
-            .filter(fault -> fault.kind().hindersVoters() || fault.kind().hitsLink())
+            .filter(fault ->
+                fault.kind().hindersVoters()
+                    || fault.kind().hitsLink()
+                    || fault.kind() == Fault.Kind.PROMOTION)
             .anyMatch(fault -> blamed.contains(fault.site())),
         "a round was turned away with no fault at the hub or a site that it names: %s",
         ask);
@@ -84,6 +87,9 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
     List<Fault> faults = during(round);
     if (round.forgotten()) {
       return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.LOST_HUB);
+    }
+    if (round.last().reason().startsWith("the hub was replaced")) {
+      return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.PROMOTION);
     }
     if (round.last().reason().startsWith("cancelled")) {
       return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.CANCEL);
@@ -98,7 +104,6 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
   /** An export may wait behind others, or for a site that is down. */
   private boolean lostWithHub(Rounds.Round round) {
     long endedMillis = round.endedMillis();
-    return history.had(
-        Fault.Kind.LOST_HUB, NodeConfig.HUB, endedMillis, endedMillis + EXPORT_MILLIS);
+    return history.hadAtHub(Fault.Kind.LOST_HUB, endedMillis, endedMillis + EXPORT_MILLIS);
   }
 }

@@ -9,7 +9,6 @@ import java.util.stream.Collectors;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
-import org.crosscut.site.NodeConfig;
 
 /**
  * Checks that reads are answered, and from the right clustering. Without this, a cluster could keep
@@ -142,21 +141,26 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
   /** A new hub has no clustering until it has published one. */
   private boolean hubHasNone(Call read) {
     return read.status() == 404
-        && lostAtHub(
-            read,
-            rounds.all().stream()
-                .filter(round -> round.published() && round.endedMillis() < read.sentMillis())
-                .mapToLong(Rounds.Round::askedMillis)
-                .max()
-                .orElse(0));
+        && (isBeingRebuilt(read)
+            || lostAtHub(
+                read,
+                rounds.all().stream()
+                    .filter(round -> round.published() && round.endedMillis() < read.sentMillis())
+                    .mapToLong(Rounds.Round::askedMillis)
+                    .max()
+                    .orElse(0)));
+  }
+
+  /** The other hub may have published since it was lost. */
+  private boolean isBeingRebuilt(Call read) {
+    return history.had(Fault.Kind.LOST_HUB, read.site(), read.sentMillis(), read.answeredMillis());
   }
 
   private boolean lostAtHub(Call read, long sinceMillis) {
-    return read.site().equals(NodeConfig.HUB)
-        && history.faults().stream()
-            .filter(fault -> fault.kind() == Fault.Kind.LOST_HUB)
-            .anyMatch(fault ->
-                sinceMillis <= fault.beganMillis() && fault.beganMillis() <= read.answeredMillis());
+    return history.faults().stream()
+        .filter(fault -> fault.kind() == Fault.Kind.LOST_HUB && fault.site().equals(read.site()))
+        .anyMatch(fault ->
+            sinceMillis <= fault.beganMillis() && fault.beganMillis() <= read.answeredMillis());
   }
 
   private boolean isStruck(String node, long fromMillis, long untilMillis) {

@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
-import org.crosscut.site.NodeConfig;
 
 /**
  * Checks the stale mark and the refusal of rounds. A call counts against a deadline only if it was
@@ -21,7 +20,7 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
     List<Call> reads = history.calls().stream().filter(Call::reads).toList();
     checkOvertaken(reads.stream().filter(read -> read.clustering() > 0).toList());
     for (Fault fault : history.faults()) {
-      if (fault.kind().silencesSite()) {
+      if (history.isOutage(fault)) {
         checkMarks(fault, reads);
         checkAsks(fault);
         rounds.all().forEach(round -> checkRefusal(fault, round));
@@ -83,8 +82,7 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
       }
       boolean excused =
           history.faultsNear(ask.sentMillis(), ask.answeredMillis()).stream()
-              .anyMatch(
-                  fault -> fault.site().equals(NodeConfig.HUB) && fault.kind().hindersVoters());
+              .anyMatch(fault -> fault.site().equals(ask.site()) && fault.kind().hindersVoters());
       silentSinceMillis =
           excused || ask.status() != Call.NO_REPLY
               ? Long.MAX_VALUE

@@ -151,8 +151,7 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
           Promise.NEVER_STUCK,
           history.faultsNear(round.askedMillis(), round.endedMillis()).stream()
               .filter(fault -> fault.kind().stopsRounds())
-              .anyMatch(
-                  fault -> named.contains(fault.site()) || fault.site().equals(NodeConfig.HUB)),
+              .anyMatch(fault -> named.contains(fault.site()) || history.isHub(fault.site())),
           "round %d was refused for a false cause: %s",
           round.id(),
           reason);
@@ -217,7 +216,8 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
           fault,
           status);
     } else if (fault.kind().silencesSite()
-        && (call.site().equals(fault.site()) || call.site().equals(NodeConfig.HUB))) {
+        && (call.site().equals(fault.site())
+            || (history.isHub(call.site()) && history.isOutage(fault)))) {
       findings.expect(
           Promise.NEVER_STUCK, !status.healthy(), "called healthy 10 s into %s: %s", fault, status);
     }

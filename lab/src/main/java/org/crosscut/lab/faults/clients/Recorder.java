@@ -2,7 +2,10 @@ package org.crosscut.lab.faults.clients;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,7 +19,6 @@ import org.crosscut.client.http.Request;
 import org.crosscut.lab.faults.history.HistoryWriter;
 import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.history.Workload;
-import org.crosscut.site.NodeConfig;
 import tools.jackson.databind.JsonNode;
 
 /** Runs all clients against a cluster, through any outage, until it is told to finish. */
@@ -82,8 +84,11 @@ public final class Recorder implements AutoCloseable {
         throw new Failure("the banks acknowledge nothing; see " + history.folder() + ".");
       }
     }
-    Caller hub = caller(NodeConfig.HUB, cluster.hub().nodes());
-    publishing.add(threads.submit(() -> rounds.drive(hub)));
+    Map<String, Caller> hubs = new HashMap<>();
+    cluster.file().hubs().forEach(hub -> hubs.put(hub, caller(hub, cluster.site(hub).nodes())));
+    publishing.add(
+        threads.submit(() ->
+            rounds.drive(() -> Objects.requireNonNull(hubs.get(cluster.hubs().publisher())))));
     publishing.add(threads.submit(rounds::export));
     if (!Tasks.await(PATIENCE, () -> rounds.published() > 0)) {
       throw new Failure("no round is published even without faults; see " + history.folder() + ".");

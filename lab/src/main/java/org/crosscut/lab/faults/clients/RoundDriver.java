@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -76,12 +77,13 @@ final class RoundDriver {
    * Follows rounds by number, since one may begin although its request got no reply. A number is
    * passed over only if the hub denies it after having given out a later one.
    */
-  void drive(Caller hub) {
+  void drive(Supplier<Caller> publisher) {
     int round = 1;
     long last = Long.MAX_VALUE;
     long accepted = 0;
     int newest = 0;
     while (!abandoned && newest < last) {
+      Caller hub = publisher.get();
       long sentMillis = history.nowMillis();
       Reply reply =
           hub.call(Call.Kind.POLL_ROUND, round, Request.get("/v1/rounds/" + round)).orElse(null);

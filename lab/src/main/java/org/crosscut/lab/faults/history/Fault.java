@@ -48,7 +48,7 @@ public record Fault(
     STALL_IN,
     /** Nothing from the bank reaches the hub. */
     STALL_OUT,
-    /** All the hub's nodes start again with empty disks. */
+    /** All of a hub's nodes start again with empty disks. */
     LOST_HUB,
     KILL_WORKER,
     PAUSE_WORKER,
@@ -70,7 +70,16 @@ public record Fault(
     /** Those of all the site's voters take long for each sync. */
     SLOW_DISKS,
     /** The running round is cancelled. */
-    CANCEL;
+    CANCEL,
+    /** The site, a hub, takes over. It lasts until that is done. */
+    PROMOTION,
+    /** The hub loses the first bank, and the standby the second. */
+    SPLIT_HUBS;
+
+    /** Whether it needs a standby, and so is in no {@code Schedule}. */
+    public boolean needsStandby() {
+      return this == PROMOTION || this == SPLIT_HUBS;
+    }
 
     /** Whether other sites cannot reach the site meanwhile. */
     public boolean silencesSite() {
@@ -84,11 +93,15 @@ public record Fault(
 
     /** Whether it may cost a round. */
     public boolean stopsRounds() {
-      return takesQuorum() || (hitsLink() && this != SHORT_CUT);
+      return this == PROMOTION || takesQuorum() || (hitsLink() && this != SHORT_CUT);
     }
 
     public boolean hitsLink() {
-      return this == SHORT_CUT || this == LONG_CUT || this == STALL_IN || this == STALL_OUT;
+      return this == SHORT_CUT
+          || this == LONG_CUT
+          || this == STALL_IN
+          || this == STALL_OUT
+          || this == SPLIT_HUBS;
     }
 
     public boolean hitsWorkers() {
@@ -118,7 +131,8 @@ public record Fault(
           && !hitsWorkers()
           && this != CLOCK_JUMP
           && this != SLOW_DISKS
-          && this != CANCEL;
+          && this != CANCEL
+          && this != PROMOTION;
     }
   }
 

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.client.Folders;
 import org.crosscut.protocol.Json;
+import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.NodeStatus;
 import tools.jackson.databind.JsonNode;
 
@@ -70,6 +72,35 @@ public record History(Path folder, Plan plan, List<Call> calls, List<Fault> faul
   public boolean had(Fault.Kind kind, String site, long fromMillis, long untilMillis) {
     return faultsNear(fromMillis, untilMillis).stream()
         .anyMatch(fault -> fault.kind() == kind && fault.site().equals(site));
+  }
+
+  /** Whether the site is the hub or the standby. */
+  public boolean isHub(String site) {
+    return !plan.banks().contains(site);
+  }
+
+  /** Whether such a fault at either hub is among {@link #faultsNear} that span. */
+  public boolean hadAtHub(Fault.Kind kind, long fromMillis, long untilMillis) {
+    return faultsNear(fromMillis, untilMillis).stream()
+        .anyMatch(fault -> fault.kind() == kind && isHub(fault.site()));
+  }
+
+  /**
+   * Whether the fault takes away a site that rounds need for as long as it lasts. They do not need
+   * a hub that stands by, and may go on without one that is being replaced.
+   */
+  public boolean isOutage(Fault fault) {
+    String publisher =
+        faults.stream()
+            .filter(each ->
+                each.kind() == Fault.Kind.PROMOTION && each.beganMillis() < fault.undoneMillis())
+            .max(Comparator.comparingLong(Fault::beganMillis))
+            .map(last -> last.undoneMillis() < fault.beganMillis() ? last.site() : "")
+            .orElse(NodeConfig.HUB);
+    return fault.kind().silencesSite()
+        && (!isHub(fault.site())
+            || fault.kind() == Fault.Kind.SPLIT_HUBS
+            || fault.site().equals(publisher));
   }
 
   /** The answer to a {@link Call.Kind#STATUS}, if it got one. */

@@ -31,7 +31,7 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
               random.nextInt(4000);
           case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_PORTER -> random.nextInt(500, 12_000);
           case SHORT_CUT -> random.nextInt(1000, 5000);
-          case LONG_CUT, STALL_IN, STALL_OUT -> random.nextInt(18_000, 22_000);
+          case LONG_CUT, STALL_IN, STALL_OUT, SPLIT_HUBS -> random.nextInt(18_000, 22_000);
           case HUNG_DISK, FAILING_DISKS -> random.nextInt(12_000, 15_000);
           case FAILING_DISK, FULL_DISK, CLOCK_JUMP, PAUSE_WORKER, PART_WORKERS, SLOW_WORKER ->
               random.nextInt(4000, 13_000);
@@ -39,7 +39,7 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
           case BROKEN_ROUTE -> random.nextInt(50_000, 55_000);
           case STALL_FOLLOWERS -> random.nextInt(800, 1200);
           case SLOW_DISKS -> random.nextInt(10_000, 20_000);
-          case CANCEL -> 0;
+          case CANCEL, PROMOTION -> 0;
         };
     return new Blow(kind, site, Duration.ofMillis(millis), random.nextLong());
   }

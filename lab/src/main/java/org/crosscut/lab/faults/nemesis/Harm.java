@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -20,6 +21,7 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
 
   private static final int MOST_DAYS_AHEAD = 730;
 
+  private static final Duration PROMOTION_PATIENCE = Duration.ofMinutes(2);
   private static final Duration AWAKE = Duration.ofMillis(100);
   private static final Duration ASLEEP = AWAKE.multipliedBy(9);
   private static final Duration BETWEEN_STALLS = Duration.ofMillis(150);
@@ -69,6 +71,8 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
       case CANCEL -> new RoundWatch(cluster.client().hub()).cancel();
       case SHORT_CUT, LONG_CUT -> cluster.link().cut(blow.site());
       case STALL_IN, STALL_OUT -> setStalled(true);
+      case SPLIT_HUBS -> bed.splitHubs(true);
+      case PROMOTION -> promote(reporter);
     }
   }
 
@@ -99,7 +103,8 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
           nodes.forEach(cluster::resume);
       case HUNG_DISK, FAILING_DISK, FAILING_DISKS, FULL_DISK, SLOW_DISKS -> setDisks(Disk.SOUND);
       case STALL_FOLLOWERS -> nodes.forEach(cluster::resume);
-      case CANCEL -> {}
+      case CANCEL, PROMOTION -> {}
+      case SPLIT_HUBS -> bed.splitHubs(false);
       case CLOCK_JUMP -> setClocks(Duration.ZERO);
       case PART_WORKERS, BROKEN_ROUTE -> nodes.forEach(node -> bed.hosts().cutFromPort(node, 0));
       case SHORT_CUT, LONG_CUT -> cluster.link().heal(blow.site());
@@ -111,6 +116,20 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
   /** Where the old copy of the victim's disk waits. */
   Path backup() {
     return bed.cluster().data(nodes.getFirst()).resolveSibling("backup");
+  }
+
+  /** Like an operator, it asks again while other faults stand in the way. */
+  void promote(Reporter reporter) {
+    long deadline = System.nanoTime() + PROMOTION_PATIENCE.toNanos();
+    while (true) {
+      try {
+        bed.cluster().client().hubs().promote(blow.site(), Reporter.SILENT);
+        return;
+      } catch (Failure notYet) {
+        if (System.nanoTime() - deadline > 0) throw notYet;
+        reporter.note("Promoting again: " + notYet.getMessage());
+      }
+    }
   }
 
   private void kill() {

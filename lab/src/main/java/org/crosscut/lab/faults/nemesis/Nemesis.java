@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.crosscut.base.Troubles;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -17,7 +18,6 @@ import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.HistoryWriter;
-import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.NodeStatus;
 
 /** Causes faults in a local cluster, and logs them. Different sites may be struck at once. */
@@ -35,6 +35,23 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
   public boolean strike(Blow blow) {
     Aim aim = new Aim(bed, blow, new SplittableRandom(blow.seed()));
     return strike(blow, aim::victims, aim, Harm::sustain);
+  }
+
+  /**
+   * Promotes a hub, also one that is being struck. A promotion is logged as a fault, since it may
+   * cost a round.
+   */
+  boolean promote(String hub) {
+    long began = history.nowMillis();
+    String problem = null;
+    try {
+      new Harm(bed, new Blow(Fault.Kind.PROMOTION, hub, Duration.ZERO, 0), List.of())
+          .promote(reporter);
+    } catch (Failure e) {
+      problem = e.getMessage();
+    }
+    long ended = history.nowMillis();
+    return log(new Fault(Fault.Kind.PROMOTION, hub, List.of(), began, ended, ended, null, problem));
   }
 
   /** Keeps the fault in force while {@code meanwhile} runs. */
@@ -76,7 +93,7 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
       harm.undo();
       awaitWhole(blow.site());
       if (blow.kind() == Fault.Kind.LOST_HUB) {
-        awaitBanks();
+        awaitBanks(blow.site());
       }
       healed = history.nowMillis();
       if (blow.kind() == Fault.Kind.FAILING_DISK || blow.kind() == Fault.Kind.FAILING_DISKS) {
@@ -89,10 +106,13 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
       healed = history.nowMillis();
       problem = e.getMessage();
     }
-    Fault fault = new Fault(blow.kind(), blow.site(), nodes, began, undone, healed, stage, problem);
+    return log(new Fault(blow.kind(), blow.site(), nodes, began, undone, healed, stage, problem));
+  }
+
+  private boolean log(Fault fault) {
     history.add(fault);
-    reporter.note(problem == null ? fault.toString() : fault + ": " + problem);
-    return problem == null;
+    reporter.note(fault.problem() == null ? fault.toString() : fault + ": " + fault.problem());
+    return fault.problem() == null;
   }
 
   /** Stops voters for work on their disks. That is a fault of its own, and is logged as one. */
@@ -114,17 +134,21 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
   }
 
   /** Waits until a new hub has heard each bank, though another fault may take one away again. */
-  private void awaitBanks() {
+  private void awaitBanks(String site) {
     Set<String> unheard = new TreeSet<>(cluster().client().banks());
     BooleanSupplier allHeard =
         () -> {
-          NodeStatus hub = awaitWhole(NodeConfig.HUB);
+          NodeStatus hub = awaitWhole(site);
           unheard.retainAll(hub.unreachable());
           return unheard.isEmpty();
         };
     if (!Tasks.await(RECOVERY_PATIENCE, allHeard)) {
       throw new Failure("the new hub never heard " + unheard);
     }
+  }
+
+  private static boolean isOfAnotherSite(Troubles.Trouble trouble) {
+    return trouble.kind().equals("standby");
   }
 
   private LocalCluster cluster() {
@@ -139,7 +163,8 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
       List<NodeStatus> ready =
           site.nodes().stream()
               .flatMap(node -> site.status(node).stream())
-              .filter(status -> status.ready() && status.troubles().isEmpty())
+              .filter(status ->
+                  status.ready() && status.troubles().stream().allMatch(Nemesis::isOfAnotherSite))
               .toList();
       Optional<NodeStatus> leader =
           ready.stream().filter(status -> status.leads() && status.down().isEmpty()).findFirst();
