@@ -68,8 +68,7 @@ public final class Hubs {
   /**
    * Makes a hub the publisher, and waits until it has taken over.
    *
-   * @param named that hub. By default it is the one that stands by, unless it does not answer or a
-   *     takeover is under way.
+   * @param named that hub. By default it is the standby, or the hub if that is back and stands by.
    * @return the site that now publishes
    */
   public String promote(@Nullable String named, Reporter reporter) {
@@ -94,15 +93,16 @@ public final class Hubs {
     return site;
   }
 
-  /** So a second {@code promote} after the loss of a hub finds that there is nothing left to do. */
+  /** So a {@code promote} after the standby has replaced a lost hub finds nothing left to do. */
   private String successor() {
     String publisher = publisher();
-    String other = publisher.equals(NodeConfig.HUB) ? NodeConfig.STANDBY : NodeConfig.HUB;
-    Optional<NodeStatus> present = ask(publisher);
-    boolean stays =
-        present.filter(NodeStatus::takingOver).isPresent()
-            || (present.filter(hub -> hub.hubEpoch() > 0).isPresent() && ask(other).isEmpty());
-    return stays ? publisher : other;
+    if (ask(publisher).filter(NodeStatus::takingOver).isPresent()) return publisher;
+    boolean hubIsBack =
+        publisher.equals(NodeConfig.STANDBY)
+            && ask(NodeConfig.HUB)
+                .filter(hub -> !hub.publishes() && !hub.unreachable().containsAll(cluster.banks()))
+                .isPresent();
+    return hubIsBack ? NodeConfig.HUB : NodeConfig.STANDBY;
   }
 
   private boolean hasTakenOver(String site, long epoch, Reporter reporter) {
