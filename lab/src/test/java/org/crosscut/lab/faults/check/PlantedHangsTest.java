@@ -263,13 +263,13 @@ class PlantedHangsTest {
 
   private void healthy(String node, int second) {
     String status =
-        "{\"ready\":true,\"stale\":false,\"node\":\"%s\",\"leader\":\"%s-1\",\"unreachable\":[],\"down\":[]}";
+        "{\"ready\":true,\"stale\":false,\"node\":\"%s\",\"leader\":\"%s-1\",\"unreachable\":[],\"down\":[],\"troubles\":[]}";
     call(Call.Kind.STATUS, node, second, 200, status.formatted(node, History.siteOf(node)));
   }
 
   private void atStage(String node, int second, boolean ready, String stage) {
     String status =
-        "{\"ready\":%b,\"stale\":false,\"stage\":\"%s\",\"unreachable\":[],\"down\":[]}";
+        "{\"ready\":%b,\"stale\":false,\"stage\":\"%s\",\"unreachable\":[],\"down\":[],\"troubles\":[]}";
     call(Call.Kind.STATUS, node, second, 200, status.formatted(ready, stage));
   }
 
