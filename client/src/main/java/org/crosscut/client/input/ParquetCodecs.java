@@ -1,5 +1,6 @@
 package org.crosscut.client.input;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -41,7 +42,23 @@ final class ParquetCodecs implements CompressionCodecFactory {
 
   @Override
   public BytesInputDecompressor getDecompressor(CompressionCodecName codec) {
-    return codec == CompressionCodecName.GZIP ? new Gzip() : library.getDecompressor(codec);
+    if (codec == CompressionCodecName.GZIP) {
+      return new Gzip();
+    }
+    // Snappy would print a stack trace before it fails.
+    File folder = new File(System.getProperty("java.io.tmpdir"));
+    if (codec != CompressionCodecName.UNCOMPRESSED
+        && !((folder.isDirectory() || folder.mkdirs()) && folder.canWrite())) {
+      throw noNativeCode();
+    }
+    return library.getDecompressor(codec);
+  }
+
+  /** Snappy and Zstandard run native code, which they unpack into the temporary folder. */
+  static BadInput noNativeCode() {
+    return new BadInput(
+        "its decompressor cannot be unpacked and run in %s. TMPDIR names another folder."
+            .formatted(System.getProperty("java.io.tmpdir")));
   }
 
   @Override

@@ -205,9 +205,9 @@ final class ParquetTable implements Table {
       }
       return new TableRow(values, row, false);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError | SnappyError noLibrary) {
-      throw new BadInput(
-          "its decompressor cannot be unpacked and run in %s. TMPDIR names another folder."
-              .formatted(System.getProperty("java.io.tmpdir")));
+      throw ParquetCodecs.noNativeCode();
+    } catch (BadInput explained) {
+      throw explained;
     } catch (RuntimeException | LinkageError unreadable) {
       // The library links its codecs by name, so one that it lacks shows as a missing class.
       throw new BadInput(

@@ -4,10 +4,14 @@
  * <p>{@link org.crosscut.client.input.TransferInput} finds the files and the member banks, and each
  * {@link org.crosscut.client.input.InputFile} streams its {@link
  * org.crosscut.client.input.Transfer}s. Below them, {@code Table} hides the container ({@code
- * TextTable}, {@code ParquetTable}), {@code Layout} finds the columns, {@code RowReader} judges
- * each {@code TableRow} and {@code AmountReader} its amount, with the rules that banks apply too in
+ * TextTable}, {@code ParquetTable}), {@code RowReader} makes a {@code Posting} of each {@code
+ * TableRow}, and {@code AmountReader} reads its amount, with the rules that banks apply too in
  * {@link org.crosscut.ledger.rows}. Whatever could be read in two ways is refused with its line and
  * the option that settles it. {@link org.crosscut.client.input.PlainLines} is a short cut for files
  * that need none of this.
+ *
+ * <p>A {@link org.crosscut.client.input.Settlement} finds what a file's rows say of each other:
+ * {@code Namesakes} for ids, {@code Reversals} for minus signs, and {@code Legs} for credits. Each
+ * groups digests in {@code Piles} on disk, and writes {@link org.crosscut.client.input.Notes}.
  */
 package org.crosscut.client.input;

@@ -49,6 +49,19 @@ class ParquetTableTest {
   }
 
   @Test
+  void anUnusableTemporaryFolderIsNoDamage() {
+    InputFile file = file(SAMPLE.resolveSibling("snappy.parquet"));
+    String usable = System.setProperty("java.io.tmpdir", SAMPLE.toString());
+    try {
+      Failure refusal = assertThrows(Failure.class, () -> file.read(_ -> {}));
+      assertTrue(String.valueOf(refusal.getMessage()).contains("TMPDIR"), refusal.getMessage());
+    } finally {
+      System.setProperty("java.io.tmpdir", usable);
+    }
+    assertEquals(1, file.read(_ -> {}).rows());
+  }
+
+  @Test
   void refusesAPageWhoseChecksumFails(@TempDir Path folder) throws IOException {
     String damaged = Files.readString(SAMPLE, ISO_8859_1).replace("000731", "000730");
     Path copy = Files.writeString(folder.resolve("all.parquet"), damaged, ISO_8859_1);
