@@ -36,6 +36,11 @@ final class Bonds {
     return Optional.ofNullable(own);
   }
 
+  /** Whether this voter keeps a surety of that one. */
+  boolean vouchesFor(String voter) {
+    return kept.containsKey(voter);
+  }
+
   boolean shuns(String voter) {
     return own != null && !own.partner.equals(voter);
   }

@@ -159,6 +159,11 @@ final class Voter {
         .map(Bonds.Bond::partner);
   }
 
+  /** Whether that voter could restart on this one's word alone. */
+  boolean vouchesFor(String voter) {
+    return bonds.vouchesFor(voter);
+  }
+
   /** What keeps each voter from helping to elect a leader. */
   List<String> obstacles() {
     return config.voters().stream()
@@ -466,7 +471,7 @@ final class Voter {
 
   /** This voter must be admitted anew. */
   private void lapse() {
-    if (admission != null) bonds.lapse();
+    bonds.lapse();
     admission = null;
   }
 

@@ -200,6 +200,65 @@ class ElectionTest {
         });
   }
 
+  @Test
+  void aVoterThatHasRestartedGivesNoSecondVoteInItsTerm() {
+    forEachSeed(
+        3,
+        (world, leader) -> {
+          SimulatedVoter voter = world.others(leader).getFirst();
+          voter.crash(false);
+          voter.start();
+          assertTrue(world.runUntil(() -> voter.replica().isPresent(), AMPLE));
+          Replica replica = voter.replica().orElseThrow();
+          List<Message> replies = new ArrayList<>();
+          Vote late = new Vote(replica.term(), new Position(replica.term(), 9999), false, true);
+          replica.onCall(world.others(leader).getLast().name(), late, true, replies::add);
+          assertEquals(List.of(new Ballot(replica.term(), false)), replies);
+        });
+  }
+
+  /** Figure 8 of the Raft paper shows how such an entry could still be replaced. */
+  @Test
+  void anEntryOfAnEarlierTermIsNotCommittedByCountingItsCopies() {
+    forEachSeed(
+        3,
+        (world, leader) -> {
+          world.voters.forEach(world::isolate);
+          world.run(Duration.ofSeconds(5));
+          Entries entries = leader.replica().orElseThrow().entries();
+          Position last = entries.last();
+          world.tap = message -> withoutEntriesAfter(last, message);
+          world.others(leader).getLast().crash(true);
+          world.heal();
+          SimulatedVoter follower = world.others(leader).getFirst();
+          assertTrue(world.runUntil(() -> follower.disk.history().last().equals(last), AMPLE));
+          world.run(Duration.ofSeconds(1));
+          assertTrue(entries.committedIndex() < last.index());
+        });
+  }
+
+  private static Message withoutEntriesAfter(Position last, Message message) {
+    if (!(message instanceof Stamped(Stamp stamp, Append append))) return message;
+    List<Entry> kept =
+        append.entries().stream().filter(each -> last.reaches(each.position())).toList();
+    return new Stamped(
+        stamp, new Append(append.term(), append.previous(), kept, append.committedIndex()));
+  }
+
+  @Test
+  void noFloorNamesAnEntryThatAPowerCutCouldTakeBack() {
+    forEachSeed(
+        2,
+        (world, leader) -> {
+          SimulatedVoter other = world.others(leader).getFirst();
+          leader.syncTime = Duration.ofSeconds(2);
+          other.crash(false);
+          other.start();
+          assertTrue(world.runUntil(() -> other.replica().isPresent(), AMPLE));
+          assertTrue(leader.disk.history().last().reaches(other.disk.floor));
+        });
+  }
+
   private static void forEachSeed(int voters, BiConsumer<Simulation, SimulatedVoter> scene) {
     for (long seed = 0; seed < SEEDS; seed++) {
       Simulation world = new Simulation(seed, voters);

@@ -85,6 +85,7 @@ class LogSimulationTest {
     forgetful.crash(false);
     forgetful.disk = backup;
     world.promises.noteHarmToADisk(false);
+    world.promises.waived.add(Promises.Promise.ADMISSION_COVERS_THE_PAST);
     Report harmless = lagging.replica().orElseThrow().report();
     world.tap = message -> message instanceof Told ? new Told(harmless, null) : message;
     world.clientsRun = false;

@@ -3,6 +3,7 @@ package org.crosscut.net.raft;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +13,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.crosscut.net.raft.Message.Ballot;
 import org.crosscut.net.raft.Message.Confirmed;
+import org.crosscut.net.raft.Message.Failed;
+import org.crosscut.net.raft.Message.Stamped;
+import org.crosscut.net.raft.Message.Vote;
 import org.jspecify.annotations.Nullable;
 
 /** What the log promises, checked against a record of its own as a {@link Simulation} runs. */
@@ -32,6 +37,16 @@ final class Promises {
     READS_ARE_CURRENT,
     /** While a leader says that it is unrivalled, no later one has been elected. */
     UNRIVALLED_HAS_NO_SUCCESSOR,
+    /** A voter gives one vote in a term, whatever happens to it in between. */
+    ONE_VOTE_A_TERM,
+    /** No log that lacks a committed entry could win an election. */
+    COMMITTED_IS_SAFE_FROM_ELECTIONS,
+    /** What a voter takes for durable is on its disk. */
+    DURABLE_IS_ON_DISK,
+    /** A voter that is admitted knows every term in which it helped to acknowledge an entry. */
+    ADMISSION_COVERS_THE_PAST,
+    /** While one voter keeps another's surety, that has no dealings with the third. */
+    A_BOND_IS_KEPT,
     /** Once the faults end, every voter catches up and entries are acknowledged. */
     NEVER_STUCK
   }
@@ -47,11 +62,18 @@ final class Promises {
     }
   }
 
+  /** For a control that follows a breach to its consequence. */
+  final Set<Promise> waived = EnumSet.noneOf(Promise.class);
+
   private final Simulation world;
   private final List<Long> history = new ArrayList<>();
   private final Map<Long, Long> indexById = new HashMap<>();
   private final Set<Long> refused = new HashSet<>();
   private final Map<Long, UUID> leaderByTerm = new HashMap<>();
+  private final Map<String, String> votes = new HashMap<>();
+  private final Map<String, Position> lastHelped = new HashMap<>();
+  private final Map<String, Replica> admitted = new HashMap<>();
+  private long checkedCommitIndex;
   private long newestTerm;
   private int acknowledgedCount;
   private long acknowledgedIndex = Position.NONE.index();
@@ -97,6 +119,8 @@ final class Promises {
             ? Position.NONE.index()
             : indexOf(history.get(acknowledgedCount - 1));
     leaderByTerm.clear();
+    votes.clear();
+    lastHelped.clear();
     newestTerm = 0;
     diskWasHarmed = true;
   }
@@ -135,7 +159,38 @@ final class Promises {
     };
   }
 
-  void afterTurn() {
+  /** Comes as a call arrives, and returns what looks at its answer. */
+  Consumer<Message> onCall(SimulatedVoter caller, SimulatedVoter callee, Message call) {
+    if (!(call instanceof Stamped(var _, Message inner))) return _ -> {};
+    boolean shunned = mustShun(callee, caller);
+    return answer -> {
+      demand(
+          !shunned || answer instanceof Failed,
+          Promise.A_BOND_IS_KEPT,
+          () -> callee.name() + " answers " + caller.name());
+      if (inner instanceof Vote vote
+          && !vote.trial()
+          && answer instanceof Ballot ballot
+          && ballot.granted()) {
+        onVoted(callee, vote.term(), caller);
+      }
+    };
+  }
+
+  void onSent(SimulatedVoter caller, SimulatedVoter callee, Message call) {
+    if (!(call instanceof Stamped)) return;
+    demand(
+        !mustShun(caller, callee),
+        Promise.A_BOND_IS_KEPT,
+        () -> caller.name() + " calls " + callee.name());
+  }
+
+  void afterTurnOf(SimulatedVoter voter) {
+    voter.replica().ifPresent(replica -> check(voter, replica));
+    checkLeaders();
+  }
+
+  private void checkLeaders() {
     for (SimulatedVoter voter : world.voters) {
       Leadership leader = voter.replica().flatMap(Replica::leadership).orElse(null);
       if (leader == null) continue;
@@ -164,7 +219,62 @@ final class Promises {
           Promise.ACKNOWLEDGED_SURVIVES,
           () -> "%s has %d entries of %d".formatted(voter.name(), ids.size(), history.size()));
     }
-    afterTurn();
+    checkLeaders();
+  }
+
+  private void check(SimulatedVoter voter, Replica replica) {
+    Entries entries = replica.entries();
+    if (admitted.put(voter.name(), replica) != replica) {
+      Position helped = lastHelped.getOrDefault(voter.name(), Position.NONE);
+      demand(
+          replica.term() >= helped.term()
+              && (entries.last().reaches(helped) || replica.floor().reaches(helped)),
+          Promise.ADMISSION_COVERS_THE_PAST,
+          () -> voter.name() + " had stored " + helped);
+    }
+    Entry stored = voter.disk.entries.get(entries.durableIndex());
+    demand(
+        stored == null
+            ? entries.durableIndex() <= voter.disk.checkpoint.history().lastIndex()
+            : !entries.differsAt(stored.position()),
+        Promise.DURABLE_IS_ON_DISK,
+        () -> "entry %d at %s".formatted(entries.durableIndex(), voter.name()));
+    if (!diskWasHarmed
+        && replica.leadership().isPresent()
+        && entries.committedIndex() > checkedCommitIndex) {
+      checkedCommitIndex = entries.committedIndex();
+      checkSafeFromElections(entries.history());
+    }
+  }
+
+  private void checkSafeFromElections(History committed) {
+    List<History> logs = world.voters.stream().map(each -> each.disk.history()).toList();
+    for (History log : logs) {
+      long supporters = logs.stream().filter(other -> log.last().reaches(other.last())).count();
+      demand(
+          2 * supporters <= logs.size() || !log.lacksCommittedOf(committed),
+          Promise.COMMITTED_IS_SAFE_FROM_ELECTIONS,
+          () -> log.last() + " lacks entry " + committed.committedIndex());
+    }
+  }
+
+  private void onVoted(SimulatedVoter voter, long term, SimulatedVoter candidate) {
+    String earlier = votes.put(voter.name() + " in term " + term, candidate.name());
+    demand(
+        diskWasHarmed || earlier == null || earlier.equals(candidate.name()),
+        Promise.ONE_VOTE_A_TERM,
+        () -> voter.name() + " in term " + term);
+  }
+
+  private boolean mustShun(SimulatedVoter voter, SimulatedVoter other) {
+    for (SimulatedVoter partner : world.voters) {
+      if (partner != voter
+          && partner != other
+          && partner.process().filter(each -> each.voter.vouchesFor(voter.name())).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void forgetEndedTerms() {
@@ -180,6 +290,7 @@ final class Promises {
   /** One whose votes were long on their way may be elected after its successor. */
   private void onElected(SimulatedVoter voter, Leadership leader) {
     world.count("elections");
+    onVoted(voter, leader.term(), voter);
     world.note(voter.name() + " is elected in term " + leader.term());
     if (leader.term() < newestTerm) return;
     newestTerm = leader.term();
@@ -207,6 +318,13 @@ final class Promises {
         diskWasHarmed || 2 * holders > world.voters.size(),
         Promise.ACKNOWLEDGED_IS_DURABLE,
         () -> holders + " disks have entry " + index);
+    for (SimulatedVoter each : world.voters) {
+      Entry stored = each.disk.entries.get(index);
+      if (stored != null && holds(stored, id)) {
+        lastHelped.merge(
+            each.name(), stored.position(), (one, other) -> one.reaches(other) ? one : other);
+      }
+    }
     acknowledgedCount = Math.max(acknowledgedCount, place + 1);
     acknowledgedIndex = Math.max(acknowledgedIndex, index);
     newestAcknowledged = Math.max(newestAcknowledged, id);
@@ -221,6 +339,7 @@ final class Promises {
   }
 
   private void demand(boolean kept, Promise promise, Supplier<String> detail) {
-    if (!kept && broken == null) broken = new Broken(promise, detail.get());
+    if (!kept && broken == null && !waived.contains(promise))
+      broken = new Broken(promise, detail.get());
   }
 }

@@ -146,7 +146,7 @@ final class SimulatedVoter {
                   turn);
             } else {
               turn.run();
-              world.promises.afterTurn();
+              world.promises.afterTurnOf(SimulatedVoter.this);
             }
           });
     }
@@ -155,16 +155,16 @@ final class SimulatedVoter {
       unanswered.add(reply);
       after(
           Duration.ZERO,
-          () ->
-              voter.onCall(
-                  from,
-                  call,
-                  !full,
-                  answer -> {
-                    if (!unanswered.remove(reply))
-                      throw new AssertionError("a call was answered twice");
-                    reply.accept(answer);
-                  }));
+          () -> {
+            Consumer<Message> judge =
+                world.promises.onCall(world.voter(from), SimulatedVoter.this, call);
+            Consumer<Message> once =
+                answer -> {
+                  if (!unanswered.remove(reply)) throw new AssertionError("answered twice");
+                  reply.accept(answer);
+                };
+            voter.onCall(from, call, !full, judge.andThen(once));
+          });
     }
 
     private void tick() {
@@ -184,6 +184,7 @@ final class SimulatedVoter {
 
     @Override
     public void call(String to, Message request, Duration timeout, Consumer<Message> onReply) {
+      world.promises.onSent(SimulatedVoter.this, world.voter(to), request);
       AtomicBoolean over = new AtomicBoolean();
       Consumer<Message> once =
           reply -> {

@@ -45,6 +45,9 @@ final class Simulation {
   /** One delay in so many is very long. */
   int stragglerOdds = Integer.MAX_VALUE;
 
+  /** The most that is added to each message's way. */
+  Duration latency = Duration.ZERO;
+
   boolean patient;
   boolean clientsRun = true;
 
@@ -209,7 +212,7 @@ final class Simulation {
   }
 
   private void pass(SimulatedVoter from, SimulatedVoter to, Runnable arrival) {
-    if (!isCut(from, to)) after(delay(), arrival);
+    if (!isCut(from, to)) after(delay().plus(upTo(latency)), arrival);
     else if (random.nextInt(8) > 0)
       after(upTo(Duration.ofSeconds(1)), () -> pass(from, to, arrival));
   }

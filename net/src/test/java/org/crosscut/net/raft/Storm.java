@@ -43,6 +43,8 @@ final class Storm {
     STOP_ALL,
     PAUSE,
     ISOLATE,
+    BLACKOUT,
+    SLOW_NETWORK,
     CUT_ONE_WAY,
     FIREWALL,
     HAND_OVER,
@@ -133,6 +135,12 @@ final class Storm {
           world.voters.forEach(each -> crash(each, random.nextBoolean(), world.upTo(time)));
       case PAUSE -> during(time, () -> victim.pause(time), () -> {});
       case ISOLATE -> during(time, () -> world.isolate(victim), world::heal);
+      case BLACKOUT -> during(time, () -> world.voters.forEach(world::isolate), world::heal);
+      case SLOW_NETWORK ->
+          during(
+              time.multipliedBy(2),
+              () -> world.latency = world.upTo(Duration.ofMillis(600)),
+              () -> world.latency = Duration.ZERO);
       case CUT_ONE_WAY, FIREWALL ->
           during(time, () -> world.cut(victim, other, fault == Fault.FIREWALL), world::heal);
       case HAND_OVER ->

@@ -341,6 +341,21 @@ class SurveyTest {
     assertInstanceOf(Wait.class, unordered(THREE, EMPTY, copying, copying));
   }
 
+  @Test
+  void aSuretySparesTheThirdVoterOnlyIfItsKeeperIsWholeAndItsEntriesAreThere() {
+    Report whole = report(3, Standing.WHOLE);
+    Surety surety = new Surety(5, whole.last());
+    assertEquals(new Admit(5, whole.last(), SITE), vouched(whole, surety));
+    assertInstanceOf(Wait.class, vouched(report(3, Standing.UNPROVEN), surety));
+    assertInstanceOf(Wait.class, vouched(whole, new Surety(5, new Position(5, 51))));
+  }
+
+  private static Verdict vouched(Report keeper, Surety surety) {
+    Map<String, Report> reports = Map.of("a", EMPTY, "b", keeper);
+    return new Survey("a", THREE, reports, Map.of("b", surety), false, Order.NONE, RANDOM)
+        .verdict();
+  }
+
   /** A backup that was taken just after a start has a generation with no entry yet. */
   @Test
   void aGenerationThatOnlyABackupHadBegunVoidsNoOrder() {
