@@ -2,9 +2,7 @@ package org.crosscut.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Terms.Unchecked;
 import org.crosscut.ledger.Ways.Use;
@@ -19,10 +17,9 @@ final class Admission {
   private final Batch.Sender sender;
   private final boolean ofFile;
   private final boolean named;
-  private final Int2ObjectMap<Optional<Obstacle>> obstacles = new Int2ObjectOpenHashMap<>();
 
-  /** Rows that may be the same transfers as any whose accounts have numbers below this. */
-  private record Obstacle(Use use, int accounts) {}
+  /** By day, the saved rows that this batch's cannot be compared with. */
+  private final Int2ObjectMap<List<Use>> obstacles = new Int2ObjectOpenHashMap<>();
 
   Admission(LedgerState state, Batch batch) {
     this.state = state;
@@ -47,8 +44,8 @@ final class Admission {
       throw beforeHorizon(row);
     }
     if (row.role == Role.OWNED && row.payment) {
-      Obstacle obstacle = obstacles.computeIfAbsent(row.day, this::obstacleOn).orElse(null);
-      if (obstacle != null && mayBeAmong(obstacle, row)) throw namedOtherwise(row, obstacle.use);
+      List<Use> uses = obstacles.computeIfAbsent(row.day, this::obstaclesOn);
+      if (!uses.isEmpty()) refuseIfAmong(uses, row);
     }
     return true;
   }
@@ -57,12 +54,11 @@ final class Admission {
     return day == Bins.UNDATED ? state.names.hasForgottenAny() : state.names.isBeforeHorizon(day);
   }
 
-  private Optional<Obstacle> obstacleOn(int day) {
+  private List<Use> obstaclesOn(int day) {
     return usesThatMayHave(day)
         .filter(use -> !use.way().equals(batch.way()))
         .filter(use -> !state.sources.areDisjoint(sender, use.source()))
-        .map(use -> new Obstacle(use, isSurelyOf(day, use) ? Integer.MAX_VALUE : use.accounts()))
-        .max(Comparator.comparingInt(Obstacle::accounts));
+        .toList();
   }
 
   /** Undated rows may be of any day. But a feed cannot stop for that, nor to go on as it did. */
@@ -84,13 +80,15 @@ final class Admission {
     return use.way().equals(Way.EARLIER_RELEASE) || (day != Bins.UNDATED && use.day() == day);
   }
 
-  /** A row with an account that came later is provably none of them. */
-  private boolean mayBeAmong(Obstacle obstacle, Transfer row) {
-    if (obstacle.accounts == Integer.MAX_VALUE) return true;
+  /** Where only the lack of a date makes them a doubt, the row's accounts may settle it. */
+  private void refuseIfAmong(List<Use> uses, Transfer row) {
     int[] ranges = {row.payerAt, row.end(row.payerAt), row.payeeAt, row.end(row.payeeAt)};
     int[] numbers = state.books.find(row.bytes, ranges, 2);
-    return Math.min(numbers[0], numbers[1]) >= 0
-        && Math.max(numbers[0], numbers[1]) < obstacle.accounts;
+    for (Use use : uses) {
+      if (isSurelyOf(row.day, use) || (use.mayHave(numbers[0]) && use.mayHave(numbers[1]))) {
+        throw namedOtherwise(row, use);
+      }
+    }
   }
 
   private static Refused beforeHorizon(Transfer row) {

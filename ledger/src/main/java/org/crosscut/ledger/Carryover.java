@@ -48,7 +48,14 @@ public final class Carryover {
   /** Says that a bin has owned rows with no names, which no file can be compared with. */
   public void unnamedRows(int bin, long rows) {
     state.ways.add(
-        new Ways.Use(Bins.UNDATED, Way.EARLIER_RELEASE, Terms.EARLIER_RELEASE, rows, 0, bin));
+        new Ways.Use(
+            Bins.UNDATED,
+            Way.EARLIER_RELEASE,
+            Terms.EARLIER_RELEASE,
+            rows,
+            0,
+            Integer.MAX_VALUE,
+            bin));
     state.ways.addFeed(Terms.DEFAULT_SOURCE, Way.EARLIER_RELEASE);
   }
 }

@@ -38,6 +38,8 @@ final class Postings {
     final int bin;
     final Decimal sum = new Decimal();
     long rows;
+    int lowest = Integer.MAX_VALUE;
+    int highest;
 
     Day(int day, int bin) {
       this.day = day;
@@ -124,6 +126,8 @@ final class Postings {
     if (row.role == Role.OWNED) {
       day.rows++;
       day.sum.add(amount);
+      day.lowest = Math.min(day.lowest, Math.min(payer, payee));
+      day.highest = Math.max(day.highest, Math.max(payer, payee));
     }
     if (row.role.isOutside()) {
       state.ways.addOutside();
@@ -172,8 +176,8 @@ final class Postings {
     for (Day day : days.values()) {
       if (day.rows == 0) continue;
       books.count(day.bin, day.rows, day.sum.toBigDecimal());
-      int accounts = books.accounts().size();
-      state.ways.add(new Ways.Use(day.day, batch.way(), source, day.rows, accounts, day.bin));
+      state.ways.add(
+          new Ways.Use(day.day, batch.way(), source, day.rows, day.lowest, day.highest, day.bin));
       if (batch.file() == null) state.ways.addFeed(source, batch.way());
     }
     peers.publish();

@@ -16,16 +16,32 @@ import org.crosscut.base.codec.ByteWriter;
  *
  * <pre>
  * Ways = count:varint Use{count} feeds:Sources hasOutside:u8
- * Use  = day:zigzag way:string source:string rows:varint accounts:varint lastBin:varint
+ * Use  = day:zigzag way:string source:string rows:varint lowest:varint highest:varint lastBin:varint
  * </pre>
  */
 final class Ways {
   /**
    * The rows that one source has saved in one way for one day.
    *
-   * @param accounts how many the bank knew after the last of them. They have none of the later.
+   * @param lowest of the numbers of their accounts, and {@code highest} likewise
    */
-  record Use(int day, Way way, String source, long rows, int accounts, int lastBin) {}
+  record Use(int day, Way way, String source, long rows, int lowest, int highest, int lastBin) {
+    /** Accounts are numbered as they first appear, so this tells apart unrelated sources. */
+    boolean mayHave(int account) {
+      return account >= lowest && account <= highest;
+    }
+
+    private Use plus(Use more) {
+      return new Use(
+          day,
+          way,
+          source,
+          rows + more.rows,
+          Math.min(lowest, more.lowest),
+          Math.max(highest, more.highest),
+          Math.max(lastBin, more.lastBin));
+    }
+  }
 
   private final Map<Integer, List<Use>> byDay = new TreeMap<>();
 
@@ -51,10 +67,7 @@ final class Ways {
     for (int at = 0; at < uses.size(); at++) {
       Use use = uses.get(at);
       if (use.way.equals(more.way) && use.source.equals(more.source)) {
-        int lastBin = Math.max(use.lastBin, more.lastBin);
-        uses.set(
-            at,
-            new Use(use.day, use.way, use.source, use.rows + more.rows, more.accounts, lastBin));
+        uses.set(at, use.plus(more));
         return;
       }
     }
@@ -91,7 +104,8 @@ final class Ways {
     out.writeVarInt(uses.size());
     for (Use use : uses) {
       out.writeSignedVarLong(use.day).writeString(use.way.name()).writeString(use.source);
-      out.writeVarLong(use.rows).writeVarInt(use.accounts).writeVarInt(use.lastBin);
+      out.writeVarLong(use.rows).writeVarInt(use.lowest).writeVarInt(use.highest);
+      out.writeVarInt(use.lastBin);
     }
     Entry.writeSources(out, feeds).writeBoolean(hasOutside);
   }
@@ -105,6 +119,7 @@ final class Ways {
               new Way(in.readString()),
               in.readString(),
               in.readVarLong(),
+              in.readVarInt(),
               in.readVarInt(),
               in.readVarInt()));
     }

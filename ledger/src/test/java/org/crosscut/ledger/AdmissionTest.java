@@ -80,6 +80,16 @@ class AdmissionTest {
   }
 
   @Test
+  void undatedRowsAmongAccountsOfTheirOwnStopNoOtherSource() throws IOException {
+    bank.postFile("f", named(0, "T0"));
+    bank.add("a,p,a,q,1");
+    bank.restart();
+    assertEquals(1, bank.postFile("g", named(1, "T1")).owned());
+    bank.post(PLAIN);
+    assertEquals("other_way keys", refusal(() -> bank.postFile("h", named(2, "T2"))));
+  }
+
+  @Test
   void aDatedFileCannotBeComparedWithAnUndatedOne() {
     bank.postFile("f", PLAIN);
     assertEquals("other_way undated_rows", refusal(() -> bank.postFile("g", dated(0))));
