@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.base.files.Disk;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
@@ -94,6 +95,18 @@ class NewerFormatTest {
     }
   }
 
+  /** A kill may leave a checkpoint beside the next, and only the newest is ever read. */
+  private static boolean isSuperseded(Path file) throws IOException {
+    for (Path folder = file; folder.getParent() != null; folder = Disk.parent(folder)) {
+      if (Disk.parent(folder).endsWith("checkpoints")) {
+        Path own = folder;
+        return Disk.list(Disk.parent(folder)).stream()
+            .anyMatch(other -> other.compareTo(own) > 0 && !other.endsWith("draft"));
+      }
+    }
+    return false;
+  }
+
   private static boolean hasCheckpoint(Path checkpoints) {
     String[] names = checkpoints.toFile().list((_, name) -> name.matches("\\d+"));
     return names != null && names.length > 0;
@@ -105,6 +118,7 @@ class NewerFormatTest {
       for (Path file : stored(scene.cluster().data(node)).keySet()) {
         // Clusterings' files are named by their content, and read only when they are asked for.
         if (file.startsWith(scene.cluster().data(node).resolve("files"))) continue;
+        if (isSuperseded(file)) continue;
         for (Found envelope : NewerFormats.envelopesIn(Files.readAllBytes(file)).reversed()) {
           if (formats.add(envelope.format())) assertRefused(scene, node, file, envelope);
         }
@@ -160,7 +174,7 @@ class NewerFormatTest {
     for (Path file : Scene.files(data)) {
       if (!data.relativize(file)
           .toString()
-          .matches("(ledger|messages|sent)/.*|.*(probe|draft).*")) {
+          .matches("(ledger|messages|rehearsal|sent)/.*|.*(probe|draft).*")) {
         hashes.put(file, ContentName.of(file));
       }
     }
