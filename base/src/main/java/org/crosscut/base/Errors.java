@@ -13,16 +13,24 @@ public final class Errors {
   private Errors() {}
 
   /**
-   * Has the process end after such an error, and after one that ends a thread of its own: whatever
-   * that thread did would never be done again.
+   * Has the process end after such an error, and after one that ends a thread: whatever that thread
+   * did might never be done again.
    */
   public static void endProcessWith(Consumer<Throwable> ending) {
     onFatal = ending;
     Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> {
       System.err.println("The thread " + thread.getName() + " has failed");
       cause.printStackTrace(System.err);
-      if (cause instanceof Error && !(cause instanceof NoRoom)) ending.accept(cause);
+      if (endsMoreThanItsThread(cause)) ending.accept(cause);
     });
+  }
+
+  /**
+   * A thread that is meant to last catches these two. So they only end one that a pool replaces, or
+   * one of passing work such as a rehearsal.
+   */
+  static boolean endsMoreThanItsThread(Throwable cause) {
+    return cause instanceof Error && !(cause instanceof NoRoom) && !ThreadSupply.isDenial(cause);
   }
 
   /** Returns only if the process can go on after this. */

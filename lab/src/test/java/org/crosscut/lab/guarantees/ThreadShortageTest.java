@@ -22,7 +22,7 @@ class ThreadShortageTest {
   private static final Dataset PAYMENTS = Scene.payments(500, 1);
 
   @Test
-  void aShortageIsNamedAndLeavesNoVoterStuck(@TempDir Path folder) throws InterruptedException {
+  void aShortageIsNamedAndEndsNoVoterNorLeavesOneStuck(@TempDir Path folder) throws InterruptedException {
     HostFaults hosts = new HostFaults(folder);
     Policy policy = new Policy(7, Weighting.AMOUNT, null, null);
     ClusterSpec.Size three = new ClusterSpec.Size(3, 0);
@@ -37,22 +37,20 @@ class ThreadShortageTest {
       nodes.forEach(node -> hosts.denyThreads(node, 70));
       for (int election = 0; election < 3; election++) {
         String leader = bank.findLeader().orElse(bank.nodes().getFirst());
-        if (scene.cluster().isRunning(leader)) scene.cluster().pause(leader);
+        scene.cluster().pause(leader);
         Thread.sleep(2000);
-        if (scene.cluster().isRunning(leader)) scene.cluster().resume(leader);
+        scene.cluster().resume(leader);
         Thread.sleep(1000);
       }
       nodes.forEach(node -> hosts.denyThreads(node, 0));
-      nodes.stream()
-          .filter(node -> !scene.cluster().isRunning(node))
-          .forEach(scene.cluster()::launch);
+      for (String node : nodes) assertTrue(scene.cluster().isRunning(node), () -> scene.log(node));
       scene.cluster().awaitHealthy(PATIENCE);
       scene.round();
 
       hosts.denyThreads("hub-1", 100);
       String refusal =
           String.valueOf(assertThrows(RuntimeException.class, scene::round).getMessage());
-      assertTrue(refusal.contains("could not start a thread"), refusal);
+      assertTrue(refusal.contains("could not start a thread"), () -> refusal + scene.log("hub-1"));
       assertTrue(scene.leaderOf("hub").troubles().toString().contains("denies it new threads"));
       hosts.denyThreads("hub-1", 0);
       scene.round();
