@@ -5,7 +5,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 
 | Subject | Pages |
 |---|---|
-| Storage | [The log](log.md), [the ledger](ledger.md), [the table of names](table-of-names.md), [old and newer formats](formats.md), [recovery](recovery.md), [old backups, retired keys and small heaps](witness.md), [bad disks](bad-disks.md), [errors](errors.md), [clocks](clocks.md), [voters in 3 GiB](voters.md), [bounding their memory](voter-memory.md), [serving](serving.md) |
+| Storage | [The log](log.md), [its own core and simulation](own-core.md), [the ledger](ledger.md), [the table of names](table-of-names.md), [old and newer formats](formats.md), [recovery](recovery.md), [old backups, retired keys and small heaps](witness.md), [bad disks](bad-disks.md), [errors](errors.md), [clocks](clocks.md), [voters in 3 GiB](voters.md), [bounding their memory](voter-memory.md), [serving](serving.md) |
 | Input | [Loading files](loading-files.md), [double loads and misread rows](loads-and-misreads.md), [excerpts and overlaps](excerpts.md) |
 | Steering a round | [Round control](round-control.md), [keeping a failure in its site](failure-in-its-site.md), [ending every round](ending-rounds.md), [teams](teams.md), [outliving a leader](outliving-a-leader.md), [refusing without a log](refusing-without-a-log.md), [voters and workers](workers.md) |
 | Links | [The transport](transport.md), [sessions](sessions.md), [full links](full-links.md), [porters](porters.md), [the order of messages](messages.md), [their encoding](encoding.md) |
@@ -112,7 +112,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Two ways past the token (R9, A9)](tokens-not-checked.md)
 - [Unknown evidence is written as if known (U9, U4)](unknown-evidence-looks-known.md)
 - [Voters with different secrets published a round](voters-with-different-secrets.md)
-- [With one of three voters down, restarting a second stops the site](second-restart-stops-the-site.md)
+- [With one of three voters down, restarting a second stopped the site](second-restart-stops-the-site.md)
 - [`export` waited 30 minutes for a paused voter (F22)](export-waits-for-a-paused-voter.md)
 - [`overrule` and `replace` acted on the wrong folder, or refused](overrule-and-replace.md)
 - [`reconcile` crashed during an upgrade](reconcile-during-an-upgrade.md)

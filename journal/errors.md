@@ -24,6 +24,9 @@ The guess had been a lost task in some pool. It was none: `Threads.POOL` already
 - **An error that nothing can undo ends the process** (`Errors`), with its cause: a class that failed to initialize, wherever that is caught, and any error that ends a thread
   of its own, since what that thread did would never be done again. `NoRoom` is exempt: it is thrown on purpose, at a round or a read.
 
+At first a denied thread ended the process too if nothing caught it, which was the only cure for Ratis's two causes. A hub then exited in the test, where it should have refused a round.
+[Our own core](own-core.md) starts no thread after its first, and every lasting thread outlives a denial, so that is now exempt as well.
+
 A full heap has always ended the process.
 
 **Cost.** A local cluster has nothing that restarts a node which exits. **Test.** `ThreadShortageTest`.

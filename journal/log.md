@@ -1,7 +1,8 @@
 # The replicated log
 
 A bank's log is the only irreplaceable data, and a cut is one position in it. The hub uses the same
-log for its rounds. [Recovery](recovery.md) has its own page.
+log for its rounds. [Recovery](recovery.md) has its own page. Ratis has since been replaced by [a core of our own](own-core.md), which keeps
+the designs below.
 
 All figures here come from a throwaway driver: three JVMs, a state machine that only counts, mutual
 TLS on loopback, one shared virtual disk. Other work kept the 32 cores at a load of 40 to 120

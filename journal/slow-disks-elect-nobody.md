@@ -15,3 +15,5 @@ after the wait. A vote now counts only if nobody was elected without it. In one 
 **Test.** `SlowVotersTest.electionsLengthenUntilVotesArriveInTime`, which also guards those fields.
 
 **Cost.** A survey must outwait the longest election. So a voter of five that starts while another is down waits 11 s, not 2.5 s.
+
+[Our own core](own-core.md#the-design) needs no pace and no reflection. `ElectionTest.slowDisksStillElectALeader` has the case now.

@@ -22,7 +22,8 @@ class ThreadShortageTest {
   private static final Dataset PAYMENTS = Scene.payments(500, 1);
 
   @Test
-  void aShortageIsNamedAndEndsNoVoterNorLeavesOneStuck(@TempDir Path folder) throws InterruptedException {
+  void aShortageIsNamedAndEndsNoVoterNorLeavesOneStuck(@TempDir Path folder)
+      throws InterruptedException {
     HostFaults hosts = new HostFaults(folder);
     Policy policy = new Policy(7, Weighting.AMOUNT, null, null);
     ClusterSpec.Size three = new ClusterSpec.Size(3, 0);
