@@ -28,6 +28,7 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
@@ -135,11 +136,11 @@ class PrivacyTest {
     Path file =
         Files.writeString(
             Files.createDirectory(folder.resolve(MARK)).resolve("bank0.csv"),
-            "%s,booked,%s\nbank0,%s,bank1,%s,0,%s,%2$s-7\n"
+            "%s,booked,%s,transaction_id\nbank0,%s,bank1,%s,0,%s,%2$s-7,%2$s-8\n"
                 .formatted(HEADER, MARK, PAYER, FOREIGN_PAYEE, TIME));
     TransferInput input = TransferInput.open(file, InputOptions.DEFAULT, Scene.BANKS);
     try (Ingest ingest = Ingest.check(input, MARK, Reporter.SILENT)) {
-      assertEquals(1, ingest.send(scene.client()).owned());
+      assertEquals(1, ingest.send(scene.client(), Doubts.NEW).owned());
     }
   }
 
