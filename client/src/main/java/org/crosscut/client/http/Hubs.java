@@ -110,7 +110,9 @@ public final class Hubs {
     if (status.filter(hub -> !site.equals(hub.hub())).isPresent()) {
       throw new Failure("%s was promoted, but the other hub has taken over since.".formatted(site));
     }
-    reporter.progress("%s is taking over: %s".formatted(site, obstacle(status)));
+    if (status.filter(NodeStatus::publishes).isEmpty()) {
+      reporter.progress("%s is taking over: %s".formatted(site, obstacle(status)));
+    }
     return status.filter(hub -> hub.publishes() && hub.unreachable().isEmpty()).isPresent();
   }
 

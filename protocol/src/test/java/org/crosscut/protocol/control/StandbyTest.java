@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -116,6 +117,46 @@ class StandbyTest {
     world.time.runFor(3_000);
 
     assertEquals(2, world.publisher().state.nextRound());
+  }
+
+  @Test
+  void aHubIsNeverTwoNumbersAheadOfEveryBank() {
+    Simulation world = calm(NEVER);
+    world.banks.forEach(bank -> bank.logIsStuck = true);
+    world.time.every(1_000, world.hub::request);
+    world.time.runFor(120_000);
+
+    assertEquals(1, world.hub.state.attempt().round());
+  }
+
+  @Test
+  void whatABanksOldLeaderProposedForTheOldHubCountsForNothingBehindTheFence() {
+    Simulation world = calm(NEVER);
+    world.hub.request();
+    while (world.hub.state.offered().isEmpty()) world.time.runFor(1);
+    Clustering offer = world.hub.state.offered().orElseThrow();
+    BankState prepared = world.banks.getFirst().state;
+    BankState fenced = prepared.apply(new BankEvent.Fenced(new Fence(1, 0)), "bank0");
+
+    for (BankEvent late :
+        List.of(
+            new BankEvent.Served(offer.manifest(), 1, offer.outcome(), prepared.attempt(), null, 0),
+            new BankEvent.Joined(prepared.attempt().next(), 7))) {
+      assertNotEquals(prepared, prepared.apply(late, "bank0"));
+      assertEquals(fenced, fenced.apply(late, "bank0"));
+    }
+  }
+
+  @Test
+  void aHubThatHasJustBeenCutOffMarksItsReadsBeforeTheOtherPublishes() {
+    Simulation world = calm(NEVER);
+    publish(world, 1);
+    SimulatedHub standby = world.hubs.getLast();
+    world.cutSince[world.hub.site] = world.time.now();
+    assertTrue(standby.promote());
+
+    while (!standby.state.office().publishes()) world.time.runFor(10);
+    assertTrue(world.hub.stale());
   }
 
   @Test
