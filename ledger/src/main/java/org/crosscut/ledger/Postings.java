@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * out, and keeps every count and total in step with that.
  */
 final class Postings {
-  /** Accounts are numbered a block at a time, because the dictionary is much faster that way. */
-  private static final int BLOCK_ROWS = 1 << 11;
+  /** Accounts are numbered a block at a time, which the dictionary shares among threads. */
+  private static final int BLOCK_ROWS = 1 << 14;
 
   /** Registers for one block, which the ledger keeps from batch to batch. */
   static final class Block {
