@@ -161,17 +161,25 @@ class RivalDraftsTest {
     "6, 100, 8, 0.02, 12, 23",
     "4, 200, 6, 0.05, 8, 7",
     "4, 200, 6, 0.05, 8, 26",
-    "3, 60, 8, 0.05, 5, 8"
+    "3, 60, 8, 0.05, 5, 8",
+    "3, 60, 8, 0.05, 5, 33"
   })
   void withKTooHighTheHubTakesAPartitionThatKeepsEveryBound(
       int towns, int size, int payments, double leaving, int k, int seed) {
     assertEveryBound(new Towns(towns, size, payments, leaving, 2).build(seed), k, seed, 2);
   }
 
+  /** The independent runs leave some towns whole, so not all may be cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void piecesOfSmallTownsAroundShopsKeepEveryBound(int seed) {
+    assertEveryBound(new Towns(15, 67, 6, 0.06, 1.5).shopping(3, 2, 0, seed), 30, seed, 1);
+  }
+
   @Test
-  @KnownBug("on a few hundred accounts, pieces may be just over twice the textbook run's")
-  void alsoOnTheSmallestTowns() {
-    assertEveryBound(new Towns(3, 60, 8, 0.05, 2).build(33), 5, 33, 2);
+  @KnownBug("among faint towns, one run may give spare labels to chains and the other to halves")
+  void chainsAmongFaintTownsKeepTheBoundAgainstCentral() {
+    assertEveryBound(Towns.withChains(new Towns(7, 310, 3, 0.37, 1).build(6), 3, 80, 0), 9, 6, 1);
   }
 
   /** Whole towns have too little grain, and their halves are far looser than they are. */

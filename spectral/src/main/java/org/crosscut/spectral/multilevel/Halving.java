@@ -15,6 +15,10 @@ import org.crosscut.graph.Graph;
  * Thouless, Anderson and Palmer). With {@link Couplings} at the threshold, random beliefs fade in
  * one community, and grow until they are firm in two. All communities are tested at once, for a
  * byte an account and step, whatever their number.
+ *
+ * <p>The mean belief is taken out in each step, so that no half gets all. That is done apart for
+ * busy and quiet accounts, and the busy ones change only by half, or shops and their customers
+ * would swap beliefs for ever.
  */
 final class Halving {
   /** Enough for a pattern to grow out of the noise of a million accounts. */
@@ -23,26 +27,28 @@ final class Halving {
   /** Noise may swing widely, but not stay, so the beliefs of so many last steps are averaged. */
   private static final int AVERAGED_STEPS = 8;
 
-  /** Over the root of its size, the firmness that a single community may have by chance. */
+  /** Over the root of its effective size, the firmness that one community may have by chance. */
   private static final double CHANCE_FIRMNESS = 2.2;
 
+  private static final double BUSY_IN_MEAN_DEGREES = 2;
   private static final float FIRST_BELIEF = 0.3f;
   private static final float ONE = Byte.MAX_VALUE;
+
+  /** Sums for each community. */
+  private static final int FIELDS = 4;
 
   private final Graph couplings;
   private final int[] community;
   private final int count;
+  private final double busyNeighbours;
 
-  /** By slot, in units of {@link #ONE}. Only owned vertices have an earlier one. */
+  /** By slot, in units of {@link #ONE}. */
   private byte[] belief;
 
   private byte[] earlier;
 
   /** By owned vertex, the sum of its beliefs in the last steps. */
   private final short[] lasting;
-
-  /** By community, its mean belief, which is taken out so that no half gets all. */
-  private final float[] mean;
 
   /**
    * @param label by slot: the old community, or a new one from the old count on
@@ -55,10 +61,11 @@ final class Halving {
     this.couplings = Couplings.of(votes, v -> community[v], count, 1);
     this.community = community;
     this.count = count;
+    double entries = Collectives.sum(votes.team(), votes.entries());
+    this.busyNeighbours = BUSY_IN_MEAN_DEGREES * entries / votes.partition().total();
     this.belief = new byte[votes.slots()];
     this.earlier = new byte[votes.slots()];
     this.lasting = new short[votes.owned()];
-    this.mean = new float[count];
     for (int v = 0; v < belief.length; v++) {
       double draw = 2 * Hashing.unit(Hashing.mix(seed, votes.globalId(v))) - 1;
       belief[v] = (byte) (ONE * FIRST_BELIEF * draw);
@@ -80,66 +87,86 @@ final class Halving {
   }
 
   private void step(boolean lasts) {
-    double[] sums = sums((from, to, into) -> believe(from, to, lasts, into));
-    for (int c = 0; c < count; c++) {
-      mean[c] = sums[2 * c] > 0 ? (float) (sums[2 * c + 1] / sums[2 * c]) : 0;
-    }
+    double[] sums = sums(this::believe);
     byte[] next = earlier;
+    Parallel.forRange(
+        couplings.owned(),
+        Couplings.GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            if (community[v] >= 0 && sums[place(v)] > 0) {
+              double centred = next[v] - sums[place(v) + 1] / sums[place(v)];
+              next[v] = (byte) Math.clamp(Math.round(centred), -Byte.MAX_VALUE, Byte.MAX_VALUE);
+              lasting[v] += lasts ? next[v] : 0;
+            }
+          }
+        });
     earlier = belief;
     belief = next;
     couplings.refresh(belief);
   }
 
+  /** Where an owned vertex adds its degree, and next to that its belief times its degree. */
+  private int place(int v) {
+    return FIELDS * community[v] + (isBusy(v) ? 2 : 0);
+  }
+
+  private boolean isBusy(int v) {
+    return couplings.start()[v + 1] - couplings.start()[v] > busyNeighbours;
+  }
+
   /** Writes the next beliefs over the earlier ones. */
-  private void believe(int from, int to, boolean lasts, double[] sums) {
+  private void believe(int from, int to, double[] sums) {
     int[] start = couplings.start();
     int[] target = couplings.target();
     float[] weight = couplings.weight();
     byte[] heard = belief;
     for (int v = from; v < to; v++) {
-      int own = community[v];
-      if (own < 0) {
-        continue;
-      }
       float field = 0;
-      float echo = 0;
+      float certain = 0;
       float degree = 0;
       float squares = 0;
       for (int e = start[v], end = start[v + 1]; e < end; e++) {
         float said = weight[e] * heard[target[e]] * (1 / ONE);
         field += said;
-        echo += said * said;
+        certain += said * said;
         degree += weight[e];
         squares += weight[e] * weight[e];
       }
       if (degree > 0) {
-        float back = (squares - echo) * (1 - squares / (degree * degree)) * earlier[v] / ONE;
-        float next = Couplings.belief(field - mean[own] * degree - back);
-        earlier[v] = (byte) Math.round(ONE * next);
-        lasting[v] += lasts ? earlier[v] : 0;
-        sums[2 * own] += degree;
-        sums[2 * own + 1] += degree * next;
+        float echo = (squares - certain) * (1 - squares / (degree * degree)) * earlier[v] / ONE;
+        float next = ONE * Couplings.belief(field - echo);
+        earlier[v] = (byte) Math.round(isBusy(v) ? (next + heard[v]) / 2 : next);
+        sums[place(v)] += degree;
+        sums[place(v) + 1] += degree * earlier[v];
+      }
+    }
+  }
+
+  /** A vertex counts by how much it hears, since one with a few faint edges cannot be firm. */
+  private void addFirmness(int from, int to, double[] sums) {
+    for (int v = from; v < to; v++) {
+      double hears = 0;
+      for (int e = couplings.start()[v]; e < couplings.start()[v + 1]; e++) {
+        hears += couplings.weight()[e] * couplings.weight()[e];
+      }
+      if (hears > 0) {
+        double steady = lasting[v] / (ONE * AVERAGED_STEPS);
+        sums[FIELDS * community[v]] += hears;
+        sums[FIELDS * community[v] + 1] += hears * hears;
+        sums[FIELDS * community[v] + 2] += hears * steady * steady;
       }
     }
   }
 
   private Halves halves(double firmness) {
-    double[] sums =
-        sums((from, to, into) -> {
-          for (int v = from; v < to; v++) {
-            if (community[v] >= 0) {
-              double steady = lasting[v] / (ONE * AVERAGED_STEPS) - mean[community[v]];
-              into[2 * community[v]]++;
-              into[2 * community[v] + 1] += steady * steady;
-            }
-          }
-        });
+    double[] sums = sums(this::addFirmness);
     int[] other = new int[count];
     int labels = count;
     for (int c = 0; c < count; c++) {
-      double size = sums[2 * c];
-      boolean isTwo = sums[2 * c + 1] > firmness * size + CHANCE_FIRMNESS * Math.sqrt(size);
-      other[c] = isTwo ? labels++ : c;
+      int at = FIELDS * c;
+      double least = firmness * sums[at] + CHANCE_FIRMNESS * Math.sqrt(sums[at + 1]);
+      other[c] = sums[at + 2] > least ? labels++ : c;
     }
     int[] label = Arrays.copyOf(community, couplings.slots());
     for (int v = 0; v < lasting.length; v++) {
@@ -149,9 +176,8 @@ final class Halving {
     return new Halves(label, labels);
   }
 
-  /** Two for each community, over all ranks. */
   private double[] sums(Parallel.RangeSums part) {
     return Collectives.sum(
-        couplings.team(), Parallel.sums(couplings.owned(), Couplings.GRAIN, 2 * count, part));
+        couplings.team(), Parallel.sums(couplings.owned(), Couplings.GRAIN, FIELDS * count, part));
   }
 }

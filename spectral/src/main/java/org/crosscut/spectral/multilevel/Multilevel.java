@@ -124,11 +124,11 @@ public final class Multilevel {
   private Entry clarified(Drafts drafts, Draft first) {
     Draft draft = drafts.settled(first, seed);
     for (int cut = 0; cut < effort.mostRecuts() && draft.verdict().unclear() > tolerated; cut++) {
-      Draft recut = drafts.recut(draft, Hashing.mix(seed, cut));
-      draft = drafts.settled(recut, Hashing.mix(seed, cut));
-      if (recut.verdict().gain() < effort.leastRecutGain()) {
+      draft = drafts.recut(draft, Hashing.mix(seed, cut));
+      if (draft.verdict().gain() < effort.leastRecutGain()) {
         break;
       }
+      draft = drafts.settled(draft, Hashing.mix(seed, cut));
     }
     for (int pass = 0; pass < effort.mostHalvings(); pass++) {
       Optional<Draft> finer = drafts.halved(draft, effort, Hashing.mix(seed, pass));

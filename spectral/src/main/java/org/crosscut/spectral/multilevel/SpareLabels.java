@@ -23,7 +23,7 @@ import org.crosscut.spectral.refine.ClusterTotals;
 @SuppressWarnings("ArrayRecordComponent")
 record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k) {
   /** A shop and its customers count as four effective accounts, and a piece needs a margin. */
-  private static final double EFFECTIVE_IN_PIECE = 6;
+  private static final double EFFECTIVE_IN_PIECE = 4.4;
 
   /** Labels by slot, trees included, with all k in use. */
   int[] filled(Draft draft, long seed) {

@@ -74,6 +74,28 @@ class HalvingTest {
     }
   }
 
+  /** Customers pay only shops, so every edge joins a busy account and a quiet one. */
+  @Test
+  void soAreTownsOfShopsAndTheirCustomers() {
+    int size = 3000;
+    int shops = 100;
+    SplittableRandom random = new SplittableRandom(1);
+    EdgeList edges = new EdgeList();
+    for (int payment = 0; payment < 3 * size * 6; payment++) {
+      int payer = payment / 6;
+      int town = payer / size ^ (payer < 2 * size && random.nextDouble() < 0.2 ? 1 : 0);
+      if (payer % size >= shops) {
+        edges.add(payer, town * size + random.nextInt(shops), 1);
+      }
+    }
+    Graph graph = whole(3 * size, edges);
+    Votes votes = Votes.of(graph, Votes.sharedDegrees(graph, graph.degrees()), 3);
+    int[] given = Vertices.map(3 * size, v -> v / size / 2);
+    Halving.Halves halves = Halving.of(votes.graph(), given, 2, Effort.DEFAULT.firmness(), 1);
+    assertEquals(3, halves.count());
+    assertTrue(together(halves.label(), size) > 0.9);
+  }
+
   /** Votes alone fuse the couples and give the other labels to pairs of accounts. */
   @ParameterizedTest
   @CsvSource({"6, 12000", "300, 250"})
