@@ -159,8 +159,9 @@ class PrivacyTest {
             HEADER + ",ccy\n" + row + "," + planted)
         .forEach(csv -> calls.add(Request.transfers(MARK, csv.getBytes(UTF_8))));
     Request sound = Request.transfers(MARK, (HEADER + "\n" + row).getBytes(UTF_8));
-    Stream.of("Currency", "Load", "Marks")
+    Stream.of("Currency", "Load", "Source", "Profile", "Unchecked")
         .forEach(name -> calls.add(sound.withHeader(name, planted)));
+    calls.add(sound.withHeader("File", planted));
     calls.add(sound.withHeader("Idempotency-Key", MARK + "-key"));
     calls.add(Request.get("/v1/clusterings/latest/accounts/" + MARK));
     for (Request call : calls) {
