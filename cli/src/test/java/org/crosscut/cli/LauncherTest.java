@@ -34,9 +34,11 @@ class LauncherTest {
         outputOf("bin/crosscut hosts made hosts >&2; ls made/nodes; rm -rf made"));
   }
 
-  @Test
-  void retirePrintsNoWarningOfTheJvm() throws IOException, InterruptedException {
-    assertEquals("", outputOf("bin/crosscut retire --help 2>&1 >/dev/null"));
+  @ParameterizedTest
+  @CsvSource({"retire", "promote", "declare"})
+  void anOperatorsCommandPrintsNoWarningOfTheJvm(String command)
+      throws IOException, InterruptedException {
+    assertEquals("", outputOf("bin/crosscut %s --help 2>&1 >/dev/null".formatted(command)));
   }
 
   @ParameterizedTest
