@@ -182,6 +182,12 @@ class RivalDraftsTest {
     assertEveryBound(Towns.withChains(new Towns(7, 310, 3, 0.37, 1).build(6), 3, 80, 0), 9, 6, 1);
   }
 
+  @Test
+  @KnownBug("with k too low, small towns beside a giant may be published with too little grain")
+  void smallMixedTownsBesideAGiantKeepTheGrain() {
+    assertEveryBound(new Towns(3, 400, 70, 14, 0.42, 1).build(1), 2, 1, 1);
+  }
+
   /** Whole towns have too little grain, and their halves are far looser than they are. */
   @Test
   void sparseCrispTownsKeepEveryBoundWithKTwiceTooHigh() {

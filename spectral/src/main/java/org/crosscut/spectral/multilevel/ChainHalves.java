@@ -3,6 +3,7 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
@@ -32,12 +33,12 @@ final class ChainHalves {
    */
   private final int[] next;
 
-  /** By owned gaze: the edges that it has passed, and how many of those are cut. */
+  /** By owned gaze: the edges that it has passed, and how many border a cluster of chains. */
   private final int[] edges;
 
   private final int[] cuts;
 
-  private ChainHalves(Graph graph, int[] links, int[] label) {
+  private ChainHalves(Graph graph, int[] links, int[] label, IntPredicate ofChains) {
     this.graph = graph;
     this.links = links;
     this.next = new int[2 * graph.owned()];
@@ -54,29 +55,32 @@ final class ChainHalves {
       int onward = 2 * graph.globalId(u) + (firstNeighbour[u] == graph.globalId(v) ? 1 : 0);
       next[gaze] = firstNeighbour[u] < 0 ? ~label[u] : onward;
       edges[gaze] = 1;
-      cuts[gaze] = label[u] == label[v] ? 0 : 1;
+      boolean borders = ofChains.test(label[u]) || ofChains.test(label[v]);
+      cuts[gaze] = label[u] != label[v] && borders ? 1 : 0;
     }
   }
 
   /**
-   * A chain that is cut more than once has a cluster of its own, and stays as it is. Collective.
+   * A chain that passes through a cluster of chains stays as it is. Collective.
    *
    * @param inChain by owned vertex
-   * @param label by slot; negative on islands
+   * @param label by slot, below k; negative on islands
    */
-  static void labelInPlace(Graph graph, boolean[] inChain, int[] label) {
+  static void labelInPlace(Graph graph, boolean[] inChain, int[] label, int k) {
     int[] links =
         Indices.where(graph.owned(), v -> inChain[v] && label[v] >= 0 && passesOn(graph, v));
     if (Collectives.sum(graph.team(), links.length) < LEAST_SHARE * graph.partition().total()) {
       return;
     }
-    ChainHalves chains = new ChainHalves(graph, links, label);
+    double[] others = Vertices.sizes(graph, v -> label[v], k, v -> inChain[v] ? 0 : 1);
+    ChainHalves chains =
+        new ChainHalves(graph, links, label, c -> others[c] < TUNING.fewestAccounts());
     chains.jumpToEnds();
     for (int v : links) {
       int one = 2 * v;
       int other = one + 1;
       if (Math.max(chains.next[one], chains.next[other]) < 0
-          && chains.cuts[one] + chains.cuts[other] == 1) {
+          && chains.cuts[one] + chains.cuts[other] <= 1) {
         label[v] = ~chains.next[chains.edges[one] <= chains.edges[other] ? one : other];
       }
     }

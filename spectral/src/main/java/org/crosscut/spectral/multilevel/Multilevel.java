@@ -146,7 +146,7 @@ public final class Multilevel {
     drafts.progress().stage("refine");
     int[] label =
         new SpareLabels(graph, degree, drafts.core(), drafts, k).filled(entry.draft(), seed);
-    ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label);
+    ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label, k);
     return refined(drafts.core(), label);
   }
 

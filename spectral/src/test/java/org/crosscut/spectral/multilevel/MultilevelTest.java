@@ -199,6 +199,19 @@ class MultilevelTest {
     }
   }
 
+  /** A search that joins whole communities can leave all chains in one, which has no grain. */
+  @Test
+  void alsoIfItLayInAThirdCluster() {
+    Planted planted = new Planted(3, 100, 0.1, 0, 1);
+    int[] chain = join(planted, 0, 100, 200);
+    Graph graph = Graph.build(Team.SOLO, Partition.even(500, 1), List.of(planted.edges()));
+    int[] label = Vertices.map(500, v -> Math.min(2, v / 100));
+    Votes votes = Votes.of(graph, Votes.sharedDegrees(graph, graph.degrees()), 3);
+    ChainHalves.labelInPlace(graph, votes.inChain(), label, 3);
+    assertArrayEquals(
+        Vertices.map(200, at -> at / 100), Arrays.stream(chain).map(v -> label[v]).toArray());
+  }
+
   /** Whether these are among the heaviest edges would depend on a sample. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
