@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
@@ -53,7 +54,7 @@ class DamageTest {
       Path checkpoint = bank.checkpoint();
       Set<String> kinds = new TreeSet<>();
       for (Path file : Disk.list(checkpoint)) {
-        String kind = file.toString().substring(file.toString().lastIndexOf('.') + 1);
+        String kind = kindOf(file);
         kinds.add(kind);
         byte[] whole = Files.readAllBytes(file);
         servesNoDamage(bank, file);
@@ -75,7 +76,7 @@ class DamageTest {
     byte[] whole = Files.readAllBytes(file);
     Random random = new Random(whole.length);
     for (int trial = 0; trial < TRIALS / 2; trial++) {
-      int at = trial < 6 ? trial : random.nextInt(whole.length);
+      int at = placeOf(trial, whole, random);
       Disk.write(file, Arrays.copyOf(whole, at));
       assertThrows(FormatException.class, () -> bank.ledger.restore(file.getParent()));
       byte[] flipped = whole.clone();
@@ -106,6 +107,53 @@ class DamageTest {
       inPlace.seek(0);
       inPlace.write(bytes);
     });
+  }
+
+  /** A read checks only the blocks that it needs, so each bit is either reported or harmless. */
+  @Test
+  void soIsOneFlippedBitUnlessTheReadIsRightWithoutIt() throws IOException {
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.submit("key", "a,x,a,y,1.5");
+      Snapshot snapshot = bank.cut(1, 0);
+      List<Throwable> reported = new CopyOnWriteArrayList<>();
+      bank.ledger.onDamage(reported::add);
+      Map<String, Supplier<?>> reads =
+          Map.of(
+              "segment",
+              () -> Replica.edges(snapshot, Weighting.AMOUNT),
+              "names",
+              () -> bank.ledger.find(RowNames.ofKey("key")));
+      Set<String> noticed = new TreeSet<>();
+      for (Path file : Disk.list(bank.checkpoint())) {
+        Supplier<?> read = reads.get(kindOf(file));
+        if (read == null) continue;
+        Object right = read.get();
+        byte[] whole = Files.readAllBytes(file);
+        for (int at = 0; at < whole.length; at++) {
+          reported.clear();
+          overwrite(file, at, whole[at] ^ (1 << (at % Byte.SIZE)));
+          try {
+            assertEquals(right, read.get(), file + " flipped at " + at);
+          } catch (Unavailable refused) {
+            assertFalse(reported.isEmpty(), file + " flipped at " + at);
+            noticed.add(kindOf(file));
+          }
+          overwrite(file, at, whole[at]);
+        }
+      }
+      assertEquals(reads.keySet(), noticed);
+    }
+  }
+
+  private static void overwrite(Path file, int at, int value) throws IOException {
+    try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
+      inPlace.seek(at);
+      inPlace.write(value);
+    }
+  }
+
+  private static String kindOf(Path file) {
+    return file.toString().substring(file.toString().lastIndexOf('.') + 1);
   }
 
   /** As on a bad sector, reading a mapping then faults, and a plain read fails. */
@@ -151,11 +199,15 @@ class DamageTest {
     table.forEach(label -> table.ring(label.candidate()));
   }
 
+  /** Both ends come first. */
+  private static int placeOf(int trial, byte[] whole, Random random) {
+    return trial < 6 ? trial : trial < 12 ? whole.length - trial + 5 : random.nextInt(whole.length);
+  }
+
   private static void refusesDamage(String format, byte[] whole, ThrowingConsumer<byte[]> read) {
     Random random = new Random(whole.length);
     for (int trial = 0; trial < TRIALS; trial++) {
-      int at =
-          trial < 6 ? trial : trial < 12 ? whole.length - trial + 5 : random.nextInt(whole.length);
+      int at = placeOf(trial, whole, random);
       byte[] cut = Arrays.copyOf(whole, at);
       assertThrows(FormatException.class, () -> read.accept(cut), format + " cut at " + at);
       byte[] flipped = whole.clone();
