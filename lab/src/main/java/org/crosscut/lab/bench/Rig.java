@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
@@ -64,11 +65,11 @@ public final class Rig implements AutoCloseable {
     attached = ClusterClient.open(folder);
   }
 
-  /** Does what the {@code ingest} command does, its check of the whole input included. */
+  /** Does what {@code ingest --as-new} does, its check of the whole input included. */
   Ingest.Totals ingest(Path input) {
     TransferInput transfers = TransferInput.open(input, InputOptions.DEFAULT, client().banks());
     try (Ingest checked = Ingest.check(transfers, "", reporter)) {
-      return checked.send(client());
+      return checked.send(client(), Doubts.NEW);
     }
   }
 
