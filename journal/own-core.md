@@ -46,7 +46,7 @@ So the tails and the bulk rate are mostly noise, and only the median and the CPU
 ## The simulation
 
 `Storm` strikes 40 times, with a mix of 17 kinds of fault that each seed draws, and often just as a term rises or a voter is admitted. Then all is calm, and the site must
-recover. `Promises` has the twelve invariants. A run covers about 100 s, and takes 20 to 100 ms.
+recover. `Promises` has the thirteen invariants. A run covers about 100 s, and takes 20 to 100 ms.
 
 ### What it found
 
@@ -56,6 +56,7 @@ recover. `Promises` has the twelve invariants. A run covers about 100 s, and tak
 | **A site stopped for good, and asked for nothing.** A voter was admitted with a floor, and the disk that had those entries was then rolled back. It elected nobody, and never asked again | 0.4.0 | 2 of 2,000 | A voter that has no leader and lacks its floor surveys, and starts over if no log reaches that |
 | **Crashes alone could need an operator.** A report named entries that were not yet synced, they became a floor, and a crash took them back | 0.4.0 | 1 of 100, with two voters | A report waits for its sync, unless the disk hangs |
 | One dead connection held a follower back for a minute, while heartbeats passed on others | 0.4.0 | 5 of 400 | A batch that is unanswered for two timeouts is followed by a probe |
+| Voters that started at once could begin different generations, and then elect nobody. Drawing a generation anew, as in the first fix, made it likelier | Both | 1 of 3,000 | They take the longest log's, and a voter with no leader looks again until it has an entry past its floor |
 | A voter did no chores while its clock was negative, as Java allows it to be | The new core | Most | Each simulated process has its own origin of time |
 
 The first four were found in the new core, whose rules for them were 0.4.0's. I did not run them against that release.

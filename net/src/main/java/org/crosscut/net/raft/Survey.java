@@ -89,10 +89,18 @@ record Survey(
     return Stream.of(BRING_BACK, SET_ASIDE, SORT_OUT, CHOOSE).anyMatch(reason::endsWith);
   }
 
-  /** Whether all voters have answered, and no log reaches the floor of this one, which runs. */
-  boolean showsFloorIsLost() {
-    Position floor = reportOf(self).floor();
-    return silent().isEmpty() && those(each -> each.last().reaches(floor)).isEmpty();
+  /**
+   * Whether this voter, which runs, can elect nobody as it was admitted. No log may reach its floor
+   * any more. Or voters that started at once have begun different generations after it.
+   */
+  boolean showsADeadEnd() {
+    Report own = reportOf(self);
+    Lineage lineage = Objects.requireNonNull(own.lineage());
+    if (silent().isEmpty() && those(each -> each.last().reaches(own.floor())).isEmpty()) return true;
+    Lineage parent = lineage.upTo(own.floor());
+    return lineage.continues(parent, own.floor())
+        && own.floor().reaches(own.last())
+        && !begun(parent, own.floor(), each -> !each.isWaiting()).findFirst().equals(Optional.of(lineage));
   }
 
   private String advice(String remedy) {
@@ -217,8 +225,7 @@ record Survey(
     }
     // On a disk that only waits it may be a backup's, in which another history has since gone on.
     Optional<Lineage> begun =
-        begun(site, floor, each -> !each.isWaiting() || floor.equals(Position.NONE))
-            .min(Comparator.comparing(Lineage::lastId));
+        begun(site, floor, each -> !each.isWaiting() || floor.equals(Position.NONE)).findFirst();
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
     if (proved && !ordered && !site.equals(Lineage.NONE)) {
       boolean mayFork = cold && voters.size() > 1 && members.size() == voters.size();
@@ -358,10 +365,12 @@ record Survey(
         .toList();
   }
 
-  /** The generations that go on from the floor, and have no entry yet. */
+  /** The generations that go on from the floor and have no entry yet, the longest log's first. */
   private Stream<Lineage> begun(Lineage site, Position floor, Predicate<Report> holder) {
-    return reports.values().stream()
-        .filter(holder)
+    return those(holder).stream()
+        .sorted()
+        .map(this::reportOf)
+        .sorted(Comparator.comparing(Report::last).reversed())
         .flatMap(each -> Stream.ofNullable(each.lineage()))
         .filter(each -> each.continues(site, floor));
   }

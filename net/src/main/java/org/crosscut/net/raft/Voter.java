@@ -415,25 +415,26 @@ final class Voter {
             if (copied) reload();
             else compact(current);
           });
-    } else if (!current.isWhole() && current.leader().isEmpty()) {
-      checkFloor(current);
+    } else if (current.leader().isEmpty() && current.floor().reaches(current.entries().last())) {
+      checkAdmission(current);
     } else {
       compact(current);
     }
   }
 
-  /** The disk that it was to copy from may have been lost since, and it would then elect nobody. */
-  private void checkFloor(Replica current) {
+  /** Until it has an entry past its floor, what it was admitted on may turn out to be gone. */
+  private void checkAdmission(Replica current) {
     busy = true;
-    surveyor.survey(
-        current.report(),
-        false,
-        survey ->
-            resume(() -> {
-              if (current != replica || current.isWhole() || !survey.showsFloorIsLost()) return;
-              reload();
-              lapse();
-            }));
+    surveyor.survey(current.report(), false, survey -> resume(() -> onChecked(current, survey)));
+  }
+
+  private void onChecked(Replica current, Survey survey) {
+    if (current == replica && current.leader().isEmpty() && survey.showsADeadEnd()) {
+      reload();
+      lapse();
+    } else {
+      compact(current);
+    }
   }
 
   private void compact(Replica current) {

@@ -356,6 +356,23 @@ class SurveyTest {
         .verdict();
   }
 
+  @Test
+  void ofGenerationsThatWereBegunAtOnceAllVotersTakeTheLongestLogs() {
+    Position floor = starting(1).last();
+    Lineage one = SITE.restarted(floor, List.of(1L));
+    Lineage other = SITE.restarted(floor, List.of(2L));
+    for (List<Lineage> drawn : List.of(List.of(one, other), List.of(other, one))) {
+      Report copying = new Report(3, Position.NONE, floor, Standing.UNPROVEN, drawn.getFirst());
+      Report longest = new Report(3, floor, floor, Standing.WHOLE, drawn.getLast());
+      Map<String, Report> reports = Map.of("a", copying, "b", copying, "c", longest);
+      for (String self : THREE) {
+        Survey survey = new Survey(self, THREE, reports, Map.of(), true, Order.NONE, RANDOM);
+        assertEquals(!self.equals("c"), survey.showsADeadEnd());
+      }
+      assertEquals(drawn.getLast(), admitted(unordered(THREE, starting(1), copying, longest)).lineage());
+    }
+  }
+
   /** A backup that was taken just after a start has a generation with no entry yet. */
   @Test
   void aGenerationThatOnlyABackupHadBegunVoidsNoOrder() {
