@@ -26,6 +26,8 @@ is a lock that whichever thread has news takes, so there is no hop to an event l
   crashes could then give a term a second leader, while the first one's entries still lay in a paused voter's socket.
 - **Slow disks need no pace.** A candidate waits for each voter that answered its trial, and a voter does not stand while it saves. That replaces `ElectionPace`.
 - **A follower stands after 850 to 1,275 ms.** Ratis looked at its clock once a timeout, so its first follower stood after about as long. A shorter wait would unseat more leaders that are only busy.
+- **An old answer completes no majority.** A leader forgot what a wiped follower held only at its next heartbeat, and `RecoveryTest` saw it count that copy first. A follower that has been silent since
+  the batch that would complete a majority was sent is now asked again.
 - **A hand-over** takes no more entries, waits until all are answered and the heir has them, steps down, and only then tells the heir to stand. The old leader no longer claims to be
   unrivalled by then, so the [lease](serving.md#the-stale-mark-as-a-lease) needs no wait.
 
@@ -57,9 +59,11 @@ recover. `Promises` has the thirteen invariants. A run covers about 100 s, and t
 | **Crashes alone could need an operator.** A report named entries that were not yet synced, they became a floor, and a crash took them back | 0.4.0 | 1 of 100, with two voters | A report waits for its sync, unless the disk hangs |
 | One dead connection held a follower back for a minute, while heartbeats passed on others | 0.4.0 | 5 of 400 | A batch that is unanswered for two timeouts is followed by a probe |
 | Voters that started at once could begin different generations, and then elect nobody. Drawing a generation anew, as in the first fix, made it likelier | Both | 1 of 3,000 | They take the longest log's, and a voter with no leader looks again until it has an entry past its floor |
+| **A follower copied a checkpoint of another history.** Its leader had offered one, and had started on a disk from before a restore by the time that it asked | 0.4.0 | 1 of 700 restores | The request names the log's generation, and only a voter that serves it lends |
 | A voter did no chores while its clock was negative, as Java allows it to be | The new core | Most | Each simulated process has its own origin of time |
 
-The first four were found in the new core, whose rules for them were 0.4.0's. I did not run them against that release.
+Those marked 0.4.0 were found in the new core, whose rules for them were that release's. I did not run them against it. Each longer sweep has found something
+rarer, so run thousands of seeds after any change to the core.
 
 ### Planted bugs
 

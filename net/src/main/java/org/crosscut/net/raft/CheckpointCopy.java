@@ -1,5 +1,8 @@
 package org.crosscut.net.raft;
 
+import java.util.function.Supplier;
+import java.util.Optional;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +21,8 @@ import org.crosscut.net.store.FileCopy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a checkpoint to a voter whose next entry has been purged. An empty {@code raft.checkpoint}
- * call returns the latest manifest and lends that checkpoint to the caller. Files arrive in {@code
+ * Brings a checkpoint to a voter whose next entry has been purged. A {@code raft.checkpoint}
+ * call names the log's generation, returns the latest manifest and lends that checkpoint to the caller. Files arrive in {@code
  * incoming/} under their content names, so a copy resumes after a crash, from another voter, or
  * toward a newer checkpoint. An empty {@code raft.renew} call keeps the loan, and the log after it,
  * for as long as the borrower needs to check and restore its copy.
@@ -34,18 +37,21 @@ final class CheckpointCopy {
   private final LogConfig config;
   private final Peers peers;
   private final Checkpoints checkpoints;
+  private final Supplier<Optional<String>> generation;
   private final Path incoming;
   private final FileCopy files;
   private final Map<String, Loan> loans = new ConcurrentHashMap<>();
   private volatile @Nullable String lender;
 
-  CheckpointCopy(LogConfig config, Peers peers, Checkpoints checkpoints, Consumer<Path> onDamage) {
+  /** {@code generation} is that of this voter's log, while it is admitted. */
+  CheckpointCopy(LogConfig config, Peers peers, Checkpoints checkpoints, Supplier<Optional<String>> generation, Consumer<Path> onDamage) {
+    this.generation = generation;
     this.config = config;
     this.peers = peers;
     this.checkpoints = checkpoints;
     incoming = config.folder().resolve("incoming");
     files = new FileCopy(peers.rpc(), "raft.checkpoint", this::findLent, onDamage);
-    peers.serve("raft.checkpoint", (voter, _) -> lend(voter).encode());
+    peers.serve("raft.checkpoint", (voter, call) -> lend(voter, new String(call, UTF_8)).encode());
     peers.serve(
         RENEW,
         (voter, _) -> {
@@ -85,7 +91,7 @@ final class CheckpointCopy {
   boolean copyFrom(String voter, long appliedIndex, BooleanSupplier cancelled) throws IOException {
     Checkpoint wanted =
         Checkpoint.decode(
-            peers.ask(voter, "raft.checkpoint", Peers.EMPTY, config.contactTimeout()));
+            peers.ask(voter, "raft.checkpoint", generation.get().orElseThrow().getBytes(UTF_8), config.contactTimeout()));
     if (wanted.index() <= appliedIndex) return false;
     lender = voter;
     dropLeftovers(wanted);
@@ -134,7 +140,11 @@ final class CheckpointCopy {
     }
   }
 
-  private Checkpoint lend(String voter) throws IOException {
+  /** The leader that offered a checkpoint may since have started on another disk. */
+  private Checkpoint lend(String voter, String wanted) throws IOException {
+    if (!generation.get().equals(Optional.of(wanted))) {
+      throw new IOException(config.self() + " does not serve that log");
+    }
     Checkpoint latest = checkpoints.latest();
     if (latest == null) throw new IOException(config.self() + " has no checkpoint");
     loans.put(voter, new Loan(latest, System.nanoTime()));

@@ -33,7 +33,7 @@ final class DiskStorage implements Storage, Closeable {
   private final Compactor compactor;
   private final DiskWatch watch;
   private @Nullable Loaded loaded;
-  private Lineage lineage = Lineage.NONE;
+  private volatile Lineage lineage = Lineage.NONE;
   private long inspectedNanos = System.nanoTime();
   private boolean swapped;
   private long writes;
@@ -51,7 +51,7 @@ final class DiskStorage implements Storage, Closeable {
     this.folder = folder;
     checkpoints = new Checkpoints(config.folder());
     custody = new Custody(machine, checkpoints, folder);
-    copy = new CheckpointCopy(config, peers, checkpoints, onDamage);
+    copy = new CheckpointCopy(config, peers, checkpoints, this::generation, onDamage);
     compactor = new Compactor(config, machine, checkpoints, copy);
     watch = new DiskWatch(config);
     watch.folders().add(checkpoints.folder(), FolderUse.SYNCED, FolderUse.REMADE);
@@ -280,6 +280,10 @@ final class DiskStorage implements Storage, Closeable {
     open = null;
     custody.takeBack(ended.applier.applied(), lineage, ended.applier.sound());
     ended.log.close();
+  }
+
+  private Optional<String> generation() {
+    return Optional.of(lineage.lastId()).filter(_ -> open != null);
   }
 
   private Open current() {

@@ -42,6 +42,8 @@ final class Follower {
   private long beatNanos;
   private long calledRound;
   private long answeredRound;
+  private long heardNanos;
+  private boolean doubted;
 
   /** When the latest call that it accepted as its leader's was made. */
   private OptionalLong acceptedNanos = OptionalLong.empty();
@@ -62,6 +64,18 @@ final class Follower {
 
   long matchIndex() {
     return matchIndex;
+  }
+
+  /** Its match, unless that waits to be confirmed. */
+  long countedIndex() {
+    return doubted ? NOTHING : matchIndex;
+  }
+
+  /** What it said before that moment completes no majority: it may have lost its disk since. */
+  void doubtIfSilentSince(long nanos) {
+    if (doubted || matchIndex <= replica.entries().committedIndex() || heardNanos - nanos >= 0) return;
+    doubted = true;
+    beatNanos = run.nanos();
   }
 
   long answeredRound() {
@@ -134,6 +148,7 @@ final class Follower {
     } else if (stored.matches()) {
       probing = false;
       if (!append.entries().isEmpty() && stored.nextIndex() == nextIndex) rest();
+      if (stored.durableIndex() > matchIndex) leader.doubtThoseSilentSince(appendedNanos);
       nextIndex = stored.nextIndex();
       matchIndex = stored.durableIndex();
     } else {
@@ -165,6 +180,8 @@ final class Follower {
           if (reply instanceof Ballot ballot && replica.learn(ballot.term())) return;
           if (reply instanceof Stored stored) {
             if (replica.learn(stored.term())) return;
+            heardNanos = run.nanos();
+            doubted = false;
             answeredRound = Math.max(answeredRound, round);
             if (acceptedNanos.isEmpty() || sentNanos - acceptedNanos.getAsLong() > 0) {
               acceptedNanos = OptionalLong.of(sentNanos);

@@ -170,9 +170,13 @@ final class Leadership {
     resignIfDue();
   }
 
+  void doubtThoseSilentSince(long nanos) {
+    followers.forEach(each -> each.doubtIfSilentSince(nanos));
+  }
+
   /** Acts on whatever a follower or this disk has newly reached. */
   void onProgress() {
-    long stored = reachedByMajority(entries.durableIndex(), Follower::matchIndex);
+    long stored = reachedByMajority(entries.durableIndex(), Follower::countedIndex);
     if (stored >= firstIndex) replica.commit(stored);
     long confirmed = reachedByMajority(round, Follower::answeredRound);
     while (!reads.isEmpty() && reads.getFirst().round <= confirmed) {

@@ -76,7 +76,7 @@ interface Storage {
    */
   long tidy(long neededIndex, Map<String, Long> matchIndexes) throws IOException;
 
-  /** Makes that voter's latest checkpoint this one's, and says whether it was newer. */
+  /** Takes that voter's latest checkpoint, if it is newer and that voter serves the same log. */
   boolean copyCheckpoint(String voter, long appliedIndex) throws IOException;
 
   /** In the lane of writes. All of them are durable when it returns. */

@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -175,19 +176,23 @@ final class Voter {
   /** Hands the lead to another voter, unless it has lately done so or none could take it. */
   void giveWay(String why) {
     if (replica == null || !replica.isLeader() || host.nanos() - giveWayNanos < 0) return;
-    if (!handOver()) return;
+    if (!handOverTo(neighbours.fit())) return;
     LOG.warn("giving up the lead: {}", why);
     // If it is elected again after all, it should get some rounds done before the next try.
     giveWayNanos =
         host.nanos() + config.contactTimeout().multipliedBy(storage.hung() ? 1 : 10).toNanos();
   }
 
-  /** Says whether it has begun to hand the lead to another voter. */
+  /** Before a stop, when any heir is better than none. Says whether it has begun to hand over. */
   boolean handOver() {
+    return handOverTo(neighbours.fit()) || handOverTo(Set.copyOf(config.others()));
+  }
+
+  private boolean handOverTo(Set<String> heirs) {
     Duration wait = storage.hung() ? Duration.ZERO : config.electionTimeout();
     return replica()
         .flatMap(Replica::leadership)
-        .filter(own -> own.handOver(neighbours.fit(), wait))
+        .filter(own -> own.handOver(heirs, wait))
         .isPresent();
   }
 

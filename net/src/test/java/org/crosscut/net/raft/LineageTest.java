@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import java.time.Duration;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -270,6 +272,19 @@ class LineageTest {
       TestSite.refusal(site.nodes.get(1).log().append(IdMachine.entry(99, 8)));
       assertFalse(odd.log().caughtUp());
       assertEquals(List.of(), odd.machine.ids());
+    }
+  }
+
+  @Test
+  void aCheckpointIsLentOnlyToAVoterOfTheSameLog() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      compactAt(site, 5);
+      Node stranger = site.nodes.getLast();
+      stranger.stop();
+      Peers peers = new Peers(stranger.listen(), stranger.config.voters());
+      Exception refusal =
+          assertThrows(IOException.class, () -> peers.ask("0-0", "raft.checkpoint", new byte[] {'x'}, Duration.ofMinutes(1)));
+      assertTrue(String.valueOf(refusal.getMessage()).contains("does not serve that log"));
     }
   }
 

@@ -96,7 +96,8 @@ final class SimulatedStorage implements Storage {
   @Override
   public boolean copyCheckpoint(String from, long appliedIndex) {
     SimulatedVoter lender = world.voter(from);
-    if (!lender.isUp() || world.isCut(voter, lender) || world.isCut(lender, voter)) return false;
+    if (lender.replica().isEmpty() || !lender.disk.lineage.equals(disk.lineage)) return false;
+    if (world.isCut(voter, lender) || world.isCut(lender, voter)) return false;
     if (lender.disk.checkpoint.history().lastIndex() <= appliedIndex) return false;
     disk.checkpoint = lender.disk.checkpoint;
     world.count("checkpoints copied");
