@@ -57,7 +57,7 @@ recover. `Promises` has the thirteen invariants. A run covers about 100 s, and t
 | **An overrule was void, and a returning disk then erased acknowledged entries.** The backup had been taken between a start of the whole site and its first entry, so it held a generation with no entry. The restore took that up as if a running voter had just drawn it. So the bank was not put in doubt either | 0.4.0 | 1 of 1,000 restores | A generation that only waiting voters hold is drawn anew |
 | **A site stopped for good, and asked for nothing.** A voter was admitted with a floor, and the disk that had those entries was then rolled back. It elected nobody, and never asked again | 0.4.0 | 2 of 2,000 | A voter that has no leader and lacks its floor surveys, and starts over if no log reaches that |
 | **Crashes alone could need an operator.** A report named entries that were not yet synced, they became a floor, and a crash took them back | 0.4.0 | 1 of 100, with two voters | A report waits for its sync, unless the disk hangs |
-| One dead connection held a follower back for a minute, while heartbeats passed on others | 0.4.0 | 5 of 400 | A batch that is unanswered for two timeouts is followed by a probe |
+| One dead connection held a follower back for a minute, while heartbeats passed on others | 0.4.0 | 5 of 400 | A batch that is unanswered for 5 s is followed by a probe. My first limit, 1.7 s, sent copies of batches that were only slow, so it now doubles each time |
 | Voters that started at once could begin different generations, and then elect nobody. Drawing a generation anew, as in the first fix, made it likelier | Both | 1 of 3,000 | They take the longest log's, and a voter with no leader looks again until it has an entry past its floor |
 | **A follower copied a checkpoint of another history.** Its leader had offered one, and had started on a disk from before a restore by the time that it asked | 0.4.0 | 1 of 700 restores | The request names the log's generation, and only a voter that serves it lends |
 | A voter did no chores while its clock was negative, as Java allows it to be | The new core | Most | Each simulated process has its own origin of time |

@@ -1,8 +1,7 @@
 package org.crosscut.net.raft;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,10 +9,12 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
@@ -21,11 +22,11 @@ import org.crosscut.net.store.FileCopy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a checkpoint to a voter whose next entry has been purged. A {@code raft.checkpoint}
- * call names the log's generation, returns the latest manifest and lends that checkpoint to the caller. Files arrive in {@code
- * incoming/} under their content names, so a copy resumes after a crash, from another voter, or
- * toward a newer checkpoint. An empty {@code raft.renew} call keeps the loan, and the log after it,
- * for as long as the borrower needs to check and restore its copy.
+ * Brings a checkpoint to a voter whose next entry has been purged. A {@code raft.checkpoint} call
+ * names the log's generation, returns the latest manifest and lends that checkpoint to the caller.
+ * Files arrive in {@code incoming/} under their content names, so a copy resumes after a crash,
+ * from another voter, or toward a newer checkpoint. An empty {@code raft.renew} call keeps the
+ * loan, and the log after it, for as long as the borrower needs to check and restore its copy.
  */
 final class CheckpointCopy {
   static final Duration RENEW_EVERY = Duration.ofMillis(500);
@@ -44,7 +45,12 @@ final class CheckpointCopy {
   private volatile @Nullable String lender;
 
   /** {@code generation} is that of this voter's log, while it is admitted. */
-  CheckpointCopy(LogConfig config, Peers peers, Checkpoints checkpoints, Supplier<Optional<String>> generation, Consumer<Path> onDamage) {
+  CheckpointCopy(
+      LogConfig config,
+      Peers peers,
+      Checkpoints checkpoints,
+      Supplier<Optional<String>> generation,
+      Consumer<Path> onDamage) {
     this.generation = generation;
     this.config = config;
     this.peers = peers;
@@ -91,7 +97,11 @@ final class CheckpointCopy {
   boolean copyFrom(String voter, long appliedIndex, BooleanSupplier cancelled) throws IOException {
     Checkpoint wanted =
         Checkpoint.decode(
-            peers.ask(voter, "raft.checkpoint", generation.get().orElseThrow().getBytes(UTF_8), config.contactTimeout()));
+            peers.ask(
+                voter,
+                "raft.checkpoint",
+                generation.get().orElseThrow().getBytes(UTF_8),
+                config.contactTimeout()));
     if (wanted.index() <= appliedIndex) return false;
     lender = voter;
     dropLeftovers(wanted);

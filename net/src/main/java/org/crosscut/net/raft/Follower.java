@@ -20,6 +20,7 @@ final class Follower {
   /** The leader probes much sooner, but a batch that is only slow still arrives. */
   private static final Duration BATCH_TIMEOUT = Duration.ofMinutes(1);
 
+  private static final int LEAST_PATIENCE_FACTOR = 3;
   private static final long NOTHING = Position.NONE.index();
 
   private final String name;
@@ -44,6 +45,7 @@ final class Follower {
   private long answeredRound;
   private long heardNanos;
   private boolean doubted;
+  private int patienceFactor = LEAST_PATIENCE_FACTOR;
 
   /** When the latest call that it accepted as its leader's was made. */
   private OptionalLong acceptedNanos = OptionalLong.empty();
@@ -73,7 +75,8 @@ final class Follower {
 
   /** What it said before that moment completes no majority: it may have lost its disk since. */
   void doubtIfSilentSince(long nanos) {
-    if (doubted || matchIndex <= replica.entries().committedIndex() || heardNanos - nanos >= 0) return;
+    if (doubted || matchIndex <= replica.entries().committedIndex() || heardNanos - nanos >= 0)
+      return;
     doubted = true;
     beatNanos = run.nanos();
   }
@@ -90,9 +93,22 @@ final class Follower {
     return !probing && answeredWithin(config.electionTimeout());
   }
 
-  /** One connection can be dead while the heartbeats pass on others. */
+  /**
+   * One connection can be dead while the heartbeats pass on others. But a batch may also be only
+   * slow, and copies of it would then pile up, so the next one is given twice as long.
+   */
   void giveUpIfSlow() {
-    if (appending && run.isPast(appendedNanos + config.leadTimeout().toNanos())) forget();
+    if (!appending || !run.isPast(appendedNanos + config.leadTimeout().toNanos())) return;
+    if (!answeredWithin(config.leadTimeout())) {
+      forget();
+    } else if (run.isPast(appendedNanos + patience().toNanos())) {
+      if (patience().compareTo(BATCH_TIMEOUT) < 0) patienceFactor *= 2;
+      forget();
+    }
+  }
+
+  private Duration patience() {
+    return config.leadTimeout().multipliedBy(patienceFactor);
   }
 
   /** Makes whatever call is due. */
@@ -132,7 +148,7 @@ final class Follower {
     if (serial != appends || leader.hasEnded()) return;
     sentCommittedIndex = replica.entries().committedIndex();
     Append append = new Append(leader.term(), previous, batch, sentCommittedIndex);
-    Duration timeout = batch.isEmpty() ? config.leadTimeout() : BATCH_TIMEOUT;
+    Duration timeout = batch.isEmpty() ? patience() : BATCH_TIMEOUT;
     call(
         append,
         timeout,
@@ -147,6 +163,10 @@ final class Follower {
       forget();
     } else if (stored.matches()) {
       probing = false;
+      if (!append.entries().isEmpty()
+          && !run.isPast(appendedNanos + config.leadTimeout().toNanos())) {
+        patienceFactor = LEAST_PATIENCE_FACTOR;
+      }
       if (!append.entries().isEmpty() && stored.nextIndex() == nextIndex) rest();
       if (stored.durableIndex() > matchIndex) leader.doubtThoseSilentSince(appendedNanos);
       nextIndex = stored.nextIndex();

@@ -96,11 +96,14 @@ record Survey(
   boolean showsADeadEnd() {
     Report own = reportOf(self);
     Lineage lineage = Objects.requireNonNull(own.lineage());
-    if (silent().isEmpty() && those(each -> each.last().reaches(own.floor())).isEmpty()) return true;
+    if (silent().isEmpty() && those(each -> each.last().reaches(own.floor())).isEmpty())
+      return true;
     Lineage parent = lineage.upTo(own.floor());
     return lineage.continues(parent, own.floor())
         && own.floor().reaches(own.last())
-        && !begun(parent, own.floor(), each -> !each.isWaiting()).findFirst().equals(Optional.of(lineage));
+        && !begun(parent, own.floor(), each -> !each.isWaiting())
+            .findFirst()
+            .equals(Optional.of(lineage));
   }
 
   private String advice(String remedy) {

@@ -1,12 +1,12 @@
 package org.crosscut.net.raft;
 
-import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.crosscut.net.raft.Message.Append;

@@ -15,6 +15,7 @@ import org.crosscut.net.raft.Message.Ask;
 import org.crosscut.net.raft.Message.Ballot;
 import org.crosscut.net.raft.Message.Resigned;
 import org.crosscut.net.raft.Message.Stamped;
+import org.crosscut.net.raft.Message.Stored;
 import org.crosscut.net.raft.Message.Vote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,6 +257,29 @@ class ElectionTest {
           other.start();
           assertTrue(world.runUntil(() -> other.replica().isPresent(), AMPLE));
           assertTrue(leader.disk.history().last().reaches(other.disk.floor));
+        });
+  }
+
+  @Test
+  void aBatchThatIsOnlySlowIsNotSentAgain() {
+    forEachSeed(
+        2,
+        (world, leader) -> {
+          // A batch may wait behind a purge, and so take up to twice this.
+          world.others(leader).getFirst().syncTime = Duration.ofMillis(2400);
+          List<Long> sent = new ArrayList<>();
+          List<Stored> mismatches = new ArrayList<>();
+          world.tap =
+              message -> {
+                if (message instanceof Stamped(var _, Append append))
+                  append.entries().forEach(entry -> sent.add(entry.index()));
+                if (message instanceof Stored stored && !stored.matches()) mismatches.add(stored);
+                return message;
+              };
+          world.run(Duration.ofSeconds(15));
+          assertFalse(sent.isEmpty());
+          assertEquals(sent.stream().distinct().toList(), sent);
+          assertEquals(List.of(), mismatches, "the leader gave a batch up, and probed");
         });
   }
 

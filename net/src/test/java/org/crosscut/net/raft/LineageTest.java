@@ -1,16 +1,16 @@
 package org.crosscut.net.raft;
 
-import java.time.Duration;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -283,7 +283,9 @@ class LineageTest {
       stranger.stop();
       Peers peers = new Peers(stranger.listen(), stranger.config.voters());
       Exception refusal =
-          assertThrows(IOException.class, () -> peers.ask("0-0", "raft.checkpoint", new byte[] {'x'}, Duration.ofMinutes(1)));
+          assertThrows(
+              IOException.class,
+              () -> peers.ask("0-0", "raft.checkpoint", new byte[] {'x'}, Duration.ofMinutes(1)));
       assertTrue(String.valueOf(refusal.getMessage()).contains("does not serve that log"));
     }
   }

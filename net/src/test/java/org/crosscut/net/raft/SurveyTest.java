@@ -369,7 +369,8 @@ class SurveyTest {
         Survey survey = new Survey(self, THREE, reports, Map.of(), true, Order.NONE, RANDOM);
         assertEquals(!self.equals("c"), survey.showsADeadEnd());
       }
-      assertEquals(drawn.getLast(), admitted(unordered(THREE, starting(1), copying, longest)).lineage());
+      assertEquals(
+          drawn.getLast(), admitted(unordered(THREE, starting(1), copying, longest)).lineage());
     }
   }
 
