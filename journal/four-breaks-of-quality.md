@@ -1,5 +1,7 @@
 # Shops, faint towns and a bound that the hub saw broken (K5, K7)
 
+The contest that this page describes has since been replaced: see [one solver](one-solver.md).
+
 **Found by** sweeps of random hard graphs. [An earlier attempt](one-draft-is-unstable.md) made three of these changes at once, and was dropped. Here each was measured against 0363175b, on 1,200 rounds of tuning or the shapes among them that it can touch.
 
 | How it showed | Cause | Fix | Alone |
@@ -13,7 +15,7 @@
 includes the second fix. With both changes that break is gone, and on 480 rounds one of the grain went and one came, on a later night. On twelve graphs of 20,000 or 40,000 accounts, eleven with ε = 0.99, breaks of the grain fell from 3 to 0.
 A large graph still has a sketch only for cause, so the two runs may part there in this way. None of the twelve did.
 
-**All together**, on [1,000 fresh rounds](../docs/methods.md#limits):
+**All together**, on 1,000 fresh rounds:
 
 | | Any break | `central` | Regularized | Textbook | Grain | Refused | Rand index | `central`'s |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -1,5 +1,7 @@
 # Halves of noise passed for communities (K5, K7, K9)
 
+The contest that this page describes has since been replaced: see [one solver](one-solver.md).
+
 **Found by** the sweep after [the contest](one-draft-is-unstable.md) came in. Without groups, 11 of 2,369 rounds were over twice `central`, against 5 with release 0.3.
 
 **Cause.** We kept every draft of both runs for 2,193 rounds, each with its true figures after the banks' refinement, and read the breaks. There were four causes.
