@@ -30,6 +30,8 @@ Seven errors were planted in a record, such as a lost file row or a number given
 The 111 faults were 20 kills or restarts, 12 graceful stops, 10 pauses, 7 cut links, 11 empty, 8 old and 4 damaged disks, 6 power cuts, 9 lost or old disks
 beside a lagging voter, 8 bad running disks, 3 clock jumps and 13 promotions. A promotion took 7 to 32 s, and a graceful stop at most 1.8 s.
 
+After the last fixes to the log, seed 506 ran with one hub: 25 faults, 176,441 transfers, 8 rounds published and 3 refused, and 4,913 reads. Every check held.
+
 ## What went wrong
 
 - Seed 501 first showed 269 reads without a stale mark. The checker took a second voter's restart for an outage, but the bank saved 102 batches meanwhile, as it

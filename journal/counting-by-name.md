@@ -57,7 +57,7 @@ Names are a digest of the row, mixed with a number for the name space. The name 
 
 ## Figures
 
-The aims were 400,000 rows a second with ids, and a p99 under 25 ms at 7,700 a second. **Neither has been shown on a running bank.** All runs below had three voters and the sender on six cores of a machine
+The aims were 400,000 rows a second with ids, and a p99 under 25 ms at 7,700 a second. **Both are narrowly missed**, [on a quiet machine](#on-a-quiet-machine). The first runs had three voters and the sender on six cores of a machine
 whose load was 60 to 190 on 32 cores, where 0.4 misses both too. Only the CPU times mean much, and each is from one run. The voters' total includes compiling and their warm-up.
 
 `crosscut feed DIR --accounts 1000000 --transfers 10000000`, and then `--night 1 --rate 7700 --seconds 20`:
@@ -76,6 +76,39 @@ whose load was 60 to 190 on 32 cores, where 0.4 misses both too. Only the CPU ti
 - A name takes 21 bytes among a million accounts, and 2 more where their numbers need four bytes.
 - Digests for a file with no ids: `crosscut bench bulk --accounts 300000` loads 4.5 million rows twice. All its processes took 247 CPU seconds, against 161 in 0.4. Each row is now read in a dry run first. Its name has one byte for a value, so about 12 in all by the table's layout.
 - A lone voter took 137 million rows with ids, and then knew all of a file of its first 1,000.
+
+### On a quiet machine
+
+32 cores with nothing else, and three runs of each version, alternately.
+
+| | Now | 0.4 |
+|---|---|---|
+| `feed` of 20 million owned transfers and their mirrors, s; now with ids, in 0.4 without | 52.3, 48.3, 57.1 | 17.5, 16.1, 18.8 |
+| Then at a bank's share: p99 in ms, of 134 batches in each of three spans | 29, 20, 18; 20, 16, 18; 24, 27, 18 | 17, 12, 14; 18, 13, 11; 47, 17, 15 |
+| `bench bulk --accounts 1000000`, a file with no ids, thousand rows a second | 401, 493, 432 | 879, 923, 831 |
+| `bench round --seed 774`: loading, s | 30.0, 27.9, 25.3 | 22.1, 17.6, 17.2 |
+| Its CPU seconds | 727, 665, 594 | 528, 434, 431 |
+| First round, s | 6.49, 6.83, 6.02 | 6.91, 6.62, 6.42 |
+| Later round, s | 6.17, 5.82, 5.63 | 5.85, 5.71, 5.33 |
+
+So ids go in at 350,000 to 413,000 owned rows a second, into a table that was in the page cache. A file with no ids costs about 4.6 CPU µs more a transfer with one voter a bank, and halves a bank's bulk rate.
+That has the new dictionary and the bins in it too; the three were not timed apart. `run` pays it needlessly, since its cluster never sees a second file: it could send by offsets.
+
+## The model of nights
+
+`NightsModelTest` was written apart from the ledger and the client. It sends true payments as files, batches and streams, with corrections, change events, kills, races and restores, and compares every pair's sum.
+With `-Dseeds=40` that is 81,122 steps in 46 habits, and the owned rows were exact after each. A planted fault, a correction that did not take its original back, failed 11 of one seed's 46 stories.
+
+| Habit | Steps refused | Of which the advice gives the truth |
+|---|--:|--:|
+| Ids, with or without dates or versions, and change events: any file, batch or stream | 0% | |
+| No ids, by key or offsets; growing files; dated rolling or nightly files | 0% | |
+| Ids, and corrections that nothing marks | 17 to 20% | All, by `--correct` |
+| Dated files that repeat the last row of the night before | 31% | All, by `--resume` |
+| Undated nightly files with a standing order | 73% | All, by `--as-new` |
+| Undated overlapping files with a standing order | 61 to 82% | None: only a date or an id can tell |
+
+It found one bug, at seed 34: after one bank's restore, `--as-new` gave the other its mirrors again. It also showed that a mirror in doubt is left out in silence if its owner has no doubt. That stays, since a mirror may refuse nothing.
 
 ## What stays
 
