@@ -110,11 +110,6 @@ public final class Books implements AutoCloseable {
     return bins.get(bin).erased;
   }
 
-  /** A position before which none of the bin's rows was logged. */
-  public long firstPosition(int bin) {
-    return window.epochOf(bins.get(bin)).first();
-  }
-
   /** A position by which all the bin's rows had been logged. */
   public long lastPosition(int bin) {
     return window.epochOf(bins.get(bin)).last();
