@@ -150,20 +150,20 @@ final class NameFile {
     return new Reader();
   }
 
-  /** Waits for those that hold the file. */
   void delete() throws IOException {
+    close();
+    Files.deleteIfExists(path);
+  }
+
+  /** Waits for those that hold the file. */
+  void close() throws IOException {
     users.writeLock().lock();
     try {
-      close();
-      Files.deleteIfExists(path);
+      arena.close();
+      for (RandomAccessFile reader : readers) reader.close();
     } finally {
       users.writeLock().unlock();
     }
-  }
-
-  private void close() throws IOException {
-    arena.close();
-    for (RandomAccessFile reader : readers) reader.close();
   }
 
   private FormatException damaged(int group) {

@@ -72,13 +72,17 @@ final class NameFiles implements AutoCloseable {
     return tidiers.stream().allMatch(Tidier::isIdle) && tidiers.getFirst().isIdle();
   }
 
+  /** Deletes nothing, since the files may be a last copy. */
   @Override
   public void close() {
     closed = true;
     tidiers.forEach(Tidier::close);
-    List<NameFile> all = hold();
-    all.forEach(NameFile::release);
-    Tidier.attempt("delete names", () -> replace(all, List.of()));
+    List<NameFile> open;
+    synchronized (this) {
+      open = List.copyOf(files);
+      files.clear();
+    }
+    open.forEach(file -> Tidier.attempt("close names", file::close));
   }
 
   private void tidy(boolean large) throws IOException {
@@ -145,7 +149,7 @@ final class NameFiles implements AutoCloseable {
 
   private void replace(List<NameFile> old, List<NameFile> fresh) throws IOException {
     synchronized (this) {
-      files.addAll(old.isEmpty() ? 0 : files.indexOf(old.getFirst()), fresh);
+      files.addAll(files.indexOf(old.getFirst()), fresh);
       files.removeAll(old);
     }
     for (NameFile file : old) file.delete();

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -96,6 +97,17 @@ class NameTableTest {
       IntStream.range(0, 30).forEach(table::forget);
       settle(table);
       assertTrue(Disk.list(Disk.list(folder.resolve("scratch")).getFirst()).isEmpty());
+    }
+  }
+
+  @Test
+  void closingDeletesNothing() throws IOException {
+    Scratch scratch = scratch();
+    try (NameTable table = new NameTable(scratch, 16)) {
+      for (int key = 0; key < 16; key++) put(table, key, false, 0, new byte[1]);
+    }
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertEquals(1, files.filter(Files::isRegularFile).count());
     }
   }
 
