@@ -1,6 +1,9 @@
 package org.crosscut.protocol;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
@@ -11,6 +14,8 @@ import org.crosscut.base.Weighting;
  * @param groupSize 1, except in a round with groups that a release before 0.5 has logged. Such a
  *     round is read, and {@linkplain #checkRunnable never run}.
  * @param banks the members; a bank's site number is its place here, and the hub's is their count
+ * @param numbers the members' permanent numbers, ascending, by which a ledger knows them. Older
+ *     logs lack them: they were the places.
  * @param audit whether sites keep what is needed to name the merged graph again
  * @param weights what a pair's transfers add up to
  */
@@ -22,6 +27,7 @@ public record RoundSpec(
     Method method,
     int groupSize,
     List<String> banks,
+    List<Integer> numbers,
     boolean audit,
     Weighting weights) {
   public static final double DEFAULT_EPSILON = 0.5;
@@ -46,8 +52,14 @@ public record RoundSpec(
       throw new IllegalArgumentException("epsilon must be from 0.1 to below 1, got " + epsilon);
     }
     banks = List.copyOf(banks);
+    numbers = List.copyOf(Objects.requireNonNullElse(numbers, places(banks)));
+    if (numbers.size() != banks.size()
+        || !numbers.equals(numbers.stream().filter(n -> n >= 0).distinct().sorted().toList())) {
+      throw new IllegalArgumentException(banks + " need ascending numbers, got " + numbers);
+    }
   }
 
+  /** For a cluster that no bank has left. */
   public RoundSpec(
       long round,
       int k,
@@ -57,7 +69,11 @@ public record RoundSpec(
       List<String> banks,
       boolean audit,
       Weighting weights) {
-    this(round, k, epsilon, seed, method, 1, banks, audit, weights);
+    this(round, k, epsilon, seed, method, 1, banks, places(banks), audit, weights);
+  }
+
+  private static List<Integer> places(List<String> banks) {
+    return IntStream.range(0, banks.size()).boxed().toList();
   }
 
   /** Throws {@link IllegalArgumentException}, with the upgrade step, if a user asks for groups. */
@@ -75,6 +91,19 @@ public record RoundSpec(
     return banks.size();
   }
 
+  /**
+   * The place in {@link #banks} of the bank with this permanent number, or -1 if it is not in the
+   * round. This is a search, so a hot loop keeps a table.
+   */
+  public int placeOf(int number) {
+    return Math.max(-1, Collections.binarySearch(numbers, number));
+  }
+
+  /** The permanent number of the bank at this place. */
+  public int numberOf(int place) {
+    return numbers.get(place);
+  }
+
   /** The Traffic promise: n log2(n) / epsilon^2 bytes, and the fixed allowance. */
   public long boundBytes(long vertices) {
     return growingBytes(vertices, epsilon) + OVERHEAD_BYTES_A_BANK * banks.size();
@@ -88,6 +117,6 @@ public record RoundSpec(
   /** The round as a site runs it: another site's wish for an audit binds no site that has none. */
   public RoundSpec auditedOnlyIf(boolean allowed) {
     return new RoundSpec(
-        round, k, epsilon, seed, method, groupSize, banks, audit && allowed, weights);
+        round, k, epsilon, seed, method, groupSize, banks, numbers, audit && allowed, weights);
   }
 }
