@@ -1,0 +1,103 @@
+package org.crosscut.base.files;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicLong;
+import org.crosscut.base.Unavailable;
+
+/**
+ * A temporary file for what a computation cannot keep in its heap. Any threads may use it at once.
+ *
+ * <p>It lies in {@code java.io.tmpdir} but has no name there, so its space comes back when it is
+ * closed or the process dies. It is never synced. A full or failing disk gives {@link Unavailable}.
+ * Interrupting a thread that reads or writes it closes it for all.
+ */
+public final class Spill implements AutoCloseable {
+  private final FileChannel channel;
+  private final AtomicLong size = new AtomicLong();
+
+  public Spill() {
+    try {
+      channel =
+          FileChannel.open(
+              Files.createTempFile("crosscut-", ".spill"), READ, WRITE, DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  /** The bytes that have been reserved or appended. */
+  public long size() {
+    return size.get();
+  }
+
+  /** Sets the next bytes aside, and returns their offset. They take no space until written. */
+  public long reserve(long bytes) {
+    return size.getAndAdd(bytes);
+  }
+
+  /** Writes what remains of the buffer at the end, and returns its offset. */
+  public long append(ByteBuffer bytes) {
+    long offset = reserve(bytes.remaining());
+    write(offset, bytes);
+    return offset;
+  }
+
+  /** Writes what remains of the buffer. One on the heap costs a copy more than a direct one. */
+  public void write(long offset, ByteBuffer bytes) {
+    try {
+      for (long at = offset; bytes.hasRemaining(); ) {
+        at += channel.write(bytes, at);
+      }
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  /** Fills what remains of the buffer. */
+  public void read(long offset, ByteBuffer into) {
+    try {
+      for (long at = offset; into.hasRemaining(); ) {
+        int read = channel.read(into, at);
+        if (read < 0) throw new EOFException("it ends before byte " + at);
+        at += read;
+      }
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  /**
+   * Maps bytes that have been written, until the arena closes. Storing into a part that was only
+   * reserved would meet a full disk as a crash.
+   */
+  public MemorySegment map(long offset, long bytes, Arena arena) {
+    try {
+      return channel.map(FileChannel.MapMode.READ_WRITE, offset, bytes, arena);
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
+  private static Unavailable unusable(IOException cause) {
+    return new Unavailable("a round's temporary file cannot be used: " + cause, cause);
+  }
+}
