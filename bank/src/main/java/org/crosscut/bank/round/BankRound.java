@@ -48,7 +48,8 @@ public final class BankRound {
       Progress progress,
       long roomBytes) {
     spec.checkRunnable();
-    team.renew(thisTeam);
+    // Until every stage splits its loops over whole arrays, rank 0 does all the work.
+    if (thisTeam.rank() > 0) return Optional.empty();
     try (Opening opening =
         new Opening(spec, bank, team, courier, brief, voters, progress, roomBytes)) {
       BuiltShare built = opening.build(keptShare);
