@@ -1,0 +1,146 @@
+package org.crosscut.graph.pairs;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
+
+/**
+ * An undirected weighted graph in a temporary file, with no loops or repeats. Each rank stores its
+ * own {@link Tiles}. A tile has every pair with an end in it: once if both are, and else once here
+ * and once in the other end's tile, with the same weight.
+ *
+ * <p>A pass gives each tile to one thread. It may read any vertex's numbers, and writes only those
+ * of its tile, so no result depends on threads or ranks:
+ *
+ * {@snippet :
+ * float[] degree = new float[pairs.vertices()];
+ * pairs.pass(tile -> {
+ *   while (tile.next()) {
+ *     tile.addAtEnds(tile.weight, tile.weight, degree);
+ *   }
+ * });
+ * pairs.tiles().share(degree);
+ * }
+ */
+public final class Pairs implements AutoCloseable {
+  /** The most that storing changes a weight by, as a fraction of it. A sum is stored twice. */
+  public static final double MAX_ERROR = 0x1p-13;
+
+  /** A weight is a float without its sign and its last bits. */
+  static final int WEIGHT_BITS = 20;
+
+  static final int WEIGHT_MASK = (1 << WEIGHT_BITS) - 1;
+  static final int DROPPED_BITS = Float.SIZE - 1 - WEIGHT_BITS;
+
+  private static final int LARGEST_CODE = Float.floatToRawIntBits(Float.MAX_VALUE) >>> DROPPED_BITS;
+
+  private final Tiles tiles;
+  private final Pages pages;
+
+  /** By tile; empty for those of other ranks. */
+  private final List<List<Chunk>> chunks;
+
+  private final long count;
+  private final Queue<Tile> idle = new ConcurrentLinkedQueue<>();
+
+  /** Collective. */
+  Pairs(Tiles tiles, Pages pages, List<List<Chunk>> chunks) {
+    this.tiles = tiles;
+    this.pages = pages;
+    this.chunks = chunks;
+    long here = chunks.stream().mapToLong(ofTile -> Chunk.entries(ofTile, Tile.ONCE)).sum();
+    this.count = Collectives.sum(tiles.team(), here);
+  }
+
+  /** A positive weight as it is stored: positive, finite and within {@link #MAX_ERROR}. */
+  public static float round(float weight) {
+    return weightOf(codeOf(weight));
+  }
+
+  static int codeOf(float weight) {
+    int nearest = (Float.floatToRawIntBits(weight) + (1 << (DROPPED_BITS - 1))) >>> DROPPED_BITS;
+    return Math.max(1, Math.min(nearest, LARGEST_CODE));
+  }
+
+  static float weightOf(int code) {
+    return Float.intBitsToFloat(code << DROPPED_BITS);
+  }
+
+  public Tiles tiles() {
+    return tiles;
+  }
+
+  public Team team() {
+    return tiles.team();
+  }
+
+  public int own() {
+    return tiles.own();
+  }
+
+  public int vertices() {
+    return tiles.vertices();
+  }
+
+  /** The pairs of the whole graph. */
+  public long count() {
+    return count;
+  }
+
+  /** What a pass over all of this rank's tiles reads. */
+  public long bytes() {
+    return chunks.stream().flatMap(List::stream).mapToLong(Chunk::words).sum() * Long.BYTES;
+  }
+
+  /** Runs this rank's tiles in parallel. It sends nothing. */
+  public void pass(Consumer<Tile> body) {
+    tiles.forEachMine(index ->
+        read(
+            index,
+            tile -> {
+              body.accept(tile);
+              return index;
+            }));
+  }
+
+  /** A pass in which each tile adds to a zeroed array. All ranks get the totals. Collective. */
+  public double[] sums(int width, BiConsumer<Tile, double[]> body) {
+    Function<Tile, double[]> ofTile =
+        tile -> {
+          double[] into = new double[width];
+          body.accept(tile, into);
+          return into;
+        };
+    return tiles.sums(width, index -> read(index, ofTile));
+  }
+
+  /** A pass in which each tile makes a message. All ranks get them all, in order. Collective. */
+  public List<byte[]> gather(Function<Tile, byte[]> body) {
+    return tiles.gather(index -> read(index, body));
+  }
+
+  /** Reads one of this rank's tiles on the calling thread. Any number of reads may run at once. */
+  public <T> T read(int index, Function<Tile, T> body) {
+    if (!tiles.isMine(index)) {
+      throw new IllegalArgumentException("tile " + index + " is at rank " + tiles.rankOf(index));
+    }
+    Tile spare = idle.poll();
+    Tile tile = spare == null ? new Tile(tiles, pages.new Reader()) : spare;
+    tile.open(index, chunks.get(index));
+    T result = body.apply(tile);
+    idle.add(tile);
+    return result;
+  }
+
+  /** Frees the file. */
+  @Override
+  public void close() {
+    idle.clear();
+    pages.close();
+  }
+}

@@ -1,0 +1,167 @@
+package org.crosscut.graph.pairs;
+
+import java.util.List;
+import org.crosscut.base.Hoist;
+
+/**
+ * One thread's place in a tile of {@link Pairs}. Each {@link #next} decodes a chunk of
+ * <em>entries</em> of one kind into {@link #near}, {@link #far} and {@link #weight}, which the
+ * reader may overwrite. The near end is always in the tile.
+ *
+ * <p>Entries come in the order of their far ends, and then of their near ends. So numbers outside
+ * the tile are read in rising order, and those inside it stay in the cache. There are no rows: keep
+ * a row's running state in an array by near end, or ask for {@link #rows}.
+ */
+public final class Tile {
+  /** The most entries in a chunk. */
+  public static final int CHUNK = 1 << 11;
+
+  /** The far end is in an earlier tile. A tile of a share's ghosts has no other kind. */
+  public static final int EARLIER = 1;
+
+  /** The far end is in this tile too, after the near end. The entry stands for both. */
+  public static final int INSIDE = 2;
+
+  /** The far end is an own account in a later tile. */
+  public static final int LATER = 4;
+
+  /** The far end is a ghost in a later tile. */
+  public static final int GHOSTS = 8;
+
+  public static final int ALL = EARLIER | INSIDE | LATER | GHOSTS;
+
+  /** The kinds that show each pair of the graph once. */
+  public static final int ONCE = INSIDE | LATER | GHOSTS;
+
+  public final int[] near = new int[CHUNK];
+  public final int[] far = new int[CHUNK];
+  public final float[] weight = new float[CHUNK];
+
+  private final Tiles tiles;
+  private final Pages.Reader pages;
+  private List<Chunk> chunks = List.of();
+  private int index;
+  private int nextChunk;
+  private int kind;
+  private int size;
+  private int position;
+
+  Tile(Tiles tiles, Pages.Reader pages) {
+    this.tiles = tiles;
+    this.pages = pages;
+  }
+
+  void open(int tile, List<Chunk> ofTile) {
+    index = tile;
+    chunks = ofTile;
+    rewind();
+  }
+
+  public int index() {
+    return index;
+  }
+
+  /** The first vertex. */
+  public int from() {
+    return tiles.from(index);
+  }
+
+  /** The vertex after the last. */
+  public int to() {
+    return tiles.to(index);
+  }
+
+  public boolean isOfGhosts() {
+    return from() >= tiles.own();
+  }
+
+  /** How many entries the tile has of these kinds. */
+  public int entries(int kinds) {
+    return Chunk.entries(chunks, kinds);
+  }
+
+  /** Goes back to before the first chunk. */
+  public void rewind() {
+    nextChunk = 0;
+    size = 0;
+    position = 0;
+  }
+
+  public boolean next() {
+    return next(ALL);
+  }
+
+  /** Decodes the next chunk of one of these kinds, if there is one. Others cost nothing. */
+  public boolean next(int kinds) {
+    while (nextChunk < chunks.size()) {
+      Chunk chunk = chunks.get(nextChunk++);
+      position += size;
+      kind = chunk.kind();
+      size = chunk.size();
+      if ((kind & kinds) != 0) {
+        decode(pages.read(chunk.page()), chunk, from(), Chunk.nearBits(to() - from()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void decode(long[] words, Chunk chunk, int from, int nearBits) {
+    int[] nears = near;
+    int[] fars = far;
+    float[] weights = weight;
+    int width = chunk.width();
+    int nearMask = (1 << nearBits) - 1;
+    int stepShift = Pairs.WEIGHT_BITS + nearBits;
+    int stepMask = (1 << (width - stepShift)) - 1;
+    int end = chunk.firstFar();
+    int bit = chunk.firstWord() * Long.SIZE;
+    Hoist.arrays(words, nears, fars, weights);
+    for (int i = 0, n = chunk.size(); i < n; i++, bit += width) {
+      long entry = words[bit >>> 6] >>> bit | words[(bit >>> 6) + 1] << 1 << ~bit;
+      end += (int) (entry >>> stepShift) & stepMask;
+      fars[i] = end;
+      nears[i] = from + ((int) (entry >>> Pairs.WEIGHT_BITS) & nearMask);
+      weights[i] = Pairs.weightOf((int) entry & Pairs.WEIGHT_MASK);
+    }
+  }
+
+  /** The number of entries in this chunk. */
+  public int size() {
+    return size;
+  }
+
+  public int kind() {
+    return kind;
+  }
+
+  /** Whether this chunk's entries stand for their far ends too. */
+  public boolean isInside() {
+    return kind == INSIDE;
+  }
+
+  /** How many of the tile's entries, of all kinds, come before this chunk. */
+  public int position() {
+    return position;
+  }
+
+  /** Adds a number for each entry at its near end, and another at a far end inside the tile. */
+  public void addAtEnds(float[] atNear, float[] atFar, float[] byVertex) {
+    add(size, near, atNear, byVertex);
+    if (isInside()) {
+      add(size, far, atFar, byVertex);
+    }
+  }
+
+  private static void add(int size, int[] end, float[] values, float[] byVertex) {
+    Hoist.arrays(end, values, byVertex);
+    for (int i = 0; i < size; i++) {
+      byVertex[end[i]] += values[i];
+    }
+  }
+
+  /** The tile's whole rows. This reads it twice, and takes 8 bytes of heap for each end in it. */
+  public TileRows rows() {
+    return TileRows.of(this);
+  }
+}

@@ -1,0 +1,230 @@
+package org.crosscut.graph.pairs;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.Segments;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
+
+/**
+ * The vertices, own accounts first and then ghosts, cut into ranges. No tile has both kinds. The
+ * ranks of a team take the tiles in turn, and each holds whole arrays by vertex.
+ */
+public final class Tiles {
+  /** The most vertices in a tile. */
+  public static final int MAX_VERTICES = 1 << 19;
+
+  /** More tiles spread better over threads, and fewer leave more pairs inside one. */
+  private static final int WANTED_TILES = 64;
+
+  // In ends of pairs. The largest bounds the heap in which a thread sorts a tile.
+  private static final int LEAST_LOAD = 1 << 15;
+  private static final int MOST_LOAD = 1 << 23;
+
+  private static final int INDEX_BITS = 14;
+  private static final int SHARED_BYTES_A_STEP = 1 << 25;
+
+  private final Team team;
+  private final int own;
+  private final int[] starts;
+
+  /** The tile of each multiple of 2^shift. */
+  private final int[] index;
+
+  private final int shift;
+
+  /**
+   * Tiles that begin at the given vertices.
+   *
+   * @param starts rising from zero, with {@code own} among them, and the number of vertices last
+   */
+  public Tiles(Team team, int own, int[] starts) {
+    if (starts[0] != 0 || Arrays.binarySearch(starts, own) < 0) {
+      throw new IllegalArgumentException("tiles must begin at 0 and at the first ghost, " + own);
+    }
+    for (int tile = 0; tile + 1 < starts.length; tile++) {
+      int size = starts[tile + 1] - starts[tile];
+      if (size < 1 || size > MAX_VERTICES) {
+        throw new IllegalArgumentException("tile " + tile + " has " + size + " vertices");
+      }
+    }
+    this.team = team;
+    this.own = own;
+    this.starts = starts;
+    this.shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(vertices()) - INDEX_BITS);
+    this.index = new int[Math.ceilDiv(vertices(), 1 << shift)];
+    for (int i = 0, tile = 0; i < index.length; i++) {
+      while (starts[tile + 1] <= i << shift) {
+        tile++;
+      }
+      index[i] = tile;
+    }
+  }
+
+  /**
+   * Tiles of about equal work, which end between blocks where they can. They do not depend on the
+   * team.
+   *
+   * @param degree a vertex's pairs, or an estimate such as the mean
+   * @param beginsBlock whether few pairs join the vertices just before this one to those after it
+   */
+  public static Tiles cut(
+      Team team, int own, int vertices, IntUnaryOperator degree, IntPredicate beginsBlock) {
+    long total = 0;
+    for (int v = 0; v < vertices; v++) {
+      total += degree.applyAsInt(v);
+    }
+    long wanted = Math.clamp(total / WANTED_TILES, LEAST_LOAD, MOST_LOAD);
+    long enough = Math.min(wanted, MOST_LOAD / 4);
+    IntStream.Builder starts = IntStream.builder();
+    long load = 0;
+    for (int v = 0, from = 0; v < vertices; v++) {
+      boolean isFull = load >= 2 * wanted || v - from == MAX_VERTICES;
+      if (v == 0 || v == own || isFull || (load >= enough && (v > own || beginsBlock.test(v)))) {
+        starts.add(v);
+        from = v;
+        load = 0;
+      }
+      load += degree.applyAsInt(v);
+    }
+    return new Tiles(team, own, starts.add(vertices).build().toArray());
+  }
+
+  public Team team() {
+    return team;
+  }
+
+  /** The number of own accounts, and so the first ghost. */
+  public int own() {
+    return own;
+  }
+
+  public int vertices() {
+    return starts[starts.length - 1];
+  }
+
+  public int count() {
+    return starts.length - 1;
+  }
+
+  public int from(int tile) {
+    return starts[tile];
+  }
+
+  public int to(int tile) {
+    return starts[tile + 1];
+  }
+
+  public int tileOf(int vertex) {
+    int tile = index[vertex >> shift];
+    while (starts[tile + 1] <= vertex) {
+      tile++;
+    }
+    return tile;
+  }
+
+  public int rankOf(int tile) {
+    return tile % team.size();
+  }
+
+  public boolean isMine(int tile) {
+    return rankOf(tile) == team.rank();
+  }
+
+  /** Runs this rank's tiles in parallel. */
+  public void forEachMine(IntConsumer body) {
+    int mine = Math.ceilDiv(count() - team.rank(), team.size());
+    Parallel.forEach(mine, i -> body.accept(i * team.size() + team.rank()));
+  }
+
+  /** What each tile's rank makes of it, in order and at every rank. Collective. */
+  public List<byte[]> gather(IntFunction<byte[]> body) {
+    return gather(0, count(), body);
+  }
+
+  private List<byte[]> gather(int first, int end, IntFunction<byte[]> body) {
+    int[] mine = IntStream.range(first, end).filter(this::isMine).toArray();
+    List<byte[]> made = Parallel.map(mine.length, i -> body.apply(mine[i]));
+    if (team.size() == 1) {
+      return made;
+    }
+    var byRank =
+        Arrays.stream(Collectives.allGather(team, Segments.write(new ByteWriter(), made).toArray()))
+            .map(message -> Segments.read(new ByteReader(message)).iterator())
+            .toList();
+    List<byte[]> all = new ArrayList<>();
+    for (int tile = first; tile < end; tile++) {
+      all.add(byRank.get(rankOf(tile)).next());
+    }
+    return all;
+  }
+
+  /** Adds {@code width} numbers of each tile, in the tiles' order. Collective. */
+  public double[] sums(int width, IntFunction<double[]> body) {
+    double[] total = new double[width];
+    for (byte[] packed : gather(tile -> Packed.of(body.apply(tile)))) {
+      double[] part = Packed.doubles(packed);
+      for (int i = 0; i < width; i++) {
+        total[i] += part[i];
+      }
+    }
+    return total;
+  }
+
+  /**
+   * Gives every rank what the others wrote for their tiles. The array is by vertex, or by own
+   * account. Collective.
+   */
+  public void share(byte[] values) {
+    share(MemorySegment.ofArray(values), Byte.BYTES);
+  }
+
+  /** As {@link #share(byte[])}. */
+  public void share(char[] values) {
+    share(MemorySegment.ofArray(values), Character.BYTES);
+  }
+
+  /** As {@link #share(byte[])}. */
+  public void share(int[] values) {
+    share(MemorySegment.ofArray(values), Integer.BYTES);
+  }
+
+  /** As {@link #share(byte[])}. */
+  public void share(float[] values) {
+    share(MemorySegment.ofArray(values), Float.BYTES);
+  }
+
+  /** As {@link #share(byte[])}, for any array, with so many bytes for each vertex. */
+  public void share(MemorySegment array, long bytesAVertex) {
+    if (team.size() == 1) {
+      return;
+    }
+    int tiles = array.byteSize() < vertices() * bytesAVertex ? tileOf(own) : count();
+    IntFunction<MemorySegment> part =
+        tile -> array.asSlice(from(tile) * bytesAVertex, (to(tile) - from(tile)) * bytesAVertex);
+    for (int first = 0, end = 0; first < tiles; first = end) {
+      while (end < tiles && (from(end) - from(first)) * bytesAVertex < SHARED_BYTES_A_STEP) {
+        end++;
+      }
+      List<byte[]> parts =
+          gather(first, end, tile -> part.apply(tile).toArray(ValueLayout.JAVA_BYTE));
+      for (int tile = first; tile < end; tile++) {
+        if (!isMine(tile)) {
+          part.apply(tile).copyFrom(MemorySegment.ofArray(parts.get(tile - first)));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package org.crosscut.graph.pairs;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.junit.jupiter.api.Test;
+
+class PairsTest {
+  /** With loops and repeats, near neighbours, and one vertex at a fifth of the pairs. */
+  private static List<EdgeList> random(int vertices, int pairs, long seed) {
+    Random random = new Random(seed);
+    List<EdgeList> lists = IntStream.range(0, 12).mapToObj(_ -> new EdgeList()).toList();
+    for (int i = 0; i < pairs; i++) {
+      int u = random.nextInt(vertices);
+      int v = random.nextBoolean() ? (u + random.nextInt(9)) % vertices : random.nextInt(vertices);
+      float weight = (float) Math.exp(10 * random.nextGaussian());
+      lists.get(i % lists.size()).add(u, i % 5 == 0 ? vertices / 3 : v, weight);
+    }
+    return lists;
+  }
+
+  @Test
+  void theRowsAreThoseOfTheGraphInTheHeap() {
+    int[][] shapes = {{1, 5, 1}, {7, 300, 1}, {300, 2_000, 64}, {40_000, 600_000, 9_000}};
+    for (int[] shape : shapes) {
+      int vertices = shape[0];
+      List<EdgeList> edges = random(vertices, shape[1], vertices);
+      Graph graph = Graph.build(Team.SOLO, Partition.even(vertices, 1), edges);
+      try (Pairs pairs = Graphs.pairsOf(Team.SOLO, vertices / 2, vertices, shape[2], edges)) {
+        assertEquals(graph.entries() / 2, pairs.count());
+        pairs.pass(tile -> assertRows(graph, tile));
+      }
+    }
+  }
+
+  private static void assertRows(Graph graph, Tile tile) {
+    TileRows rows = tile.rows();
+    int first = graph.start()[tile.from()];
+    for (int v = tile.from(); v <= tile.to(); v++) {
+      assertEquals(graph.start()[v] - first, rows.start()[v - tile.from()]);
+    }
+    for (int e = 0; e < rows.target().length; e++) {
+      assertEquals(graph.target()[first + e], rows.target()[e]);
+      assertEquals(1, rows.weight()[e] / graph.weight()[first + e], 2.01 * Pairs.MAX_ERROR);
+    }
+  }
+
+  @Test
+  void aPassGivesTheSameBitsInEveryTeam() {
+    List<EdgeList> edges = random(5_000, 200_000, 1);
+    float[] alone = degrees(Team.SOLO, edges);
+    for (int size : new int[] {2, 5, 12}) {
+      for (float[] ofRank : LocalTeams.run(size, team -> degrees(team, edges))) {
+        assertArrayEquals(alone, ofRank);
+      }
+    }
+  }
+
+  /** The last number is the sum of all weights. */
+  private static float[] degrees(Team team, List<EdgeList> edges) {
+    List<EdgeList> mine = new ArrayList<>();
+    for (int i = team.rank(); i < edges.size(); i += team.size()) {
+      mine.add(edges.get(i));
+    }
+    try (Pairs pairs = Graphs.pairsOf(team, 3_000, 5_000, 700, mine)) {
+      float[] degree = new float[pairs.vertices() + 1];
+      double[] sums =
+          pairs.sums(
+              1,
+              (tile, into) -> {
+                while (tile.next()) {
+                  tile.addAtEnds(tile.weight, tile.weight, degree);
+                }
+                IntStream.range(tile.from(), tile.to()).forEach(v -> into[0] += degree[v]);
+              });
+      pairs.tiles().share(degree);
+      degree[pairs.vertices()] = (float) sums[0];
+      return degree;
+    }
+  }
+
+  @Test
+  void theLargestNumbersAndWeightsSurvive() {
+    int vertices = 200_000_000;
+    Tiles tiles = Tiles.cut(Team.SOLO, 90_000_000, vertices, _ -> 0, _ -> true);
+    EdgeList edges = new EdgeList();
+    int near = Tiles.MAX_VERTICES - 1;
+    int[] far = {near + 1, (1 << 25) - 1, 1 << 25, (1 << 26) - 1, vertices - 1};
+    float[] weight = {Float.MIN_VALUE, 1, 3e38f, Float.MAX_VALUE, 1e-37f};
+    for (int i = 0; i < far.length; i++) {
+      edges.add(far[i], near, weight[i]);
+    }
+    try (Pairs pairs = Graphs.pairsOf(tiles, List.of(edges))) {
+      EdgeList found = Graphs.edgesOf(pairs).getFirst().trimmed();
+      assertArrayEquals(far, found.to());
+      assertTrue(Arrays.stream(found.from()).allMatch(v -> v == near));
+      for (int i = 0; i < far.length; i++) {
+        assertEquals(Pairs.round(weight[i]), found.weight()[i]);
+        assertTrue(found.weight()[i] > 0 && Float.isFinite(found.weight()[i]));
+      }
+    }
+  }
+
+  @Test
+  void tilesEndBetweenBlocksAndABusyVertexEndsOne() {
+    int busy = 123_456;
+    Tiles tiles =
+        Tiles.cut(
+            Team.SOLO, 400_000, 900_000, v -> v == busy ? 3_000_000 : 10, v -> v % 1_000 == 0);
+    assertEquals(busy + 1, tiles.to(tiles.tileOf(busy)));
+    assertTrue(tiles.count() > 32 && tiles.count() < 128, "tiles: " + tiles.count());
+    for (int tile = 0; tiles.from(tile) < tiles.own(); tile++) {
+      assertTrue(tiles.to(tile) % 1_000 == 0 || tiles.to(tile) == busy + 1);
+    }
+  }
+}
