@@ -11,6 +11,7 @@ import org.crosscut.lab.generate.AccountIds;
 import org.crosscut.lab.generate.HardGraph;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -47,6 +48,8 @@ final class FeedCommand extends FolderAction {
       paramLabel = "SHARE",
       description = "The share of the communities that are at bank0. Default: as the others.")
   private @Nullable Double firstBankShare;
+
+  @Mixin private MarketOptions uneven;
 
   @Option(names = "--ids", description = "How accounts are named: ${COMPLETION-CANDIDATES}.")
   private AccountIds ids = AccountIds.IBAN;
@@ -86,7 +89,15 @@ final class FeedCommand extends FolderAction {
     int ringCount = rings == null ? clusters / 10 : rings;
     MadeUpGraph graph =
         new MadeUpGraph(
-            accounts, clusters, ringCount, seed, mixing, processors, firstBankShare, ids);
+            accounts,
+            clusters,
+            ringCount,
+            seed,
+            mixing,
+            processors,
+            firstBankShare,
+            ids,
+            uneven.market());
     long loaded = transfers == null ? 15L * accounts : transfers;
     try (ClusterClient cluster = client()) {
       List<String> banks = only == null ? cluster.banks() : List.of(only);

@@ -3,7 +3,9 @@ package org.crosscut.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
+import org.crosscut.lab.generate.AccountIds;
 import org.crosscut.lab.generate.Amounts;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
@@ -12,6 +14,7 @@ import org.crosscut.lab.generate.Payments;
 import org.crosscut.lab.generate.RingShape;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -61,7 +64,7 @@ final class GenerateCommand extends Action {
   @Option(names = "--seed", description = "Fixes the accounts, the clusters and the transfers.")
   private long seed = 1;
 
-  @Option(names = "--banks", paramLabel = "N", description = "Banks.")
+  @Option(names = "--banks", paramLabel = "N", description = "Banks, up to 256.")
   private int banks = 9;
 
   @Option(names = "--rings", paramLabel = "N", description = "Rings, in place of k / 10.")
@@ -84,6 +87,11 @@ final class GenerateCommand extends Action {
   @Option(names = "--cap", description = "The largest ordinary amount.")
   private double cap = Double.POSITIVE_INFINITY;
 
+  @Mixin private MarketOptions uneven;
+
+  @Option(names = "--ids", description = "How accounts are named: ${COMPLETION-CANDIDATES}.")
+  private AccountIds ids = AccountIds.NUMBERS;
+
   @Option(names = "--night", description = "Another night's transfers among the same accounts.")
   private int night;
 
@@ -104,10 +112,10 @@ final class GenerateCommand extends Action {
     int clusters = k == null ? HardGraph.k(accounts) : k;
     Dataset dataset = graph == null ? payments(clusters) : hardGraph(graph);
     if (only == null) {
-      DatasetFiles.write(dataset, folder, !noMirrors);
+      DatasetFiles.write(dataset, folder, !noMirrors, ids);
     } else if (dataset.bankNames().contains(only)) {
       int[] bank = {dataset.bankNames().indexOf(only)};
-      DatasetFiles.writeBanks(dataset, bank, folder, !noMirrors);
+      DatasetFiles.writeBanks(dataset, bank, folder, !noMirrors, ids);
     } else {
       throw new Failure("--only must be one of " + String.join(", ", dataset.bankNames()));
     }
@@ -118,6 +126,7 @@ final class GenerateCommand extends Action {
     Payments payments =
         new Payments(accounts, transfers == null ? 15L * accounts : transfers, clusters, seed)
             .banks(banks)
+            .market(uneven.market())
             .shapes(shapes)
             .mixing(mixing)
             .amounts(Amounts.logNormal(spread, cap))
@@ -126,7 +135,8 @@ final class GenerateCommand extends Action {
   }
 
   private Dataset hardGraph(HardGraph chosen) {
-    for (String option : PAYMENTS_OPTIONS) {
+    for (String option :
+        Stream.concat(PAYMENTS_OPTIONS.stream(), MarketOptions.NAMES.stream()).toList()) {
       if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new Failure(option + " cannot be used with --graph, which sets it.");
       }

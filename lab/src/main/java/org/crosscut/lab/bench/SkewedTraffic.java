@@ -22,7 +22,7 @@ final class SkewedTraffic {
         IntStream.range(0, dataset.banks())
             .mapToObj(bank ->
                 IntStream.range(0, dataset.accounts())
-                    .filter(account -> dataset.bankOf()[account] == bank)
+                    .filter(account -> dataset.bank(account) == bank)
                     .toArray())
             .toArray(int[][]::new);
   }

@@ -124,7 +124,7 @@ public final class Feeder {
   private double largestShare() {
     int[] accounts = new int[dataset.banks()];
     for (byte bank : dataset.bankOf()) {
-      accounts[bank]++;
+      accounts[Byte.toUnsignedInt(bank)]++;
     }
     return (double) Arrays.stream(accounts).max().orElseThrow() / dataset.accounts();
   }

@@ -7,6 +7,7 @@ import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.lab.generate.AccountIds;
 import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.Market;
 import org.crosscut.lab.generate.Payments;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ public record MadeUpGraph(
     double mixing,
     int processors,
     @Nullable Double firstBankShare,
-    AccountIds ids) {
+    AccountIds ids,
+    Market market) {
   private static final double AWAY_SHARE = 0.07;
 
   /** One night's transfers among a cluster's banks, which must be named bank0, bank1 and so on. */
@@ -32,6 +34,7 @@ public record MadeUpGraph(
     Payments payments =
         new Payments(accounts, transfers, k, seed)
             .banks(cluster.banks().size())
+            .market(market)
             .rings(rings)
             .mixing(mixing)
             .away(AWAY_SHARE)

@@ -108,10 +108,11 @@ public final class Scorer {
   }
 
   private int account(String bank, String name) {
-    int account = graph.ids().account(name);
+    long serial = graph.ids().account(name);
+    int account = (int) (serial % dataset.accounts());
     if (account < 0
-        || account >= dataset.accounts()
-        || !cluster.banks().get(dataset.bankOf()[account]).equals(bank)) {
+        || (serial != account && graph.market().churn() == 0)
+        || !cluster.banks().get(dataset.bank(account)).equals(bank)) {
       throw new Failure("%s labels the account %s, which it was never fed.".formatted(bank, name));
     }
     return account;

@@ -35,8 +35,8 @@ public enum AccountIds {
     return text.toString();
   }
 
-  void write(CsvRows out, int bank, int account) {
-    long number = (account + 1L) * STEP % TEN_DIGITS;
+  void write(CsvRows out, int bank, long account) {
+    long number = times(account + 1, STEP);
     switch (this) {
       case NUMBERS -> {
         out.text("AC");
@@ -55,16 +55,20 @@ public enum AccountIds {
     }
   }
 
-  /** The account that has this id. */
-  public int account(String id) {
+  /** The {@linkplain Dataset#serial number} that this id spells. */
+  public long account(String id) {
     if (this == UUID) {
       java.util.UUID bits = java.util.UUID.fromString(id);
-      return (int) (bits.getLeastSignificantBits() ^ Hashing.mix(1, bits.getMostSignificantBits()));
+      return bits.getLeastSignificantBits() ^ Hashing.mix(1, bits.getMostSignificantBits());
     }
     long number = Long.parseLong(id, Math.max(0, id.length() - 10), id.length(), 10);
-    // In two halves of five digits, as the whole product would overflow.
-    long upper = number / 100_000 * INVERSE_STEP % TEN_DIGITS * 100_000;
-    return (int) ((upper + number % 100_000 * INVERSE_STEP) % TEN_DIGITS - 1);
+    return times(number, INVERSE_STEP) - 1;
+  }
+
+  /** Modulo ten digits, and in two halves of five, as the whole product would overflow. */
+  private static long times(long number, long factor) {
+    long upper = number / 100_000 * factor % TEN_DIGITS * 100_000;
+    return (upper + number % 100_000 * factor) % TEN_DIGITS;
   }
 
   @Override

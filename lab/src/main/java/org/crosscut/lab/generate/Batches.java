@@ -53,7 +53,7 @@ public final class Batches implements Flow.Sink {
   private final long[] owned;
   private final long[] cents;
   private final int[] ends = new int[2 * WAITING];
-  private final byte[] bankOfEnd = new byte[2 * WAITING];
+  private final int[] bankOfEnd = new int[2 * WAITING];
   private final double[] amounts = new double[WAITING];
   private int waiting;
   private long dealt;
@@ -95,9 +95,9 @@ public final class Batches implements Flow.Sink {
   }
 
   private void dealWaiting() {
-    byte[] bankOf = dataset.bankOf();
+
     for (int end = 0; end < 2 * waiting; end++) {
-      bankOfEnd[end] = bankOf[ends[end]];
+      bankOfEnd[end] = dataset.bank(ends[end]);
     }
     for (int i = 0; i < waiting; i++, dealt++) {
       int bank = bankOfEnd[2 * i];

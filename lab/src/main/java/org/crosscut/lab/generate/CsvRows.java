@@ -21,8 +21,8 @@ final class CsvRows {
 
   /** The five fields, with no line end. */
   void transfer(Dataset dataset, int payer, int payee, double amount) {
-    account(dataset, payer);
-    account(dataset, payee);
+    account(dataset.bank(payer), dataset.serial(payer));
+    account(dataset.bank(payee), dataset.serial(payee));
     long cents = Math.round(amount * 100);
     if (cents >= 0 && cents / 100.0 == amount) {
       number(cents / 100, 1);
@@ -34,11 +34,11 @@ final class CsvRows {
   }
 
   /** Two fields, each followed by a comma. */
-  void account(Dataset dataset, int account) {
+  void account(int bank, long serial) {
     text("bank");
-    number(dataset.bankOf()[account], 1);
+    number(bank, 1);
     text(",");
-    ids.write(this, dataset.bankOf()[account], account);
+    ids.write(this, bank, serial);
     text(",");
   }
 

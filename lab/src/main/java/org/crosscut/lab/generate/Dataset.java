@@ -13,10 +13,11 @@ import org.crosscut.base.Hashing;
  * Accounts, numbered from 0, and the rules for their transfers. It takes one byte an account,
  * however many transfers there are.
  *
- * @param bankOf each account's bank
+ * @param bankOf each account's bank, unsigned
  * @param clusterOf each account's planted cluster, or {@link #UNPLANTED}
  * @param rings the planted clusters that are rings
  * @param seed of the transfers
+ * @param turnover how often, on average, each account has been closed and opened under a new id
  */
 public record Dataset(
     int banks,
@@ -24,11 +25,37 @@ public record Dataset(
     IntUnaryOperator clusterOf,
     Map<Integer, RingShape> rings,
     List<Flow> flows,
-    long seed) {
+    long seed,
+    double turnover) {
   public static final int UNPLANTED = -1;
 
   /** Keeps a chunk of ordinary transfers within one ingest batch. */
   public static final int DRAWS_PER_CHUNK = 50_000;
+
+  public Dataset(
+      int banks,
+      byte[] bankOf,
+      IntUnaryOperator clusterOf,
+      Map<Integer, RingShape> rings,
+      List<Flow> flows,
+      long seed) {
+    this(banks, bankOf, clusterOf, rings, flows, seed, 0);
+  }
+
+  public int bank(int account) {
+    return Byte.toUnsignedInt(bankOf[account]);
+  }
+
+  /** The number that the account's id spells. Each new id adds the number of accounts to it. */
+  long serial(int account) {
+    return turnover == 0
+        ? account
+        : account + accounts() * (long) (turnover + Hashing.unit(Hashing.mix(0, account)));
+  }
+
+  Dataset withTurnover(double times) {
+    return new Dataset(banks, bankOf, clusterOf, rings, flows, seed, times);
+  }
 
   public int accounts() {
     return bankOf.length;

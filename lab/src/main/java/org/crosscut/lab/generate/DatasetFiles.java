@@ -19,8 +19,13 @@ public final class DatasetFiles {
 
   /** Writes every bank's file into {@code folder}, and the truth beside it. */
   public static void write(Dataset dataset, Path folder, boolean mirrors) throws IOException {
-    writeBanks(dataset, IntStream.range(0, dataset.banks()).toArray(), folder, mirrors);
-    writeTruth(dataset, truthFile(folder));
+    write(dataset, folder, mirrors, AccountIds.NUMBERS);
+  }
+
+  public static void write(Dataset dataset, Path folder, boolean mirrors, AccountIds ids)
+      throws IOException {
+    writeBanks(dataset, IntStream.range(0, dataset.banks()).toArray(), folder, mirrors, ids);
+    writeTruth(dataset, truthFile(folder), ids);
   }
 
   /** FOLDER.truth.csv: inside the folder it would be read as a bank. */
@@ -30,7 +35,8 @@ public final class DatasetFiles {
   }
 
   /** Writes these banks' files only. Machines that each write one agree on every shared row. */
-  public static void writeBanks(Dataset dataset, int[] banks, Path folder, boolean mirrors)
+  public static void writeBanks(
+      Dataset dataset, int[] banks, Path folder, boolean mirrors, AccountIds ids)
       throws IOException {
     Files.createDirectories(folder);
     List<Path> files =
@@ -41,37 +47,43 @@ public final class DatasetFiles {
         files,
         CsvRows.TRANSFER_HEADER,
         dataset.chunks(),
-        chunk -> rows(dataset, chunk, banks, mirrors, ""));
+        chunk -> rows(dataset, chunk, banks, mirrors, ids, ""));
   }
 
   /** What one bank sees of one chunk, with the header: a body for {@code POST /v1/transfers}. */
   public static byte[] batch(Dataset dataset, int chunk, int bank, boolean mirrors) {
-    return rows(dataset, chunk, new int[] {bank}, mirrors, CsvRows.TRANSFER_HEADER).getFirst();
+    return rows(
+            dataset, chunk, new int[] {bank}, mirrors, AccountIds.NUMBERS, CsvRows.TRANSFER_HEADER)
+        .getFirst();
   }
 
-  private static void writeTruth(Dataset dataset, Path file) throws IOException {
+  /** With churn it has the accounts of earlier nights too. */
+  private static void writeTruth(Dataset dataset, Path file, AccountIds ids) throws IOException {
     writeInOrder(
         List.of(file),
         "bank,account,cluster,ring,shape\n",
         Math.ceilDiv(dataset.accounts(), ACCOUNTS_PER_CHUNK),
         chunk -> {
-          CsvRows rows = new CsvRows(AccountIds.NUMBERS);
+          CsvRows rows = new CsvRows(ids);
           int first = chunk * ACCOUNTS_PER_CHUNK;
           int end = first + Math.min(ACCOUNTS_PER_CHUNK, dataset.accounts() - first);
           for (int account = first; account < end; account++) {
             int cluster = dataset.clusterOf().applyAsInt(account);
             RingShape shape = dataset.rings().get(cluster);
-            rows.account(dataset, account);
-            rows.text(cluster + (shape == null ? ",0,\n" : ",1," + shape + "\n"));
+            for (long serial = account;
+                serial <= dataset.serial(account);
+                serial += dataset.accounts()) {
+              rows.account(dataset.bank(account), serial);
+              rows.text(cluster + (shape == null ? ",0,\n" : ",1," + shape + "\n"));
+            }
           }
           return List.of(rows.toBytes());
         });
   }
 
   private static List<byte[]> rows(
-      Dataset dataset, int chunk, int[] banks, boolean mirrors, String header) {
-    Batches batches =
-        new Batches(dataset, AccountIds.NUMBERS, banks, mirrors, header, Batches.Further.NONE);
+      Dataset dataset, int chunk, int[] banks, boolean mirrors, AccountIds ids, String header) {
+    Batches batches = new Batches(dataset, ids, banks, mirrors, header, Batches.Further.NONE);
     dataset.transfers(chunk, batches);
     return batches.take().stream().map(Batches.Batch::csv).toList();
   }

@@ -91,7 +91,7 @@ final class Oddities {
     Communities communities = payments.communities();
     int[] anchor = new SplittableRandom(base.seed()).ints(count, 0, base.accounts()).toArray();
     return base.withAccounts(
-            count, leaf -> base.bankOf()[anchor[leaf]], leaf -> communities.of(anchor[leaf]))
+            count, leaf -> base.bank(anchor[leaf]), leaf -> communities.of(anchor[leaf]))
         .withFlow(
             count,
             (leaf, random, sink) -> {
@@ -155,7 +155,7 @@ final class Oddities {
 
   private static void payAcrossBanks(
       Dataset base, int payer, int payee, int payeeBank, SplittableRandom random, Flow.Sink sink) {
-    if (base.bankOf()[payer] != payeeBank) {
+    if (base.bank(payer) != payeeBank) {
       pay(payer, payee, random, sink);
     }
   }

@@ -22,6 +22,11 @@ public final class Payments {
   /** Payments to processors for each ordinary one: at full size, 750,000 to each of 36. */
   private static final double PROCESSED_SHARE = 0.0045;
 
+  /** Payments to merchants for each ordinary one, and as many within the busy pairs. */
+  private static final double BUSY_SHARE = 0.02;
+
+  private static final int MOST_BANKS = 256;
+
   private final int accounts;
   private final int k;
   private final long seed;
@@ -33,7 +38,7 @@ public final class Payments {
   private int processorsABank;
   private int night;
   private int familySize = 1;
-  private boolean hashedBanks;
+  private Market market = Market.TIDY;
 
   final long transfers;
   List<RingShape> shapes = List.of(RingShape.WEB);
@@ -50,7 +55,9 @@ public final class Payments {
   }
 
   public Payments banks(int count) {
-    require(count >= 1 && count <= 64, "there must be 1 to 64 banks, got " + count);
+    require(
+        count >= 1 && count <= MOST_BANKS,
+        "there must be 1 to " + MOST_BANKS + " banks, got " + count);
     banks = count;
     return bankShares(equalShares(count));
   }
@@ -100,11 +107,11 @@ public final class Payments {
     return this;
   }
 
-  /** Gives the first bank this share of the communities, and the others equal parts of the rest. */
+  /** Gives the first bank this share of the communities, and leaves the rest to the others. */
   public Payments firstBank(double share) {
     require(share > 0 && share < 1 && banks > 1, "a bank's share must be between 0 and 1");
-    double[] shares = equalShares(banks);
-    shares[0] = (banks - 1) * share / (1 - share);
+    double[] shares = bankShares.clone();
+    shares[0] = Arrays.stream(shares).skip(1).sum() * share / (1 - share);
     return bankShares(shares);
   }
 
@@ -122,22 +129,75 @@ public final class Payments {
 
   /** Deals accounts to banks at random. */
   Payments hashedBanks() {
-    hashedBanks = true;
+    return market(new Market(0, 1, 0, 0, 0));
+  }
+
+  /** Comes after {@link #banks}. */
+  public Payments market(Market uneven) {
+    market = uneven;
+    if (uneven.zipf() > 0) {
+      Arrays.setAll(bankShares, bank -> StrictMath.pow(bank + 1, -uneven.zipf()));
+    }
     return this;
   }
 
   public Dataset build() {
     Communities communities = communities();
     byte[] bankOf = communities.banks(awayShare);
-    for (int account = 0; hashedBanks && account < accounts; account++) {
-      bankOf[account] = (byte) Math.floorMod(Hashing.mix(seed, account, 2), banks);
-    }
+    chooseFreely(bankOf);
     Flow ordinary = new Flow(transfers, (_, random, sink) -> pay(communities, random, sink));
     Dataset base =
         new Dataset(
             banks, bankOf, communities::of, Map.of(), List.of(ordinary), Hashing.mix(seed, night));
     Dataset withRings = Rings.plant(base, communities, this, new SplittableRandom(~seed));
-    return processorsABank == 0 ? withRings : withProcessors(withRings, communities);
+    Dataset all = processorsABank == 0 ? withRings : withProcessors(withRings, communities);
+    all = market.merchants() == 0 ? all : withMerchants(all, communities);
+    all = market.busyPairs() == 0 ? all : withBusyPairs(all, communities);
+    return all.withTurnover(night * market.churn());
+  }
+
+  private void chooseFreely(byte[] bankOf) {
+    double[] upTo = bankShares.clone();
+    Arrays.setAll(upTo, bank -> upTo[bank] + (bank == 0 ? 0 : upTo[bank - 1]));
+    boolean areEqual = Arrays.stream(bankShares).distinct().count() == 1;
+    for (int account = 0; market.freeChoice() > 0 && account < accounts; account++) {
+      if (Hashing.unit(Hashing.mix(seed, account, 3)) < market.freeChoice()) {
+        long draw = Hashing.mix(seed, account, 2);
+        int found =
+            areEqual
+                ? Math.floorMod(draw, upTo.length)
+                : Arrays.binarySearch(upTo, Hashing.unit(draw) * upTo[upTo.length - 1]);
+        bankOf[account] = (byte) (found < 0 ? -found - 1 : found);
+      }
+    }
+  }
+
+  /** The merchants go to the banks in turn, and the first ones are paid most. */
+  private Dataset withMerchants(Dataset base, Communities communities) {
+    int count = market.merchants();
+    return base.withAccounts(count, index -> index % banks, _ -> Dataset.UNPLANTED)
+        .withFlow(
+            Math.round(BUSY_SHARE * transfers),
+            (_, random, sink) -> {
+              double draw = random.nextDouble();
+              int payer = communities.member(communities.any(random), random);
+              sink.transfer(
+                  payer, base.accounts() + (int) (draw * draw * count), amounts.draw(random));
+            });
+  }
+
+  /** Each pair lies in one community, and moves a cent at a time so as not to outweigh it. */
+  private Dataset withBusyPairs(Dataset base, Communities communities) {
+    return base.withFlow(
+        Math.round(BUSY_SHARE * transfers),
+        (_, random, sink) -> {
+          SplittableRandom pair =
+              new SplittableRandom(Hashing.mix(seed, random.nextInt(market.busyPairs()), 4));
+          int community = communities.any(pair);
+          int[] ends = {communities.member(community, pair), communities.member(community, pair)};
+          int payer = random.nextInt(2);
+          sink.transfer(ends[payer], ends[1 - payer], 0.01);
+        });
   }
 
   private Dataset withProcessors(Dataset base, Communities communities) {
@@ -147,7 +207,7 @@ public final class Payments {
             Math.round(PROCESSED_SHARE * transfers),
             (_, random, sink) -> {
               int payer = communities.anyAccount(random);
-              int index = base.bankOf()[payer] * processorsABank + random.nextInt(processorsABank);
+              int index = base.bank(payer) * processorsABank + random.nextInt(processorsABank);
               sink.transfer(payer, accounts + index, amounts.draw(random));
             });
   }
@@ -181,7 +241,7 @@ public final class Payments {
         communities.member(from, random), communities.member(to, random), amounts.draw(random));
   }
 
-  private static void require(boolean holds, String message) {
+  static void require(boolean holds, String message) {
     if (!holds) {
       throw new IllegalArgumentException(message);
     }

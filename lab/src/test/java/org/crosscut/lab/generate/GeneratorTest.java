@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +27,7 @@ class GeneratorTest {
   void aBankWrittenAloneMatchesItsFileAmongAll() throws IOException {
     DatasetFiles.write(new Payments(4000, 120_000, 20, 5).build(), folder.resolve("all"), true);
     Dataset again = new Payments(4000, 120_000, 20, 5).build();
-    DatasetFiles.writeBanks(again, new int[] {3}, folder.resolve("one"), true);
+    DatasetFiles.writeBanks(again, new int[] {3}, folder.resolve("one"), true, AccountIds.NUMBERS);
     assertEquals(
         -1, Files.mismatch(folder.resolve("all/bank3.csv"), folder.resolve("one/bank3.csv")));
     assertEquals(4001, Files.readAllLines(folder.resolve("all.truth.csv")).size());
@@ -66,6 +69,39 @@ class GeneratorTest {
           (payer, payee, amount) ->
               assertTrue(Math.max(payer, payee) < dataset.accounts() && amount > 0));
     }
+  }
+
+  @Test
+  void freeChoiceAmongZipfBanksMakesNearlyAllPairsCross() {
+    Dataset data =
+        new Payments(50_000, 100_000, 50, 1).banks(256).market(new Market(1, 1, 0, 0, 0)).build();
+    assertEquals(0.163, share(data, (u, _) -> data.bank(u) == 0), 0.02);
+    assertEquals(0.113, share(data, (u, _) -> data.bank(u) >= 128), 0.02);
+    assertEquals(0.956, share(data, (u, v) -> data.bank(u) != data.bank(v)), 0.02);
+  }
+
+  @Test
+  void aMerchantAndAPairAreFarBusierThanTheRest() {
+    Dataset data = new Payments(20_000, 100_000, 20, 1).market(new Market(0, 0, 1, 1, 0)).build();
+    assertEquals(0.02, share(data, (_, v) -> v == 20_000), 0.002);
+    Map<List<Integer>, Integer> counts = new HashMap<>();
+    assertEquals(
+        0.017, share(data, (u, v) -> counts.merge(List.of(u, v), 1, Integer::sum) > 100), 0.002);
+  }
+
+  @ParameterizedTest
+  @EnumSource(AccountIds.class)
+  void churnGivesAShareOfTheAccountsNewIdsEachNight(AccountIds ids) throws IOException {
+    Dataset data =
+        new Payments(5000, 1000, 5, 1).market(new Market(0, 0, 0, 0, 0.1)).night(3).build();
+    DatasetFiles.write(data, folder.resolve("night"), true, ids);
+    List<Long> serials =
+        Files.readAllLines(folder.resolve("night.truth.csv")).stream()
+            .skip(1)
+            .map(line -> ids.account(line.split(",", -1)[1]))
+            .toList();
+    assertEquals(6500, serials.stream().distinct().count(), 100);
+    assertEquals(5000, serials.stream().filter(serial -> serial < 5000).count());
   }
 
   @Test

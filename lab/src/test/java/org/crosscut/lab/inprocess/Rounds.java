@@ -94,9 +94,7 @@ abstract class Rounds {
         result.banks().stream().map(bank -> LabelTable.of(bank.labelTable())).toList();
     return IntStream.range(0, data.accounts())
         .map(account ->
-            tables
-                .get(data.bankOf()[account])
-                .clusterOf(Dataset.accountName(account).getBytes(UTF_8)))
+            tables.get(data.bank(account)).clusterOf(Dataset.accountName(account).getBytes(UTF_8)))
         .toArray();
   }
 

@@ -93,7 +93,7 @@ final class Rounds implements AutoCloseable {
   int[] labels(Result result) {
     List<LabelTable> tables = tables(result);
     return IntStream.range(0, data.accounts())
-        .map(a -> tables.get(data.bankOf()[a]).clusterOf(Dataset.accountName(a).getBytes(UTF_8)))
+        .map(a -> tables.get(data.bank(a)).clusterOf(Dataset.accountName(a).getBytes(UTF_8)))
         .toArray();
   }
 
