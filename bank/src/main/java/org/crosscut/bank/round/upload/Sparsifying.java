@@ -1,15 +1,12 @@
 package org.crosscut.bank.round.upload;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Supplier;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.spectral.sparsify.Prepared;
@@ -24,12 +21,6 @@ public final class Sparsifying {
   /** What a round on a dense graph sends at that epsilon, and what it needs beside. */
   private static final int FINE_BYTES_AN_ACCOUNT = 38;
 
-  /**
-   * Early pairs cost a second walk, two more codings and 2% more bytes. That pays in a share whose
-   * upload takes a second or more.
-   */
-  private static final long FEWEST_ENTRIES_FOR_EARLY_PAIRS = 40_000_000;
-
   private final Share share;
   private final Supplier<Post> post;
   private final Progress progress;
@@ -42,11 +33,9 @@ public final class Sparsifying {
     this.progress = progress;
   }
 
-  /** {@code isLarge} asks for early pairs whatever the share's size. */
   public void upload(RoundSpec spec, int bank, boolean isLarge) {
-    long entries = Collectives.sum(share.graph().team(), (long) share.graph().entries());
     try {
-      sample(spec, bank, isLarge || entries >= FEWEST_ENTRIES_FOR_EARLY_PAIRS);
+      sample(spec, bank);
 
     } finally {
       if (uploading != null) uploading.close();
@@ -54,37 +43,22 @@ public final class Sparsifying {
   }
 
   /** The inner edges are drawn while the classes travel. */
-  private void sample(RoundSpec spec, int bank, boolean withEarlyPairs) {
-    if (withEarlyPairs) {
-      // The roster keeps the link busy until the first pairs are drawn.
-      uploading();
-    }
-    progress.stage(withEarlyPairs ? "local resistances" : "resistances");
+  private void sample(RoundSpec spec, int bank) {
+    progress.stage("resistances");
     Prepared prepared =
         Sparsifier.prepare(
             share.graph(),
             share.ghostBank(),
             spec.hub(),
             aim(spec, share.runs().ownAccounts()),
-            Hashing.mix(spec.seed(), bank),
-            withEarlyPairs ? this::sendEarly : null);
+            Hashing.mix(spec.seed(), bank));
     Post aligned = post.get();
     progress.stage("sample");
     sendClasses(aligned, prepared.classes());
     Uploading uploads = uploading();
     Sampling sampling = prepared.begin();
-    uploads.conclude(sampling.finish(receiveClasses(aligned), uploads::sendEarly, this::sendAhead));
-  }
-
-  private void sendEarly(List<EdgeList> pairs) {
-    progress.stage("early pairs");
-    uploading().sendEarly(pairs);
-    progress.stage("resistances");
-  }
-
-  private void sendAhead(List<EdgeList> unmeasured) {
-    uploading().sendAhead(unmeasured);
-    progress.stage("measure");
+    uploads.conclude(
+        sampling.finish(receiveClasses(aligned), _ -> {}, _ -> progress.stage("measure")));
   }
 
   private Uploading uploading() {
