@@ -53,6 +53,8 @@ Weak groups overlap, so the hub cannot tell one that holds a new ring from anoth
 one candidate of about 900 was untouched, so the lists' figures were the same as today's. The price would have been a round trip on most nights, a new format for the checksums, and telling the hub the rows of dormant candidates every night.
 Not tried: searching again without the dormant candidates' members.
 
+The cause is that the search reads a sample. It would go only if the hub had the heaviest 131,072 pairs whole, which on such a graph is every pair, or if the draw were the same each night, which would link pseudonyms. So the bug stays listed.
+
 ## Ids were only as lasting as the list
 
 A round compared its candidates with the last round's alone. So one round that listed none, such as one weighted by count, gave every ring a new id in the next: 0 of the first ten kept theirs.
@@ -69,6 +71,9 @@ A bank writes its table before it hears the outcome, so it cannot know which rin
 It stores hashes, so that no account id outlasts the kept clusterings. They also find a ring whose accounts had left the graph meanwhile. A bank that lost a table says which rings it has forgotten; otherwise its members would count as having left and joined.
 
 Matches went by the largest overlap. With old listings in the running that is wrong: after a merge, each part overlaps the heir as much as its own old self. They now go by the share of the union.
+
+Likeness was asked only of the smaller of the two. So a town of 100 that came to hold a diluted ring of six went on under the ring's id, and a ring that came out of a town under the town's.
+What they share must now be a quarter of the larger too. Other kin are noted as a merge or a split. Tests: `SuccessionTest.aTownDoesNot…` and `norDoesARing…`.
 
 Weak candidates drop out every night, so a memory that forgets the oldest first would lose a strong ring within a few nights, and one that goes by rank alone would fill up with stale ones. It goes by their product.
 In `SuccessionTest`, ten strong rings that are listed on a quarter of 60 nights keep their ids beside 400 new weak ones a night.

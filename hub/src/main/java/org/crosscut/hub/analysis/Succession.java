@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which known ring each of tonight's candidates continues, from the banks' counts alone. A
- * known ring is one that the last round listed, or remembered as unlisted. Two may be the same ring
- * if they share half of the smaller one's accounts. The pairs that are most alike go first, so the
- * larger part of a ring that splits keeps its id, and a part that had its own gets that back. A
- * pair that is passed over is a merge or a split, and is noted as one.
+ * known ring is one that the last round listed, or remembered as unlisted. Two are kin if they
+ * share half of the smaller one's accounts, and may be the same ring if that is also a quarter of
+ * the larger one's: a town is not the ring that has dissolved in it. The pairs that are most alike
+ * go first, so the larger part of a ring that splits keeps its id, and a part that had its own gets
+ * that back. A pair that is passed over is a merge or a split, and is noted as one.
  *
  * <p>Only a ring's <em>witnesses</em> count: the banks that still know its members. Any other is
  * taken to have kept as many members as it could.
@@ -32,6 +33,9 @@ public final class Succession {
 
   /** So many lists' worth of unlisted rings are remembered. Every site gets them in each round. */
   private static final int LISTS_REMEMBERED = 2;
+
+  /** Neither listing of one ring has more than so many times the accounts that are in both. */
+  private static final int MOST_GROWTH = 4;
 
   private static final int NONE = -1;
 
@@ -61,8 +65,14 @@ public final class Succession {
   /** A place in each list. */
   private record Pair(int now, int before) {}
 
-  /** The same, with the accounts in both, and their share of those in either. */
-  private record Match(int now, int before, int kept, double likeness) {}
+  /**
+   * The same, with the accounts in both, and their share of those in either.
+   *
+   * @param engulfs whether they are but a small part of the candidate
+   * @param isSplinter whether they are but a small part of the known ring
+   */
+  private record Match(
+      int now, int before, int kept, double likeness, boolean engulfs, boolean isSplinter) {}
 
   private Succession(Trail.Night tonight, List<Candidate> now, @Nullable Outcome earlier) {
     this.now = now;
@@ -135,14 +145,19 @@ public final class Succession {
       }
     }
     if (2 * both >= Math.min(is, was)) {
-      matches.add(new Match(place, before, both + unwitnessed, (double) both / (is + was - both)));
+      int kept = both + unwitnessed;
+      boolean engulfs = now.get(place).accounts() > (long) MOST_GROWTH * kept;
+      boolean isSplinter = known.get(before).accounts() > (long) MOST_GROWTH * kept;
+      double likeness = (double) both / (is + was - both);
+      matches.add(new Match(place, before, kept, likeness, engulfs, isSplinter));
     }
   }
 
   private void carryOver(List<Match> matches) {
     List<Match> passedOver = new ArrayList<>();
     for (Match match : matches) {
-      if (continued.get(match.before) || trails.get(match.now).earlierRank() > 0) {
+      boolean isTaken = continued.get(match.before) || trails.get(match.now).earlierRank() > 0;
+      if (isTaken || match.engulfs || match.isSplinter) {
         passedOver.add(match);
         continue;
       }
@@ -156,7 +171,7 @@ public final class Succession {
     for (Match match : passedOver) {
       Trail trail = trails.get(match.now);
       Listing was = known.get(match.before);
-      if (successor[match.before] == NONE) {
+      if (successor[match.before] == NONE && !match.isSplinter) {
         successor[match.before] = match.now;
         lost[match.before] = (int) was.accounts() - match.kept;
         if (was.round() == since) trails.set(match.now, trail.losing(lost[match.before]));

@@ -19,7 +19,7 @@ import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.junit.jupiter.api.Test;
 
-/** One bank, whose rings are disjoint and never change. A ring is a number here. */
+/** One bank, whose rings are disjoint and keep three members for good. A ring is a number here. */
 class SuccessionTest {
   private static final int ACCOUNTS = 1000;
   private static final int PLACES = Shortlist.places(ACCOUNTS);
@@ -60,11 +60,36 @@ class SuccessionTest {
     assertEquals(List.of(), last.unlisted());
   }
 
+  @Test
+  void aTownDoesNotTakeTheIdOfARingThatDissolvesInIt() {
+    round(List.of(7));
+    Trail ring = last.trails().getFirst();
+    round(List.of(7), 100);
+    assertEquals(Trail.Change.NEW, last.trails().getFirst().change());
+    assertEquals(List.of(ring.ownId()), last.trails().getFirst().absorbed());
+    round(List.of(7));
+    assertEquals(ring.id(), last.trails().getFirst().id());
+    assertEquals(List.of(), last.trails().getFirst().absorbed());
+  }
+
+  @Test
+  void norDoesARingTakeThatOfTheTownThatItComesFrom() {
+    round(List.of(7), 100);
+    Trail town = last.trails().getFirst();
+    round(List.of(7));
+    assertEquals(Trail.Change.NEW, last.trails().getFirst().change());
+    assertEquals(town.ownId(), last.trails().getFirst().splitFrom());
+  }
+
   private void round(List<Integer> rings) {
+    round(rings, 3);
+  }
+
+  private void round(List<Integer> rings, long size) {
     List<Candidate> candidates =
         IntStream.range(0, rings.size())
             .mapToObj(
-                n -> new Candidate(n, List.of(3L), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN))
+                n -> new Candidate(n, List.of(size), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN))
             .toList();
     List<Listing> known = last.known();
     List<RingOverlaps.Cell> cells =
