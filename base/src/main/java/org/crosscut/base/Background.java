@@ -66,7 +66,7 @@ public final class Background {
 
   /** Starts a daemon thread in the background. */
   public static Thread start(String name, Runnable task) {
-    Runnable passed = Halt.passOn(Room.passOn(task));
+    Runnable passed = Halt.passOn(task);
     return ThreadSupply.start(() -> unstarted(name, passed));
   }
 

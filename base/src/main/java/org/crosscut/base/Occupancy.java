@@ -1,12 +1,6 @@
 package org.crosscut.base;
 
-import java.lang.ref.Reference;
-import java.lang.ref.ReferenceQueue;
-import java.lang.ref.WeakReference;
-import java.util.HashSet;
-import java.util.Set;
-
-/** How much of the heap is taken: by objects, by gaps between them, and by arrays on their way. */
+/** How much of the heap is taken: by objects, and by arrays on their way. */
 final class Occupancy {
   static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -23,20 +17,7 @@ final class Occupancy {
 
   private static final long PROMISE_NANOS = 2_000_000_000;
 
-  private final ReferenceQueue<Object> dead = new ReferenceQueue<>();
-  private final Set<Gap> gaps = new HashSet<>();
-  private long gapBytes;
   private long promisedBytes;
-
-  /** An array's share of what its region cannot use, which the JVM counts as free. */
-  private static final class Gap extends WeakReference<Object> {
-    final long bytes;
-
-    Gap(Object array, long bytes, ReferenceQueue<Object> dead) {
-      super(array, dead);
-      this.bytes = bytes;
-    }
-  }
 
   /** What an array takes among others of its size. */
   static long footprint(long bytes) {
@@ -65,19 +46,9 @@ final class Occupancy {
     promisedBytes += bytes;
   }
 
-  synchronized void made(Object array, long bytes) {
-    long footprint = footprint(bytes);
-    promisedBytes -= footprint;
-    long gap = footprint < REGION_BYTES ? footprint - bytes : 0;
-    if (gap > 0) {
-      gaps.add(new Gap(array, gap, dead));
-      gapBytes += gap;
-    }
-  }
-
   /** By how much these bytes would pass the limit. Only a full collection tells what is live. */
   synchronized long lackingAfterCollection(long bytes) {
-    collect();
+    System.gc();
     // An array counts twice between its allocation and the news of it.
     long deadlineNanos = System.nanoTime() + PROMISE_NANOS;
     try {
@@ -93,20 +64,11 @@ final class Occupancy {
   }
 
   synchronized boolean canHoldAfterCollection(long bytes) {
-    collect();
+    System.gc();
     return canHold(bytes);
   }
 
-  private void collect() {
-    System.gc();
-    gaps.removeIf(gap -> gap.refersTo(null));
-    gapBytes = gaps.stream().mapToLong(gap -> gap.bytes).sum();
-  }
-
   private long takenBytes() {
-    for (Reference<?> next = dead.poll(); next instanceof Gap gap; next = dead.poll()) {
-      if (gaps.remove(gap)) gapBytes -= gap.bytes;
-    }
     Runtime runtime = Runtime.getRuntime();
     long committedBytes;
     long freeBytes;
@@ -114,6 +76,6 @@ final class Occupancy {
       committedBytes = runtime.totalMemory();
       freeBytes = runtime.freeMemory();
     } while (committedBytes != runtime.totalMemory());
-    return committedBytes - freeBytes + gapBytes + promisedBytes;
+    return committedBytes - freeBytes + promisedBytes;
   }
 }

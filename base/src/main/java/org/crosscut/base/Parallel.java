@@ -89,7 +89,7 @@ public final class Parallel {
     Loop loop = new Loop(tasks, task);
     int threads = ALONE.get() == null ? THREADS : 1;
     for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
-      if (!ThreadSupply.attempt(() -> POOL.execute(Halt.passOn(Room.passOn(loop))))) break;
+      if (!ThreadSupply.attempt(() -> POOL.execute(Halt.passOn(loop)))) break;
     }
     loop.run();
     loop.finish();

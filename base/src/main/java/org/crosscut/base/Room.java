@@ -12,33 +12,27 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets work that can be refused fail alone, before it fills the heap.
+ * Lets work that can be refused fail alone, before it fills a node's heap.
  *
- * <p>A full heap strikes whichever thread allocates next, so it ends the process. A node's class
- * loader therefore has the product's code ask here before it allocates. If too little would be
- * left, caches go first. Then work with a lesser {@link Claim} is ended, and only then does {@link
- * #bounded} work get {@link NoRoom}. Any other thread may be voting or saving, so it is never
- * refused: bounded work is ended to make room for it.
+ * <p>A full heap strikes whichever thread allocates next, so it ends the process. Code whose memory
+ * follows the size of a clustering or a message therefore asks here first, by {@link #make}. If too
+ * little would be left, caches go first. Then work with a lesser {@link Claim} is ended, and only
+ * then does a tenant's work get {@link NoRoom}. Any other thread may be voting or saving, so it is
+ * never refused: reads are ended to make room for it.
  */
 public final class Room {
-  /**
-   * An array of this size is admitted by itself. A thread also looks whenever it has made as much.
-   */
-  private static final long STEP_BYTES = 256 << 10;
+  /** Less than this fits in the part of the heap that is kept free. */
+  private static final long SMALL_BYTES = 256 << 10;
 
   /** For work that has been ended to let go of its memory. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private static final String TOO_SMALL =
-      "a heap of " + (Occupancy.HEAP_BYTES >> 20) + " MiB is too small";
-
   private static final Occupancy HEAP = new Occupancy();
-  private static final ThreadLocal<@Nullable Tally> TALLY = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable Tenant> OWN = new ThreadLocal<>();
   private static final Set<Tenant> TENANTS = ConcurrentHashMap.newKeySet();
   private static final Queue<Demand> DEMANDS = new ConcurrentLinkedQueue<>();
   private static final AtomicBoolean RELIEVING = new AtomicBoolean();
@@ -63,8 +57,7 @@ public final class Room {
     TRIAL,
     /** Its caller would have to ask again. */
     READ,
-    ROUND,
-    /** What a voter does for the ranks of other nodes. */
+    /** What a node does for a round. */
     SERVICE
   }
 
@@ -83,12 +76,12 @@ public final class Room {
 
     /** Runs a part of the work, as {@link #bounded} does. */
     public <T, E extends Exception> T run(Work<T, E> work) throws E {
-      Tally outer = TALLY.get();
-      TALLY.set(new Tally(this));
+      Tenant outer = OWN.get();
+      OWN.set(this);
       try {
         return work.run();
       } finally {
-        TALLY.set(outer);
+        OWN.set(outer);
       }
     }
 
@@ -128,32 +121,15 @@ public final class Room {
   /** While lesser work makes way for it, no other such work may take the room. */
   private record Demand(Claim claim, NoRoom refusal) {}
 
-  private static final class Tally {
-    final Tenant tenant;
-    long unseenBytes;
-
-    Tally(Tenant tenant) {
-      this.tenant = tenant;
-    }
-  }
-
   private Room() {}
 
   /**
-   * Runs a round's work, with the loops and background threads that it starts, within the heap.
+   * Runs a node's part of a round.
    *
    * @throws NoRoom if it does not fit
    */
   public static <T, E extends Exception> T bounded(Work<T, E> work) throws E {
-    return bounded(work, _ -> {});
-  }
-
-  /**
-   * The same, for work that may be waiting when it must leave. The listener runs on a new thread.
-   */
-  public static <T, E extends Exception> T bounded(Work<T, E> work, Consumer<NoRoom> onEviction)
-      throws E {
-    try (Tenant tenant = enter(Claim.ROUND, (_, cause) -> onEviction.accept(cause))) {
+    try (Tenant tenant = enter(Claim.SERVICE, (_, _) -> {})) {
       return tenant.run(work);
     }
   }
@@ -165,25 +141,14 @@ public final class Room {
     return tenant;
   }
 
-  /** The task, bounded on any thread if the calling one is. */
-  public static Runnable passOn(Runnable task) {
-    Tally tally = TALLY.get();
-    if (tally == null) return task;
-    return () ->
-        tally.tenant.run(() -> {
-          task.run();
-          return true;
-        });
-  }
-
   /**
    * Comes before bounded work takes hold of something large that it did not make, or waits for it.
    *
    * @throws NoRoom if the work must make way
    */
   public static void share() {
-    Tally tally = TALLY.get();
-    NoRoom refusal = tally == null ? null : tally.tenant.grow();
+    Tenant tenant = OWN.get();
+    NoRoom refusal = tenant == null ? null : tenant.grow();
     if (refusal != null) throw refusal;
   }
 
@@ -192,37 +157,28 @@ public final class Room {
     CACHES.add(cache);
   }
 
-  /** Refuses bounded work at once if it is sure to need more than the whole room. */
+  /** Refuses work at once if it is sure to need more than the whole room. */
   public static void foresee(long bytes, Supplier<String> reason) {
-    if (bytes > Occupancy.LIMIT_BYTES && TALLY.get() != null) {
-      throw new NoRoom(reason.get(), bytes - Occupancy.LIMIT_BYTES, 1);
+    if (bytes > Occupancy.LIMIT_BYTES) {
+      throw new NoRoom(reason.get(), bytes - Occupancy.LIMIT_BYTES);
     }
   }
 
-  /** Comes before an array. */
-  public static void admit(long bytes) {
-    if (bytes >= STEP_BYTES) {
-      promise(Occupancy.footprint(bytes));
-    } else {
-      Tally tally = TALLY.get();
-      if (tally != null) tally.unseenBytes += bytes;
+  /** Runs what allocates about so many bytes, once there is room for them. */
+  public static <T, E extends Exception> T make(long bytes, Work<T, E> allocation) throws E {
+    if (bytes < SMALL_BYTES) return allocation.run();
+    long footprint = Occupancy.footprint(bytes);
+    promise(footprint);
+    try {
+      return allocation.run();
+    } finally {
+      HEAP.promise(-footprint);
     }
   }
 
-  /** Comes after it. */
-  public static void made(Object array, long bytes) {
-    if (bytes >= STEP_BYTES) HEAP.made(array, bytes);
-  }
-
-  /**
-   * Counts a small object. Only for code that shares no state with threads that are not bounded.
-   */
-  public static void count(long bytes) {
-    Tally tally = TALLY.get();
-    if (tally != null && (tally.unseenBytes += bytes) >= STEP_BYTES) {
-      tally.unseenBytes = 0;
-      promise(0);
-    }
+  /** The reason of a {@link NoRoom}. */
+  public static String tooSmall(long heapBytes) {
+    return "a heap of " + (heapBytes >> 20) + " MiB is too small";
   }
 
   /**
@@ -235,25 +191,18 @@ public final class Room {
         || HEAP.canHoldAfterCollection(footprint);
   }
 
-  /** Ends bounded work if other threads' small objects have left too little beside it. */
-  public static void check() {
-    if (!HEAP.hasAmple(0) && !TENANTS.isEmpty()) evictFor(0);
-  }
-
   private static void promise(long bytes) {
-    Tally tally = TALLY.get();
-    NoRoom eviction = tally == null ? null : tally.tenant.grow();
+    Tenant tenant = OWN.get();
+    NoRoom eviction = tenant == null ? null : tenant.grow();
     if (eviction == null && HEAP.tryPromise(bytes)) return;
-    if (tally == null) {
+    if (tenant == null) {
       if (TENANTS.isEmpty()) dropCaches();
       else evictFor(bytes);
+      HEAP.promise(bytes);
     } else {
-      NoRoom refusal =
-          eviction != null ? eviction : beforeLesser(tally.tenant.claim, () -> take(bytes));
-      if (refusal == null) return;
-      if (!isInitializing()) throw refusal;
+      NoRoom refusal = eviction != null ? eviction : beforeLesser(tenant.claim, () -> take(bytes));
+      if (refusal != null) throw refusal;
     }
-    HEAP.promise(bytes);
   }
 
   private static @Nullable NoRoom take(long bytes) {
@@ -293,7 +242,7 @@ public final class Room {
    * For a thread that is not bounded, which waits only if it must. Returns whether it may go on.
    */
   private static boolean evictFor(long bytes) {
-    if (lesserThan(Claim.ROUND).isEmpty() || !HEAP.canHold(bytes)) return relieve(bytes);
+    if (lesserThan(Claim.SERVICE).isEmpty() || !HEAP.canHold(bytes)) return relieve(bytes);
     if (RELIEVING.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> {
         try {
@@ -306,14 +255,9 @@ public final class Room {
     return true;
   }
 
-  /** Returns whether there is room without ending a round's work. */
+  /** Ends reads if room is short, and returns whether there is enough then. */
   private static boolean relieve(long bytes) {
-    NoRoom refusal = beforeLesser(Claim.ROUND, () -> shortfall(bytes));
-    if (refusal == null) return true;
-    List<Tenant> tenants = List.copyOf(TENANTS);
-    tenants.forEach(tenant -> tenant.evict(refusal));
-    if (!HEAP.canHold(bytes)) awaitLeaving(tenants);
-    return false;
+    return beforeLesser(Claim.SERVICE, () -> shortfall(bytes)) == null;
   }
 
   private static void awaitLeaving(List<Tenant> tenants) {
@@ -326,19 +270,11 @@ public final class Room {
       if (HEAP.hasAmple(bytes)) return null;
       dropCaches();
       long lackingBytes = HEAP.lackingAfterCollection(bytes);
-      if (lackingBytes <= 0) return null;
-      long sharers = TENANTS.stream().filter(t -> t.large && t.claim == Claim.ROUND).count();
-      return new NoRoom(TOO_SMALL, lackingBytes, (int) Math.max(1, sharers));
+      return lackingBytes <= 0 ? null : new NoRoom(tooSmall(Occupancy.HEAP_BYTES), lackingBytes);
     }
   }
 
   private static void dropCaches() {
     List.copyOf(CACHES).forEach(Cache::drop);
-  }
-
-  /** A class whose initializer throws can never be used again. */
-  private static boolean isInitializing() {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
   }
 }

@@ -10,7 +10,7 @@ class ErrorsTest {
   void aShortageThatPassesEndsNoProcess() {
     assertFalse(
         Errors.endsMoreThanItsThread(new OutOfMemoryError("unable to create native thread")));
-    assertFalse(Errors.endsMoreThanItsThread(new NoRoom("a round is too large", 1, 1)));
+    assertFalse(Errors.endsMoreThanItsThread(new NoRoom("a round is too large", 1)));
     assertTrue(Errors.endsMoreThanItsThread(new OutOfMemoryError("Metaspace")));
     assertTrue(
         Errors.endsMoreThanItsThread(new NoClassDefFoundError("Could not initialize class")));

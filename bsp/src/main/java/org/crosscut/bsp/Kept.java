@@ -3,7 +3,6 @@ package org.crosscut.bsp;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Room;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +11,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Each computation gets a tag of its own. The result is used again only if every rank holds its
  * own part under one tag and the inputs are the same, so parts of two computations never meet.
  */
-public final class Kept<T> implements Room.Cache {
+public final class Kept<T> {
   private volatile @Nullable Part<T> part;
   private long tagsDrawn;
 
   private record Part<T>(T value, long tag, int rank, int size, @Nullable Object inputs) {}
-
-  public Kept() {
-    Room.lend(this);
-  }
 
   /**
    * The kept result, or else a new one. Collective.
@@ -46,7 +41,6 @@ public final class Kept<T> implements Room.Cache {
   }
 
   /** Lets the result go. */
-  @Override
   public void drop() {
     part = null;
   }

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Room;
 import org.crosscut.base.Thrown;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,7 @@ public final class LocalTeams {
               member.leave();
             }
           };
-      threads.add(Thread.ofPlatform().daemon().name("rank-" + rank).start(Room.passOn(body)));
+      threads.add(Thread.ofPlatform().daemon().name("rank-" + rank).start(body));
     }
     joinAll(threads);
     Thrown.rethrow(failure.get());

@@ -1,18 +1,11 @@
 package org.crosscut.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.crosscut.node.JvmOptions;
 import org.crosscut.node.Preparation;
 import org.crosscut.node.ProcessMain;
 
@@ -49,9 +42,9 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
    */
   List<String> command(List<String> first, List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JvmOptions.java());
     command.addAll(first);
-    command.addAll(nodeOptions());
+    command.addAll(JvmOptions.ofNode());
     // These nodes share one machine. Asking for short pointers also keeps each heap below 32 GiB.
     command.add("-XX:+UseCompressedOops");
     command.add("-XX:ParallelGCThreads=" + Math.min(MOST_GC_THREADS, CORES));
@@ -67,7 +60,7 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
       command.add("-Dcrosscut.threads=" + Math.ceilDiv(AMPLE_CORES * CORES, computing));
     }
     if (quick()) {
-      command.remove("--add-modules=jdk.incubator.vector");
+      command.add("-D" + JvmOptions.QUICK_PROPERTY + "=true");
       command.add("-XX:TieredStopAtLevel=1");
     }
     command.addAll(own);
@@ -79,10 +72,7 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
 
   private List<String> ownOptions() {
     List<String> own = new ArrayList<>(options);
-    String extra = System.getenv().getOrDefault("CROSSCUT_NODE_OPTS", "").strip();
-    if (!extra.isEmpty()) {
-      own.addAll(List.of(extra.split("\\s+")));
-    }
+    own.addAll(JvmOptions.inVariable("CROSSCUT_NODE_OPTS"));
     return own;
   }
 
@@ -100,8 +90,8 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
 
   /**
    * Whether to start cheaply instead of computing fast. The optimizing compiler is most of the cost
-   * of a start, and without it scalar kernels beat the Vector API's. The link only copies bytes,
-   * but the hub's dense algebra can be heavy even on a small graph.
+   * of a start. The link only copies bytes, but the hub's dense algebra can be heavy even on a
+   * small graph.
    */
   private boolean quick() {
     return kind == Kind.LINK || (small && kind == Kind.BANK);
@@ -109,21 +99,8 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
 
   /** Together, at most a sixth of the machine's memory, and none extra for nodes that stand by. */
   private long leastHeapMib() {
-    long machineMib =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long machineMib = JvmOptions.machineBytes() >> 20;
     long togetherMib = Math.min(machineMib / 6, LEAST_HEAP_MIB * computing);
     return Math.max(quick() ? 0 : togetherMib / processes, LEAST_QUICK_HEAP_MIB);
-  }
-
-  private static List<String> nodeOptions() {
-    try (InputStream file =
-        Objects.requireNonNull(ProcessMain.class.getResourceAsStream("node.options"))) {
-      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Bins.Bin;
-import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
@@ -238,12 +237,6 @@ public final class Books implements AutoCloseable {
   /** Any thread may ask. */
   public @Nullable Snapshot snapshot(long round) {
     return cuts.get(round);
-  }
-
-  /** What brings a {@link ShardCopy} near the end of the log. Any thread may ask. */
-  public byte[] news(int partition, long[] segments) {
-    return ShardCopy.encodeNews(
-        BinMap.NONE, pairs.currentRuns(partition, ShardCopy.isAmong(segments)));
   }
 
   /** In ascending order. Any thread may ask. */

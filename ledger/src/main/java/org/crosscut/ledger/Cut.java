@@ -135,12 +135,6 @@ final class Cut implements Snapshot {
   }
 
   @Override
-  public byte[] news(int partition, long[] segments) {
-    return ShardCopy.encodeNews(
-        view.bins(), pairs.runs(round, partition, ShardCopy.isAmong(segments)));
-  }
-
-  @Override
   public byte[] namePage(int page) {
     return accounts.page(page);
   }

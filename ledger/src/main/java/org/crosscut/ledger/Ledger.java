@@ -168,13 +168,6 @@ public final class Ledger implements AutoCloseable {
     return snapshot;
   }
 
-  /**
-   * What brings a {@link ShardCopy} with these segments near the end of the log. It never waits.
-   */
-  public byte[] news(int partition, long[] segments) {
-    return state.books.news(partition, segments);
-  }
-
   /** The rounds that have been cut and not released, in ascending order. */
   public List<Long> heldRounds() {
     return state.books.heldRounds();

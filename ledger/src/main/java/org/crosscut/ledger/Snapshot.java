@@ -53,9 +53,6 @@ public interface Snapshot {
   /** The totals with non-members of the same accounts, for {@link Shards#outside}. */
   byte[] outside(int shard);
 
-  /** What brings a {@link ShardCopy} with these segments to the cut. */
-  byte[] news(int partition, long[] segments);
-
   /** One {@link NamePage} of the accounts. This too costs the voter only a copy. */
   byte[] namePage(int page);
 

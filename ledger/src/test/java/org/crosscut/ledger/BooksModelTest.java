@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.crosscut.base.Weighting;
 import org.crosscut.graph.EdgeList;
@@ -68,7 +67,7 @@ class BooksModelTest {
   private final List<Row> rows = new ArrayList<>();
   private final List<Row> erased = new ArrayList<>();
   private final TreeMap<Long, Expected> held = new TreeMap<>();
-  private final Map<Integer, ShardCopy> copies = new HashMap<>();
+
   private final Random random = new Random(0);
   private Bookkeeper bank;
   private boolean windowed = true;
@@ -245,7 +244,7 @@ class BooksModelTest {
     Map<OnDay, Ring.Sum> byDay = new HashMap<>();
     Map<Pair, Ring.Sum> totals = new HashMap<>();
     for (int shard = 0; shard < SHARDS_USED; shard++) {
-      readDays(copied(cut, shard), copied(cut, Snapshot.SHARDS + shard), byDay);
+      readDays(cut.shard(shard), cut.mirrors(shard), byDay);
       readTotals(cut, shard, totals);
     }
     byDay.values().removeIf(Ring.Sum.ZERO::equals);
@@ -253,14 +252,6 @@ class BooksModelTest {
     ofPairs.keySet().removeIf(at -> at.pair.other == 0);
     assertEquals(ofPairs, byDay);
     assertEquals(positiveTotals(expected), totals);
-  }
-
-  /** As a worker reads it. */
-  private byte[] copied(Snapshot cut, int partition) {
-    Function<ShardCopy, ShardCopy> update =
-        copy -> copy.after(cut.news(partition, copy.segments()));
-    copies.put(partition, update.apply(copies.getOrDefault(partition, new ShardCopy(partition))));
-    return copies.get(partition).encode();
   }
 
   private static void readDays(byte[] owned, byte[] mirrors, Map<OnDay, Ring.Sum> into) {

@@ -10,6 +10,7 @@ import org.crosscut.base.Errors;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.engine.Engine;
 import org.crosscut.site.keys.BankSecret;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,8 @@ public final class ProcessMain {
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.hub().isPresent();
     BankSecret secret = hub || !config.self().voter() ? null : BankSecret.read(config);
-    Node node = closeAtExit(hub ? HubNode.start(config) : BankNode.start(config));
+    Engine.Launch engine = JvmOptions.engine(config);
+    Node node = closeAtExit(hub ? HubNode.start(config, engine) : BankNode.start(config, engine));
     Preparation.schedule(node);
     if (secret != null) {
       secret.guard(node);

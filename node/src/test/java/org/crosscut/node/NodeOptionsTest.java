@@ -30,7 +30,7 @@ class NodeOptionsTest {
 
   private static String options() throws IOException {
     try (InputStream file =
-        Objects.requireNonNull(ProcessMain.class.getResourceAsStream("node.options"))) {
+        Objects.requireNonNull(ProcessMain.class.getResourceAsStream("engine.options"))) {
       return new String(file.readAllBytes(), StandardCharsets.UTF_8);
     }
   }

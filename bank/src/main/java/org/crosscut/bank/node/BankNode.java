@@ -2,31 +2,30 @@ package org.crosscut.bank.node;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
+import org.crosscut.bank.round.BankResult;
+import org.crosscut.bank.round.BankRound;
+import org.crosscut.bank.round.Brief;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.engine.Computation;
+import org.crosscut.site.engine.Engine;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
-import org.crosscut.site.node.Heap;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.node.Worker;
-import org.jspecify.annotations.Nullable;
 
 /** Starts a node of a bank. */
 public final class BankNode {
   private static final long LARGE_ROWS = 400_000;
-  private static final Duration HEAP_WATCH = Duration.ofSeconds(1);
 
   private static final Duration TIDY_EVERY = Duration.ofSeconds(1);
-  private static final Duration FOLLOW_EVERY = Duration.ofSeconds(15);
-
-  /** A share needs about ten times its stored pairs. */
-  private static final int HEAP_OVER_COPY = 12;
 
   /** A round keeps sets of banks in the bits of a long. The ledger would take 256. */
   private static final int MOST_BANKS = Long.SIZE;
@@ -36,19 +35,10 @@ public final class BankNode {
 
   private BankNode() {}
 
-  public static Node start(NodeConfig config) throws IOException {
+  public static Node start(NodeConfig config, Engine.Launch engine) throws IOException {
     checkLimits(config);
-    Node node = new Node(config);
-    var local = new AtomicReference<@Nullable VoterService>();
-    LedgerCopy copy = new LedgerCopy(Runtime.getRuntime().maxMemory() / HEAP_OVER_COPY);
-    Worker worker =
-        new Worker(
-            node,
-            spec ->
-                BankRole.computation(
-                    spec,
-                    config.siteNumber(),
-                    new VoterCalls(node, spec.round(), local.get(), copy)));
+    Node node = new Node(config, engine);
+    Worker worker = new Worker(node);
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
@@ -60,14 +50,8 @@ public final class BankNode {
       role.servedBy(voter);
       LabelTables tables = new LabelTables(voter.files());
       node.repeat("tidy", TIDY_EVERY, tables::tidy);
-      VoterService service = new VoterService(ledger, voter.files(), tables);
-      service.serve(node);
-      local.set(service);
+      new VoterService(ledger, voter.files(), tables).serve(node);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
-      node.repeat(
-          "heap-watch",
-          HEAP_WATCH,
-          () -> Heap.reserve(voter.expectRound(ledger.accounts()) + servingBytes(node)));
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
@@ -81,14 +65,6 @@ public final class BankNode {
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);
       api.start();
-    } else {
-      VoterCalls calls = new VoterCalls(node, 0, null, copy);
-      node.repeat(
-          "follow-ledger",
-          FOLLOW_EVERY,
-          () -> {
-            if (!node.inRound()) calls.follow();
-          });
     }
     return node;
   }
@@ -102,14 +78,20 @@ public final class BankNode {
     }
   }
 
-  /**
-   * Room beside a round's for the log's cache and the young space, where clients are served
-   * throughout. A tight heap pauses often, and a pause that touches new pages is twice as long.
-   */
-  private static long servingBytes(Node node) {
-    if (!node.expectsLargeRounds()) return 0;
-    // A lone voter has no follower for which to keep the log's entries.
-    return Heap.initialBytes() / (node.config().voters().size() > 1 ? 1 : 2);
+  /** The program of every rank. */
+  public static Computation computation(RoundSpec spec, int bank) {
+    BankRound round = new BankRound(spec, bank);
+    return rank ->
+        round
+            .run(
+                rank.team(),
+                rank.courier(),
+                Json.read(rank.brief(), Brief.class),
+                new VoterCalls(rank.voters(), spec.round()),
+                rank.progress(),
+                rank.roomBytes())
+            .map(BankResult::encode)
+            .orElse(new byte[0]);
   }
 
   private static void checkLimits(NodeConfig config) throws IOException {

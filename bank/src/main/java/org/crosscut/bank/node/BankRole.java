@@ -17,9 +17,7 @@ import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
-import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
-import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
@@ -46,7 +44,6 @@ import org.crosscut.protocol.control.Participant;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.keys.BankSecret;
-import org.crosscut.site.node.Computation;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
@@ -266,27 +263,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             .mapToLong(id -> accounts.name(id).length)
             .sum();
     return bytes * accounts.size() / SAMPLED_IDS;
-  }
-
-  @Override
-  public long heldBytes() {
-    return 0;
-  }
-
-  /** The program of every rank. */
-  static Computation computation(RoundSpec spec, int bank, Voters voters) {
-    BankRound round = new BankRound(spec, bank);
-    return rank ->
-        round
-            .run(
-                rank.team(),
-                rank.courier(),
-                Json.read(rank.brief(), Brief.class),
-                voters,
-                rank.progress(),
-                rank.roomBytes())
-            .map(BankResult::encode)
-            .orElse(new byte[0]);
   }
 
   @Override

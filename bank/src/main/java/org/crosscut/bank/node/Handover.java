@@ -37,9 +37,7 @@ final class Handover extends OutcomeKeeper implements Participant.Outcomes {
   private byte[] receive(AttemptCourier courier) {
     // A stay in the room must be short, so it begins only once the message is here.
     courier.locate(hub, Outcome.TOPIC);
-    try (Room.Tenant tenant = Room.enter(Room.Claim.SERVICE, (_, _) -> {})) {
-      return tenant.run(() -> courier.receive(hub, Outcome.TOPIC));
-    }
+    return Room.bounded(() -> courier.receive(hub, Outcome.TOPIC));
   }
 
   @Override

@@ -22,7 +22,6 @@ import org.crosscut.site.node.Node;
  * bank.read    round:varint kind:u8 number:varint Rest
  * Rest       = table:string parts:varint     for an excerpt
  *            | name:bytes* | accounts:ints   for numbers, and for holders
- *            | segments:longs                for news, of the cut or of the present
  *            | file:string                   for a file; other kinds have none
  * bank.store   file                          replies with its content name
  * </pre>
@@ -38,8 +37,7 @@ final class VoterService {
   static final int NUMBERS = 4;
   static final int HOLDERS = 5;
   static final int FILE = 6;
-  static final int NEWS_OF_CUT = 7;
-  static final int NEWS = 8;
+
   static final int OUTSIDE = 9;
 
   /** What a reply is taken to need while it is being made. */
@@ -77,10 +75,6 @@ final class VoterService {
     }
   }
 
-  boolean hasCut(long round) {
-    return ledger.heldRounds().contains(round);
-  }
-
   byte[] store(byte[] file) {
     int bytes = Math.min(file.length, MOST_BYTES_BEING_STORED);
     storing.acquireUninterruptibly(bytes);
@@ -105,22 +99,20 @@ final class VoterService {
       return tables.read(name, table -> table.excerpt(number, parts));
     }
     try {
-      if (kind == NEWS) {
-        return ledger.news(number, in.readLongs());
-      }
+
       Snapshot snapshot = ledger.snapshot(round);
       return switch (kind) {
         case SHARD -> snapshot.shard(number);
         case MIRRORS -> snapshot.mirrors(number);
         case OUTSIDE -> snapshot.outside(number);
-        case NEWS_OF_CUT -> snapshot.news(number, in.readLongs());
+
         case NAMES -> snapshot.namePage(number);
         case NUMBERS ->
             new ByteWriter()
                 .writeInts(snapshot.accounts().find(number, Segments.read(in)))
                 .toArray();
         case HOLDERS -> snapshot.accounts().banks(in.readInts());
-        default -> throw new IllegalArgumentException("expected a kind below 10, found " + kind);
+        default -> throw new IllegalArgumentException("no read is of kind " + kind);
       };
     } catch (Unavailable e) {
       throw new Aborted("a segment is damaged, and is being copied again", e);

@@ -38,9 +38,6 @@ final class Opening implements AutoCloseable {
   /** Of a rank's room, the part for bytes as the voters store them. */
   private static final int ROOM_OVER_READ_BYTES = 12;
 
-  /** The same, of the room that the share will leave. The rings' evidence copies them twice. */
-  private static final int SPARE_OVER_HELD_BYTES = 3;
-
   private final RoundSpec spec;
   private final int bank;
   private final Team team;
@@ -171,7 +168,7 @@ final class Opening implements AutoCloseable {
 
     @Override
     public void numbered(int[] vertexOfPlace, long spareBytes) {
-      voters.spare(spareBytes / SPARE_OVER_HELD_BYTES);
+
       align(vertexOfPlace);
       progress.stage("rows");
     }

@@ -17,9 +17,6 @@ public interface Voters {
   /** As {@link Snapshot#outside}. */
   byte[] outside(int shard);
 
-  /** Says how much heap may stay in use for shards and mirrors, once this rank has read its own. */
-  default void spare(long bytes) {}
-
   /** As {@link Snapshot#namePage}. */
   byte[] namePage(int page);
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.crosscut.base.Room;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link FormatException}. */
 public final class ByteReader {
@@ -90,7 +91,7 @@ public final class ByteReader {
 
   public byte[] readRaw(int length) {
     int from = take(length);
-    return Arrays.copyOfRange(bytes, from, from + length);
+    return Room.make(length, () -> Arrays.copyOfRange(bytes, from, from + length));
   }
 
   public byte[] readBytes() {

@@ -3,6 +3,7 @@ package org.crosscut.base.codec;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.crosscut.base.Room;
 
 /**
  * The wrapping of a stored or sent format.
@@ -20,7 +21,8 @@ public final class Envelope {
     parts[0] = new ByteWriter().writeString(name).writeVarInt(version).toArray();
     System.arraycopy(payload, 0, parts, 1, payload.length);
     parts[parts.length - 1] = new byte[Integer.BYTES];
-    byte[] sealed = Packed.join(parts);
+    long length = Arrays.stream(parts).mapToLong(part -> part.length).sum();
+    byte[] sealed = Room.make(length, () -> Packed.join(parts));
     int end = sealed.length - Integer.BYTES;
     Packed.view(sealed).putInt(end, checksum(sealed, end));
     return sealed;

@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.crosscut.base.Unavailable;
 
@@ -26,10 +27,15 @@ public final class Spill implements AutoCloseable {
   private final AtomicLong size = new AtomicLong();
 
   public Spill() {
+    this(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** In another folder. */
+  public Spill(Path folder) {
     try {
       channel =
           FileChannel.open(
-              Files.createTempFile("crosscut-", ".spill"), READ, WRITE, DELETE_ON_CLOSE);
+              Files.createTempFile(folder, "crosscut-", ".spill"), READ, WRITE, DELETE_ON_CLOSE);
     } catch (IOException e) {
       throw unusable(e);
     }

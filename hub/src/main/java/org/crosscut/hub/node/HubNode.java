@@ -3,7 +3,14 @@ package org.crosscut.hub.node;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.hub.round.HubResult;
+import org.crosscut.hub.round.HubRound;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.engine.Computation;
+import org.crosscut.site.engine.Engine;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
 import org.crosscut.site.http.ServedClusterings;
@@ -16,9 +23,9 @@ import org.crosscut.site.node.Worker;
 public final class HubNode {
   private HubNode() {}
 
-  public static Node start(NodeConfig config) throws IOException {
-    Node node = new Node(config);
-    Worker worker = new Worker(node, HubRole::computation);
+  public static Node start(NodeConfig config, Engine.Launch engine) throws IOException {
+    Node node = new Node(config, engine);
+    Worker worker = new Worker(node);
     if (config.self().voter()) {
       MarkBook marks = new MarkBook(node.path("watermarks"), config.banks().size());
       Diary diary = new Diary(node.path("jury"), Instant.now());
@@ -41,5 +48,20 @@ public final class HubNode {
       }
     }
     return node;
+  }
+
+  /** The program of every rank. */
+  public static Computation computation(RoundSpec spec) {
+    HubRound round = new HubRound(spec);
+    return rank -> {
+      ByteReader brief = new ByteReader(rank.brief());
+      Instant requestedAt = Instant.ofEpochSecond(brief.readLong());
+      byte[] outcome = brief.readBytes();
+      Outcome previous = outcome.length == 0 ? null : Outcome.decode(outcome);
+      return round
+          .run(rank.team(), rank.courier(), previous, requestedAt, rank.progress())
+          .map(HubResult::encode)
+          .orElse(new byte[0]);
+    };
   }
 }

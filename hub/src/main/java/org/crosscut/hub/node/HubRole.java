@@ -7,11 +7,9 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.hub.round.HubMemory;
 import org.crosscut.hub.round.HubResult;
-import org.crosscut.hub.round.HubRound;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
@@ -21,7 +19,6 @@ import org.crosscut.protocol.control.HubLeader;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.node.Computation;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
@@ -122,11 +119,6 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
     return Role.super.margin(spec) * Math.clamp(Math.pow(0.5 / spec.epsilon(), 2), 1, 4);
   }
 
-  @Override
-  public long heldBytes() {
-    return 0;
-  }
-
   /** The time of the request and, for rank 0, the last outcome if any voter still has one. */
   @Override
   public byte[] brief(
@@ -167,20 +159,5 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         figures.stageSeconds(),
         result.outcome().length,
         voter.store(result.outcome(), null, List.of(), result.auditGraph()));
-  }
-
-  /** The program of every rank. */
-  static Computation computation(RoundSpec spec) {
-    HubRound round = new HubRound(spec);
-    return rank -> {
-      ByteReader brief = new ByteReader(rank.brief());
-      Instant requestedAt = Instant.ofEpochSecond(brief.readLong());
-      byte[] outcome = brief.readBytes();
-      Outcome previous = outcome.length == 0 ? null : Outcome.decode(outcome);
-      return round
-          .run(rank.team(), rank.courier(), previous, requestedAt, rank.progress())
-          .map(HubResult::encode)
-          .orElse(new byte[0]);
-    };
   }
 }

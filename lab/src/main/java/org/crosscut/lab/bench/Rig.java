@@ -74,10 +74,10 @@ public final class Rig implements AutoCloseable {
   }
 
   List<ProcessHandle> processes() {
-    return ProcessHandle.current().children().toList();
+    return ProcessHandle.current().descendants().toList();
   }
 
-  /** The CPU time that the nodes and the link process have used so far. */
+  /** The CPU time that the nodes, their engines and the link process have used so far. */
   double cpuSeconds() {
     return processes().stream()
         .mapToDouble(p -> p.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0)

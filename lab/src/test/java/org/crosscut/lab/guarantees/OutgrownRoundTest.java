@@ -25,11 +25,11 @@ class OutgrownRoundTest {
     ClusterSpec spec =
         ClusterSpec.of(List.of("bank0"), 1).withSizes(new Size(1, 0), new Size(3, 0));
     try (Scene scene = new Scene(spec, "-Xms64m", "-Xmx144m", "-XX:TieredStopAtLevel=4")) {
-      scene.ingest(Scene.payments(1600, 1), 0);
+      scene.ingest(Scene.payments(2100, 1), 0);
       LocalCluster cluster = scene.cluster();
       var before = cluster.nodes().stream().map(cluster::process).toList();
 
-      RoundRequest dense = new RoundRequest(600, null, null, "textbook");
+      RoundRequest dense = new RoundRequest(800, null, null, "textbook");
       Failure refusal =
           assertThrows(Failure.class, () -> scene.client().round(dense, Reporter.SILENT));
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
+import org.crosscut.base.Room;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -155,7 +156,8 @@ public final class BlockFile {
     if (from < 0 || from > to) {
       throw new FormatException(name + " is damaged or cut short: its index is missing");
     }
-    return bytes.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE);
+    return Room.make(
+        to - from, () -> bytes.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE));
   }
 
   static int checksum(byte[] bytes, int from, int to) {

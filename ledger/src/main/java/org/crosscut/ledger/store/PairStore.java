@@ -1,7 +1,5 @@
 package org.crosscut.ledger.store;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -20,8 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
@@ -124,15 +120,6 @@ public final class PairStore implements AutoCloseable {
 
   /** The runs whose {@link Sums} are one partition as it was pinned. */
   public List<byte[]> runs(long pin, int partition) {
-    return readPinned(pin, segments -> Segment.runs(segments, partition));
-  }
-
-  /** The same, for a reader that may have some segments' runs. */
-  public List<SegmentRun> runs(long pin, int partition, LongPredicate isKnown) {
-    return readPinned(pin, segments -> Segment.runs(segments, partition, isKnown));
-  }
-
-  private <T> T readPinned(long pin, Function<List<Segment>, T> read) {
     return readers.during(() -> {
       List<Segment> segments;
       synchronized (this) {
@@ -141,26 +128,26 @@ public final class PairStore implements AutoCloseable {
       if (segments == null || closed) {
         throw new Aborted("cut " + pin + " is no longer held");
       }
-      return read.apply(segments);
+      return Segment.runs(segments, partition);
     });
   }
 
   /** The same of no pin, with every row from before the last {@link #compact}. */
-  public List<SegmentRun> currentRuns(int partition, LongPredicate isKnown) {
+  List<byte[]> currentRuns(int partition) {
     return readers.during(() -> {
       List<Segment> segments = current();
       if (closed) {
         throw new Unavailable("the ledger is being restored or closed");
       }
-      return Segment.runs(segments, partition, isKnown);
+      return Segment.runs(segments, partition);
     });
   }
 
   /** One partition of no pin, without the bins that are erased. */
   public Sums currentSums(int partition) {
-    List<SegmentRun> runs = currentRuns(partition, _ -> false);
+    List<byte[]> runs = currentRuns(partition);
     synchronized (this) {
-      return new Sums(runs.stream().map(run -> requireNonNull(run.bytes())).toList(), kept);
+      return new Sums(runs, kept);
     }
   }
 

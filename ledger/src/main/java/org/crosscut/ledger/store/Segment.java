@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.LongPredicate;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +31,10 @@ final class Segment {
 
   private static final String FORMAT = "crosscut.segment";
   private static final int VERSION = 2;
-  private static final SecureRandom IDS = new SecureRandom();
 
   /** How many sums there were in all when the merging thread last found few repeats. */
   volatile long sampledAmong;
 
-  private final long id = IDS.nextLong();
   private final Path file;
   private final Scratch scratch;
   private @Nullable Memtable unsorted;
@@ -78,13 +74,6 @@ final class Segment {
   /** One partition's run from each segment. */
   static List<byte[]> runs(List<Segment> segments, int partition) {
     return segments.stream().map(segment -> segment.run(partition)).toList();
-  }
-
-  /** The same, with no bytes for the segments that are known. */
-  static List<SegmentRun> runs(List<Segment> segments, int partition, LongPredicate isKnown) {
-    return segments.stream()
-        .map(one -> new SegmentRun(one.id, isKnown.test(one.id) ? null : one.run(partition)))
-        .toList();
   }
 
   byte[] run(int partition) {

@@ -20,8 +20,6 @@
  * {@code MappedFile} writes and maps one. A {@code Tidier} does a store's work in the background,
  * and unmaps no file under its {@code Readers}.
  *
- * <p>A reader that keeps runs knows each by its {@link org.crosscut.ledger.store.SegmentRun}.
- *
  * <p>Every file is written once into a {@link org.crosscut.ledger.store.Scratch} folder and never
  * changed, so a checkpoint is a set of hard links.
  */

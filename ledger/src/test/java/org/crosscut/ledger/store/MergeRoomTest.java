@@ -28,6 +28,6 @@ class MergeRoomTest {
     while (!store.compact() && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(1_000_000);
     }
-    return store.currentRuns(0, _ -> true).size();
+    return store.currentRuns(0).size();
   }
 }

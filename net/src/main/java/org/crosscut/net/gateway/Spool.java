@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Room;
 import org.crosscut.net.socket.Threads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +68,7 @@ final class Spool {
 
   /** Reads whole pieces, and fails if one is damaged. */
   byte[] read(long offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
+    byte[] bytes = Room.make(length, () -> new byte[length]);
     synchronized (this) {
       at(offset).readFully(bytes);
     }

@@ -18,7 +18,7 @@ public final class BulkCall implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  /** Reads and ranks make way at once. Batches do not, but are over a moment later. */
+  /** Reads make way at once. Batches do not, but are over a moment later. */
   private static final int MOST_TRIES = 5;
 
   private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -69,7 +69,7 @@ public final class BulkCall implements AutoCloseable {
     body.await(length);
     byte[] bytes;
     try {
-      bytes = withRoom(() -> new byte[length]);
+      bytes = withRoom(() -> Room.make(length, () -> new byte[length]));
     } catch (RuntimeException e) {
       body.close();
       connection.skipBody(length);
@@ -92,8 +92,8 @@ public final class BulkCall implements AutoCloseable {
   private <E extends Exception> byte[] withRoom(Room.Work<byte[], E> work)
       throws E, InterruptedException {
     for (int tries = 1; ; tries++) {
-      try (Room.Tenant tenant = Room.enter(Room.Claim.SERVICE, (_, _) -> {})) {
-        return tenant.run(work);
+      try {
+        return Room.bounded(work);
       } catch (NoRoom e) {
         if (tries == MOST_TRIES) throw service.onShortage.apply(e);
       }

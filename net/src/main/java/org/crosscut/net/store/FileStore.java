@@ -24,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.crosscut.base.Periodic;
+import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.ContentName;
@@ -196,7 +197,8 @@ public final class FileStore implements AutoCloseable {
 
   private Optional<byte[]> readIntact(String name) {
     try {
-      byte[] content = Files.readAllBytes(get(name));
+      Path file = get(name);
+      byte[] content = Room.make(Files.size(file), () -> Files.readAllBytes(file));
       if (ContentName.of(content).equals(name)) return Optional.of(content);
     } catch (IOException e) {
       LOG.warn("cannot read the file {}: {}", name, e.toString());

@@ -71,7 +71,7 @@ class RpcTest {
     server.handleBulk(
         "large",
         (call, body) -> {
-          if (body.length == 0) throw new NoRoom("too small", 1, 1);
+          if (body.length == 0) throw new NoRoom("too small", 1);
           call.awaitReply(BulkCall.MOST_BYTES);
           int together = making.incrementAndGet();
           Thread.sleep(5);

@@ -16,7 +16,6 @@ import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.site.team.Ending;
 
 /**
  * A small round on made-up payments, which has a node compile its code before a real round needs
@@ -45,7 +44,8 @@ public record Rehearsal(boolean hub, boolean team) {
         ledgers.add(new LocalLedger(scratch.resolve(bank), BANKS, ledgers.size()));
       }
       rehearse(ledgers);
-      prepareJson();
+      // Building this codec takes tens of milliseconds.
+      var _ = Json.MAPPER.readerFor(Brief.class);
     } finally {
       ledgers.forEach(LocalLedger::close);
       delete(scratch);
@@ -57,14 +57,6 @@ public record Rehearsal(boolean hub, boolean team) {
       Disk.deleteTree(scratch);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  /** A rank begins and ends with these, and building their codecs takes tens of milliseconds. */
-  private static void prepareJson() {
-    for (Class<?> type : List.of(Brief.class, Ending.class)) {
-      var _ = Json.MAPPER.readerFor(type);
-      var _ = Json.MAPPER.writerFor(type);
     }
   }
 

@@ -3,6 +3,7 @@ package org.crosscut.protocol.outcome;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import org.crosscut.base.Room;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.LogScale;
 import org.crosscut.protocol.wire.SymbolReader;
@@ -145,7 +146,13 @@ public final class ClusterTable extends AbstractList<Cluster> {
   static ClusterTable read(SymbolReader in) {
     int banks = in.get(SIZES);
     int size = in.getCount(SIZES);
-    int[] bank = new int[in.getCount(SIZES)];
+    int entries = in.getCount(SIZES);
+    long bytes = 2L * Integer.BYTES * entries + (Integer.BYTES + 2L * Double.BYTES) * size;
+    return Room.make(bytes, () -> read(in, banks, size, entries));
+  }
+
+  private static ClusterTable read(SymbolReader in, int banks, int size, int entries) {
+    int[] bank = new int[entries];
     int[] accounts = new int[bank.length];
     int[] start = new int[size + 1];
     double[] volume = new double[size];

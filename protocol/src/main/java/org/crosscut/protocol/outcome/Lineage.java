@@ -2,6 +2,7 @@ package org.crosscut.protocol.outcome;
 
 import java.util.Arrays;
 import java.util.List;
+import org.crosscut.base.Room;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -84,7 +85,12 @@ public final class Lineage {
 
   static Lineage read(SymbolReader in, int ids) {
     long since = Outcome.getRound(in, SIZES);
-    int[] source = new int[in.getCount(SIZES)];
+    int sources = in.getCount(SIZES);
+    return Room.make(Integer.BYTES * (2L * ids + sources), () -> read(in, ids, since, sources));
+  }
+
+  private static Lineage read(SymbolReader in, int ids, long since, int sources) {
+    int[] source = new int[sources];
     Change[] change = new Change[ids];
     int[] start = new int[ids + 1];
     for (int id = 0; id < ids; id++) {

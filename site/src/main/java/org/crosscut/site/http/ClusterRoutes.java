@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.crosscut.base.Room;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.outcome.Cluster;
 import org.crosscut.protocol.outcome.Outcome;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The table of clusters and islands, which every site serves. */
 final class ClusterRoutes {
+  /** Its key, and its id in several lists. */
+  private static final long SORTING_BYTES_A_ROW = 24;
+
   private static final String CLUSTER = "cluster";
   private static final String ISLAND = "island";
   private static final Map<String, ToDoubleFunction<Cluster>> COLUMNS =
@@ -87,6 +91,10 @@ final class ClusterRoutes {
 
   private int[] select(Query query) {
     Outcome outcome = servedClusterings.outcome(query.clustering);
+    return Room.make(SORTING_BYTES_A_ROW * outcome.clusters().size(), () -> select(query, outcome));
+  }
+
+  private static int[] select(Query query, Outcome outcome) {
     int size = outcome.clusters().size();
     int k = Math.min(outcome.k(), size);
     int[] ids =

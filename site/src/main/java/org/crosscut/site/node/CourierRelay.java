@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.gateway.Ticket;
 import org.crosscut.net.socket.Threads;
@@ -40,7 +41,7 @@ final class CourierRelay {
   private final Consumer<Throwable> onFailure;
   private final Semaphore fetches = new Semaphore(AT_ONCE, true);
   private final Arrivals arrivals;
-  private final Queue<Map.Entry<String, byte[]>> unsent = new ArrayDeque<>();
+  private final Queue<Map.Entry<String, Supplier<byte[]>>> unsent = new ArrayDeque<>();
   private int sending;
   private CompletableFuture<Void> flushed = CompletableFuture.allOf();
 
@@ -86,18 +87,18 @@ final class CourierRelay {
   }
 
   /** Queues the message. */
-  synchronized void send(String key, byte[] body) {
+  synchronized void send(String key, Supplier<byte[]> body) {
     if (sending == 0) flushed = new CompletableFuture<>();
     unsent.add(Map.entry(key, body));
     if (sending < AT_ONCE) sendNext();
   }
 
   private void sendNext() {
-    Map.Entry<String, byte[]> next = unsent.remove();
+    Map.Entry<String, Supplier<byte[]>> next = unsent.remove();
     sending++;
     var _ =
-        calls
-            .start(SEND, next.getKey(), next.getValue())
+        CompletableFuture.supplyAsync(next.getValue(), Threads.POOL)
+            .thenCompose(body -> calls.start(SEND, next.getKey(), body))
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) sent();

@@ -142,8 +142,7 @@ final class Job<R> {
               ? new Supervisor(legacy.get(), attempt.number(), staffing, distrust, roll.nowMillis())
               : new Supervisor(nodes, staffing, distrust, roll.nowMillis());
       String team = legacy.map(Legacy::team).orElse(desk);
-      Plan plan =
-          new Plan(team, desk, since, spec, version, heapBytes, nodes.size(), supervisor.seats());
+      Plan plan = new Plan(team, desk, since, spec, version, nodes.size(), supervisor.seats());
       begun = new Running(roll, supervisor, plan);
       running = begun;
     }

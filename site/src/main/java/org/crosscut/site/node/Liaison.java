@@ -10,10 +10,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.Ticket;
 import org.crosscut.net.mesh.Seat;
@@ -47,15 +47,13 @@ final class Liaison implements Courier {
 
   private final Rpc rpc;
   private final Seat seat;
+  private final SentBodies bodies;
   private final Function<Ticket, Optional<byte[]>> porters;
   private final Consumer<String> onFailure;
   private final AtomicInteger receiving = new AtomicInteger();
-  private final LongAdder sentBytes = new LongAdder();
-  private final LongAdder receivedBytes = new LongAdder();
-  private final LongAdder waitedNanos = new LongAdder();
 
-  // What a new leader must hear, or confirm. The bodies are about 2% of a rank's heap.
-  private final Map<String, byte[]> sent = new LinkedHashMap<>();
+  // What a new leader must hear, or confirm.
+  private final Map<String, Supplier<byte[]>> sent = new LinkedHashMap<>();
   private final Map<String, Ticket> received = new LinkedHashMap<>();
   private byte @Nullable [] brief;
   private @Nullable String stage;
@@ -108,12 +106,14 @@ final class Liaison implements Courier {
   Liaison(
       Rpc rpc,
       Seat seat,
+      SentBodies bodies,
       Function<Ticket, Optional<byte[]>> porters,
       String leader,
       String desk,
       Consumer<String> onFailure) {
     this.rpc = rpc;
     this.seat = seat;
+    this.bodies = bodies;
     this.porters = porters;
     this.onFailure = onFailure;
     this.line = new Line(leader, desk);
@@ -151,12 +151,14 @@ final class Liaison implements Courier {
   }
 
   @Override
-  public synchronized void send(int site, String topic, byte[] body) {
-    line.calls.checkRunning();
-    sentBytes.add(body.length);
+  public void send(int site, String topic, byte[] body) {
     String key = CourierRelay.key(site, topic);
-    sent.put(key, body);
-    line.relay.send(key, body);
+    Supplier<byte[]> kept = bodies.keep(body);
+    synchronized (this) {
+      line.calls.checkRunning();
+      sent.put(key, kept);
+      line.relay.send(key, kept);
+    }
   }
 
   @Override
@@ -169,22 +171,19 @@ final class Liaison implements Courier {
   @Override
   public byte[] receive(int site, String topic) {
     String key = CourierRelay.key(site, topic);
-    long startNanos = System.nanoTime();
+
     receiving.incrementAndGet();
     try {
-      byte[] body =
-          ask(
-                  at -> {
-                    Ticket ticket = TeamCalls.await(at.relay.locate(key));
-                    return Map.entry(ticket, at.relay.fetch(key, ticket));
-                  },
-                  message -> note(key, message.getKey()))
-              .getValue();
-      receivedBytes.add(body.length);
-      return body;
+      return ask(
+              at -> {
+                Ticket ticket = TeamCalls.await(at.relay.locate(key));
+                return Map.entry(ticket, at.relay.fetch(key, ticket));
+              },
+              message -> note(key, message.getKey()))
+          .getValue();
+
     } finally {
       receiving.decrementAndGet();
-      waitedNanos.add(System.nanoTime() - startNanos);
     }
   }
 
@@ -231,6 +230,7 @@ final class Liaison implements Courier {
   /** Ends every call, present and future. */
   synchronized void stop(String reason) {
     line.calls.stop(reason);
+    Threads.POOL.execute(bodies::close);
   }
 
   /** Whether it waits for a message of another site, if only to confirm it. */
@@ -245,18 +245,5 @@ final class Liaison implements Courier {
 
   boolean sending() {
     return !line.relay.flushed().isDone();
-  }
-
-  long sentBytes() {
-    return sentBytes.sum();
-  }
-
-  long receivedBytes() {
-    return receivedBytes.sum();
-  }
-
-  /** Summed over threads. */
-  long waitedNanos() {
-    return waitedNanos.sum();
   }
 }

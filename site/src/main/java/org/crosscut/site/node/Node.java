@@ -22,6 +22,7 @@ import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.engine.Engine;
 import org.crosscut.site.keys.KeyWatch;
 import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Shortfall;
@@ -35,6 +36,9 @@ public final class Node implements AutoCloseable {
 
   static final String SENT_FOLDER = "sent";
 
+  /** In the data folder, for the temporary files of rounds. */
+  public static final String SCRATCH_FOLDER = "scratch";
+
   /** Messages that come before a rank asks for them may fill one such share of the heap. */
   private static final int UNREAD_SHARES = 32;
 
@@ -44,18 +48,19 @@ public final class Node implements AutoCloseable {
   private final Mesh mesh;
   private final Members members;
   private final Routes routes;
+  private final Engine engine;
   private final KeyWatch keys;
   private final long startedMillis = monotonicMillis();
   private final Troubles troubles = new Troubles();
   private final LastRefusal lastRefusal = new LastRefusal();
   private final CompletableFuture<Void> chosen = new CompletableFuture<>();
-  private final CompletableFuture<Void> engaged = new CompletableFuture<>();
+
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile boolean inRound;
-  private volatile long workerBytes;
+
   private volatile BooleanSupplier expectsLargeRounds = () -> true;
 
-  public Node(NodeConfig config) throws IOException {
+  public Node(NodeConfig config, Engine.Launch launch) throws IOException {
     this.config = config;
     credentials = KeyWatch.load(config);
     DataFolder.ready(config);
@@ -73,6 +78,7 @@ public final class Node implements AutoCloseable {
     mesh = new Mesh(rpc, path(SENT_FOLDER), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
     members = new Members(config, rpc);
     routes = new Routes(rpc);
+    engine = own(new Engine(launch, this::tooSmall));
     own(
         Threads.repeat(
             "data-folder", DataFolder.CLOSE_EVERY, () -> DataFolder.keepPrivate(config)));
@@ -126,6 +132,10 @@ public final class Node implements AutoCloseable {
     return mesh;
   }
 
+  public Engine engine() {
+    return engine;
+  }
+
   public Routes routes() {
     return routes;
   }
@@ -166,11 +176,6 @@ public final class Node implements AutoCloseable {
     return !config.self().voter() || lineup().ranks(Integer.MAX_VALUE) > 1;
   }
 
-  /** Runs a short task as this node begins to compute its first round. */
-  public void onceInRound(Runnable task) {
-    var _ = engaged.thenRun(task).exceptionally(Node::logFailure);
-  }
-
   /** Whether this node has computed for a round that is not yet over. */
   public boolean inRound() {
     return inRound;
@@ -178,7 +183,6 @@ public final class Node implements AutoCloseable {
 
   void enterRound() {
     inRound = true;
-    engaged.complete(null);
   }
 
   void leaveRound() {
@@ -192,15 +196,6 @@ public final class Node implements AutoCloseable {
 
   public void expectLargeRoundsOnce(BooleanSupplier condition) {
     expectsLargeRounds = condition;
-  }
-
-  /** What this voter, when it leads, has its workers map ahead of a round. */
-  long workerBytes() {
-    return workerBytes;
-  }
-
-  void expectOfWorkers(long heapBytes) {
-    workerBytes = heapBytes;
   }
 
   GatewayConfig gatewayConfig() {

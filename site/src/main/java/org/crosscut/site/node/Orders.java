@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param over the newest round that has ended, whose work need not be kept
  * @param down the site's nodes that do not answer
  * @param chosen whether a voter is the one that will compute on its machine
- * @param workerBytes the heap that a worker should map ahead of the next round
  * @param members all the site's nodes, unless this one has had the same list before
  * @param samePlan whether the node is to go on with the plan that it has, even an earlier leader's
  * @param plan the team that is to run, if any
@@ -29,7 +28,6 @@ record Orders(
     long over,
     List<String> down,
     boolean chosen,
-    long workerBytes,
     @Nullable List<Member> members,
     boolean samePlan,
     @Nullable Plan plan) {
@@ -42,7 +40,6 @@ record Orders(
    * @param desk the {@link TeamDesk} that serves it now
    * @param since the oldest attempt whose messages were not void when it began
    * @param version of the leader's state, which has the round's cut and the previous clustering
-   * @param heapBytes what a rank is expected to need
    */
   record Plan(
       String team,
@@ -50,11 +47,10 @@ record Orders(
       int since,
       RoundSpec spec,
       long version,
-      long heapBytes,
       int ranks,
       List<Seat> seats) {
     Plan withSeats(List<Seat> others) {
-      return new Plan(team, desk, since, spec, version, heapBytes, ranks, others);
+      return new Plan(team, desk, since, spec, version, ranks, others);
     }
   }
 

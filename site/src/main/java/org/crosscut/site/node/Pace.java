@@ -1,7 +1,7 @@
 package org.crosscut.site.node;
 
-import org.crosscut.base.Background;
 import org.crosscut.net.mesh.Headway;
+import org.crosscut.site.engine.Condition;
 import org.crosscut.site.team.Motion;
 
 /**
@@ -12,7 +12,7 @@ import org.crosscut.site.team.Motion;
 final class Pace {
   private final Routes routes;
   private final Liaison liaison;
-  private final Exertion exertion = new Exertion();
+
   private long events;
 
   Pace(Routes routes, Liaison liaison) {
@@ -21,19 +21,18 @@ final class Pace {
   }
 
   /** Since the last call. */
-  Motion motion(Headway headway) {
+  Motion motion(Headway headway, Condition engine) {
     TeamCalls calls = liaison.calls();
     routes.relyOn(calls.leader());
     long before = events;
-    events = headway.messages() + calls.answers() + routes.answers();
-    boolean computed = exertion.computed(Background.threads());
+    events = headway.messages() + calls.answers() + routes.answers() + engine.exertions();
     if (routes.isBroken(calls.leader())) return Motion.CUT_OFF;
-    if (computed || events != before) return Motion.MOVING;
+    if (events != before) return Motion.MOVING;
     boolean receiving = liaison.receiving();
     if (routes.calling() || liaison.sending() || (calls.waiting() && !receiving)) {
       return Motion.CALLING;
     }
     boolean waits = receiving || headway.awaited() != null;
-    return waits && !Background.isAtWork() ? Motion.WAITING : Motion.STUCK;
+    return waits && !engine.atWork() ? Motion.WAITING : Motion.STUCK;
   }
 }

@@ -3,26 +3,29 @@ package org.crosscut.site.node;
 import static org.crosscut.site.node.TeamCalls.NOTHING;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Background;
 import org.crosscut.base.Errors;
 import org.crosscut.base.Halt;
 import org.crosscut.base.NoRoom;
-import org.crosscut.base.Periodic;
 import org.crosscut.base.Refusal;
-import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
-import org.crosscut.bsp.SteppedTeam;
 import org.crosscut.net.mesh.Headway;
 import org.crosscut.net.mesh.MeshWires;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.net.socket.Threads;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.engine.Condition;
+import org.crosscut.site.engine.Engine;
+import org.crosscut.site.engine.RankServices;
+import org.crosscut.site.engine.Vitals;
 import org.crosscut.site.node.Orders.Plan;
-import org.crosscut.site.team.Absence;
 import org.crosscut.site.team.Ending;
 import org.crosscut.site.team.Ending.Kind;
 import org.crosscut.site.team.Motion;
@@ -30,37 +33,39 @@ import org.crosscut.site.team.Standing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seat at its node: the thread that runs the rank's program, and how that stands. */
+/** One seat at its node: what the rank's program in the engine is given, and how it stands. */
 final class RankRun {
   private static final Logger LOG = LoggerFactory.getLogger(RankRun.class);
   private static final int MOST_REASON_CHARS = 2000;
+  private static final Duration VOTERS_LIMIT = Duration.ofSeconds(60);
 
   private final Node node;
   private final Plan plan;
   private final Seat seat;
-  private final long roomBytes;
+
   private final MeshWires wires;
-  private final SteppedTeam team;
+
   private final Liaison liaison;
   private final Pace pace;
   private final Halt halt = new Halt();
-  private final Vitals vitals = new Vitals();
+  private final CompletableFuture<String> halted = new CompletableFuture<>();
   private final AtomicBoolean givenUp = new AtomicBoolean();
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private volatile List<RankRun> earlier = List.of();
+  private volatile LongSupplier absentMillis = () -> 0;
   private Headway headway;
 
-  RankRun(Node node, String leader, Plan plan, Seat seat, long roomBytes) {
-    this.roomBytes = roomBytes;
+  RankRun(Node node, String leader, Plan plan, Seat seat) {
     this.node = node;
     this.plan = plan;
     this.seat = seat;
     wires = node.mesh().join(plan.team(), plan.ranks(), seat);
-    team = new SteppedTeam(wires);
+
     liaison =
         new Liaison(
             node.rpc(),
             seat,
+            new SentBodies(node.path(Node.SCRATCH_FOLDER)),
             new Porters(node.routes())::fetch,
             leader,
             plan.desk(),
@@ -70,14 +75,9 @@ final class RankRun {
   }
 
   /** {@code stopped} must end first: their memory is needed, and they may be in the computation. */
-  RankRun start(List<RankRun> stopped, Runnable preparation, Computation computation) {
+  RankRun start(List<RankRun> stopped, Runnable preparation, LongConsumer onCpuMillis) {
     earlier = List.copyOf(stopped);
-    try {
-      Background.start("rank-" + seat.rank(), () -> run(preparation, computation));
-    } catch (OutOfMemoryError e) {
-      giveUp(Kind.FAILED, node.config().name() + " could not start a thread");
-      over.complete(null);
-    }
+    Threads.POOL.execute(() -> run(preparation, onCpuMillis));
     return this;
   }
 
@@ -94,22 +94,26 @@ final class RankRun {
 
   /** A seat that has failed tells its leader, and is stuck for as long as that does not arrive. */
   Standing standing() {
+    Condition engine = node.engine().condition();
     Motion motion = Motion.STUCK;
     try {
       headway = wires.headway();
-      if (earlier.isEmpty()) motion = pace.motion(headway);
+      if (earlier.isEmpty()) motion = pace.motion(headway, engine);
     } catch (Aborted e) {
       giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
     }
-    long absentMillis = Math.max(vitals.absentMillis(), wires.writingMillis());
+    long absent =
+        Math.max(Math.max(absentMillis.getAsLong(), engine.absentMillis()), wires.writingMillis());
+    boolean atWork = engine.atWork() || liaison.sending() || node.routes().calling();
     return new Standing(
-        seat.id(), headway, liaison.receiving(), atWork(), absentMillis, vitals.tight(), motion);
+        seat.id(), headway, liaison.receiving(), atWork, absent, engine.tight(), motion);
   }
 
   /** The program ends at its next message, or the next turn of a loop. */
   void stop(String reason) {
     givenUp.set(true);
     halt.call(reason);
+    halted.complete(reason);
     liaison.stop(reason);
     wires.close(reason);
   }
@@ -118,60 +122,62 @@ final class RankRun {
     return over.isDone();
   }
 
-  private void run(Runnable preparation, Computation computation) {
-    String title = "team=%s rank=%d/%d".formatted(plan.team(), seat.rank(), plan.ranks());
-    try (StageLog stages = new StageLog(title, team, liaison);
-        Periodic _ =
-            Threads.repeat("watch", Duration.ofMillis(Absence.TICK_MILLIS), () -> watch(stages))) {
+  private void run(Runnable preparation, LongConsumer onCpuMillis) {
+    try (Vitals vitals = new Vitals()) {
+      absentMillis = vitals::absentMillis;
       earlier.forEach(run -> run.over.join());
       earlier = List.of();
       preparation.run();
-      byte[] brief = liaison.brief();
-      Rank rank = new Rank(plan.spec(), team, liaison, s -> stage(stages, s), brief, roomBytes);
-      byte[] result = Room.bounded(() -> halt.govern(() -> computation.run(rank)), this::outgrow);
-      liaison.report(Ending.done(wires.balance()), result);
-    } catch (Refusal e) {
-      giveUp(Kind.REFUSED, String.valueOf(e.getMessage()));
-    } catch (Aborted e) {
-      LOG.info("{} has left: {}", title, e.getMessage());
-      giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
-    } catch (Unavailable e) {
-      giveUp(Kind.FAILED, node.config().name() + ": " + e.getMessage());
-    } catch (NoRoom e) {
-      LOG.warn("{} has outgrown its room", title, e);
-      outgrow(e);
+      RankServices services =
+          new RankServices(wires, liaison, this::askVoters, liaison::stage, this::fail);
+      Engine.Result result =
+          node.engine().run(title(), plan.spec(), liaison.brief(), services, halted);
+      onCpuMillis.accept(result.cpuMillis());
+      // The program does not hear of a message that could not be sent.
+      if (sound()) liaison.report(Ending.done(wires.balance()), result.bytes());
     } catch (RuntimeException | Error e) {
-      // The message stays in this site's log: it might quote an account or an amount.
-      LOG.error("{} failed", title, e);
-      Errors.outlive(e);
-      giveUp(Kind.FAILED, node.config().name() + " " + Errors.describe(e));
+      fail(e);
     } finally {
       over.complete(null);
     }
   }
 
-  /** False only if nothing but a message can move the program on. */
-  private boolean atWork() {
-    return Background.isAtWork() || liaison.sending() || node.routes().calling();
+  private String title() {
+    return "team=%s rank=%d/%d".formatted(plan.team(), seat.rank(), plan.ranks());
   }
 
-  private void watch(StageLog stages) {
-    vitals.tick(stages);
-    Room.check();
+  private byte[] askVoters(int turn, String method, byte[] request) {
+    List<String> voters =
+        new ArrayList<>(node.config().voters().stream().map(NodeConfig.Member::name).toList());
+    int own = voters.indexOf(node.config().name());
+    Collections.rotate(voters, own < 0 ? -turn : -own);
+    return halt.govern(() -> node.routes().callAny(voters, method, request, VOTERS_LIMIT));
+  }
+
+  private void fail(Throwable cause) {
+    String reason = String.valueOf(cause.getMessage());
+    LOG.info("{} has left: {}", title(), reason);
+    switch (cause) {
+      case Refusal _ -> giveUp(Kind.REFUSED, reason);
+      case Aborted _ -> giveUp(Kind.ABORTED, reason);
+      case Unavailable _ -> giveUp(Kind.FAILED, node.config().name() + ": " + reason);
+      case NoRoom lack -> outgrow(lack);
+      default -> {
+        // The message stays in this site's log: it might quote an account or an amount.
+        LOG.error("{} failed", title(), cause);
+        Errors.outlive(cause);
+        giveUp(Kind.FAILED, node.config().name() + " " + Errors.describe(cause));
+      }
+    }
   }
 
   private void outgrow(NoRoom cause) {
     String reason = "at %s, %s".formatted(node.config().name(), cause.getMessage());
     if (givenUp.compareAndSet(false, true)) {
-      long bytes = (roomBytes + cause.lackingBytes()) / cause.sharers();
-      liaison.report(Ending.outgrown(reason, bytes, cause.isNarrow()), NOTHING);
+      liaison.report(
+          Ending.outgrown(reason, node.engine().roomBytes() + cause.lackingBytes()), NOTHING);
     }
     wires.close(reason);
-  }
-
-  private void stage(StageLog stages, String stage) {
-    stages.stage(stage);
-    if (seat.rank() == 0) liaison.stage(stage);
   }
 
   private void giveUp(Kind kind, String reason) {

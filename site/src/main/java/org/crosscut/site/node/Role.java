@@ -75,9 +75,6 @@ public interface Role<S extends SiteState, E, R> extends Machine {
     return new Vertices(0, 0);
   }
 
-  /** The heap that this voter keeps for itself, and so cannot give a rank. It must not block. */
-  long heldBytes();
-
   /** At the leader: what the rank needs to begin. It is the same whenever it is asked for. */
   byte[] brief(Voter<S, E, R> voter, RoundSpec spec, int rank);
 

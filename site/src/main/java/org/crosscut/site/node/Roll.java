@@ -132,7 +132,6 @@ final class Roll {
                 over,
                 down,
                 wanted.chosen,
-                node.workerBytes(),
                 list,
                 samePlan,
                 changed));

@@ -96,7 +96,7 @@ final class Staffing implements Supervisor.Site {
 
   @Override
   public Ending outgrown(Ending loss) {
-    appetite().outgrew(loss, ranks, () -> worthTrying().isPresent());
+    appetite().outgrew(loss, ranks);
     return worthTrying().isPresent() || roll.hopedFor().isEmpty()
         ? Ending.of(Ending.Kind.ABORTED, "not enough memory: " + loss.reason())
         : Ending.of(Ending.Kind.REFUSED, shortfall());

@@ -36,8 +36,6 @@ import org.crosscut.protocol.control.Stored;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
-import org.crosscut.site.team.Lineup;
-import org.crosscut.site.team.Needs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,7 +102,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     log.watch(Path.of(config.data()), FolderUse.SYNCED);
     log.watch(folder, FolderUse.SYNCED, FolderUse.REMADE);
     log.watch(node.gatewayConfig().spool(), FolderUse.REMADE);
-    log.watch(node.path(Node.SENT_FOLDER), FolderUse.REMADE, FolderUse.OPTIONAL);
+    for (String name : List.of(Node.SENT_FOLDER, Node.SCRATCH_FOLDER)) {
+      log.watch(node.path(name), FolderUse.REMADE, FolderUse.OPTIONAL);
+    }
     servedState =
         node.own(new ServedState<>(role.rounds()::get, log::caughtUp, log::awaitCurrent, files));
   }
@@ -287,18 +287,6 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         .orTimeout(BARRIER_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(_ -> null)
         .join();
-  }
-
-  /** Has the workers prepare for a round on this many accounts, and returns this node's share. */
-  public long expectRound(long accounts) {
-    Needs needs = role.needs(accounts);
-    Lineup lineup = node.lineup();
-    long heapBytes =
-        needs.heapBytes(Math.min(needs.mostRanks(), lineup.ranks(needs.usefulRanks())));
-    node.expectOfWorkers(heapBytes);
-    // One that leaves the round to workers is their first spare, beside all that it holds.
-    long heldBytes = lineup.sparesVoters(needs.usefulRanks()) ? role.heldBytes() : 0;
-    return node.computes() ? heapBytes + heldBytes : 0;
   }
 
   void wake() {

@@ -2,10 +2,6 @@ package org.crosscut.site.node;
 
 /** What a voter's {@link Worker} must allow for. */
 record VoterDuties(Voter<?, ?, ?> voter) implements Worker.Duties {
-  @Override
-  public long heldBytes() {
-    return voter.role().heldBytes();
-  }
 
   @Override
   public boolean behind() {
@@ -19,7 +15,7 @@ record VoterDuties(Voter<?, ?, ?> voter) implements Worker.Duties {
 
   @Override
   public void prepare(Orders.Plan plan) {
-    Heap.reserve(plan.heapBytes());
+
     if (voter.state().version() < plan.version()) voter.log().awaitCurrent();
   }
 }

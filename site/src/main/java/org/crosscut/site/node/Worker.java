@@ -7,16 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.Json;
-import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Allegiance.Verdict;
 import org.crosscut.site.node.Orders.Plan;
-import org.crosscut.site.team.Shortfall;
 import org.crosscut.site.team.Slowness;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +26,6 @@ public final class Worker {
 
   /** What comes first at a node that also votes. */
   interface Duties {
-    long heldBytes();
 
     boolean behind();
 
@@ -40,11 +36,11 @@ public final class Worker {
   }
 
   private final Node node;
-  private final Function<RoundSpec, Computation> begin;
+
   private final Allegiance allegiance = new Allegiance();
   private final Slowness slowness = new Slowness();
   private final Map<Seat, RankRun> runs = new HashMap<>();
-  private final Map<Integer, Computation> byRank = new HashMap<>();
+
   private final List<RankRun> stopping = new ArrayList<>();
   private volatile @Nullable Duties duties;
   private @Nullable Orders orders;
@@ -53,14 +49,13 @@ public final class Worker {
   private String team = "";
   private long round;
   private long endedRound;
-  private long collectedRound;
+
   private int ranks;
   private int since;
 
-  /** {@code begin} is called once for each round and rank that this node runs. */
-  public Worker(Node node, Function<RoundSpec, Computation> begin) {
+  public Worker(Node node) {
     this.node = node;
-    this.begin = begin;
+
     node.rpc()
         .handle(
             Orders.METHOD,
@@ -68,7 +63,6 @@ public final class Worker {
     node.repeat("connections", UPKEEP, this::connect);
     if (!node.config().self().voter()) {
       node.repeat("greeting", UPKEEP, this::greetIfForgotten);
-      node.repeat("collection", UPKEEP, this::collectAfterRound);
     }
     node.<AutoCloseable>own(() -> leaveTeam("the node is shutting down"));
   }
@@ -91,7 +85,7 @@ public final class Worker {
     Optional<Duties> own = Optional.ofNullable(duties);
     return new Orders.Answer(
         process,
-        roomBytes(),
+        node.engine().roomBytes(),
         Parallel.threads(),
         node.computes(),
         own.map(Duties::behind).orElse(voter) || node.routes().isBroken(leader),
@@ -110,7 +104,7 @@ public final class Worker {
   /** To any leader this looks like a restart, so that none counts on what it has said before. */
   private void startAnew() {
     leaveTeam("another leader has taken over");
-    byRank.clear();
+    node.engine().forget();
     if (node.inRound()) node.leaveRound();
     process = new SecureRandom().nextLong();
     team = "";
@@ -120,11 +114,6 @@ public final class Worker {
     since = 0;
   }
 
-  private long roomBytes() {
-    long heldBytes = Optional.ofNullable(duties).map(Duties::heldBytes).orElse(0L);
-    return Shortfall.roomBytes(Runtime.getRuntime().maxMemory(), heldBytes, node.lineup());
-  }
-
   private void follow(String leader, Orders heard) {
     if (heard.members() != null) {
       members = heard.members();
@@ -132,7 +121,7 @@ public final class Worker {
     }
     node.routes().failCallsTo(heard.down());
     if (heard.chosen()) node.expectToCompute();
-    if (!node.config().self().voter() && !node.inRound()) Heap.reserve(heard.workerBytes());
+
     Plan plan = heard.plan();
     if (plan != null) {
       takeSeats(leader, plan);
@@ -141,7 +130,7 @@ public final class Worker {
     }
     if (node.inRound() && heard.over() >= round) {
       leaveTeam("the round is over");
-      byRank.clear();
+      node.engine().forget();
       node.leaveRound();
     }
     if (round > endedRound && heard.over() >= round) {
@@ -153,7 +142,7 @@ public final class Worker {
 
   private void takeSeats(String leader, Plan plan) {
     if (!plan.team().equals(team)) leaveTeam("a newer attempt has begun");
-    if (plan.spec().round() != round) byRank.clear();
+    if (plan.spec().round() != round) node.engine().forget();
     team = plan.team();
     round = plan.spec().round();
     ranks = plan.ranks();
@@ -163,27 +152,20 @@ public final class Worker {
     for (Seat seat : List.copyOf(runs.keySet())) {
       if (!own.contains(seat)) stop(seat, "rank " + seat.rank() + " runs elsewhere");
     }
-    byRank.keySet().retainAll(own.stream().map(Seat::rank).toList());
+
     own.forEach(seat -> runs.computeIfAbsent(seat, _ -> start(leader, plan, seat)));
     runs.values().forEach(run -> run.follow(leader, plan));
   }
 
   private RankRun start(String leader, Plan plan, Seat seat) {
     node.enterRound();
-    Computation computation = byRank.computeIfAbsent(seat.rank(), _ -> begin.apply(plan.spec()));
     Duties own = duties;
     Runnable preparation =
         () -> {
           if (own != null) own.prepare(plan);
         };
-    Computation timed =
-        rank -> {
-          long beganMillis = Gauges.cpuMillis();
-          byte[] result = computation.run(rank);
-          slowness.finished(seat.rank(), Gauges.cpuMillis() - beganMillis);
-          return result;
-        };
-    return new RankRun(node, leader, plan, seat, roomBytes()).start(stopping, preparation, timed);
+    return new RankRun(node, leader, plan, seat)
+        .start(stopping, preparation, cpuMillis -> slowness.finished(seat.rank(), cpuMillis));
   }
 
   private synchronized void leaveTeam(String reason) {
@@ -212,15 +194,6 @@ public final class Worker {
         .map(Member::name)
         .filter(name -> !down.contains(name) && !name.equals(node.config().name()))
         .toList();
-  }
-
-  /** Otherwise the next round would begin with a heap full of this one, and pay to mark it. */
-  private void collectAfterRound() {
-    synchronized (this) {
-      if (node.inRound() || !stopping.isEmpty() || collectedRound == round) return;
-      collectedRound = round;
-    }
-    System.gc();
   }
 
   private void greetIfForgotten() {

@@ -4,12 +4,11 @@
  *
  * <ul>
  *   <li>Every node has a {@link org.crosscut.site.node.Worker}, which follows the leader's {@code
- *       Orders}. It runs each {@link org.crosscut.site.node.Rank} of a {@link
- *       org.crosscut.site.node.Computation} as a {@code RankRun}, with a {@code StageLog}, its
- *       {@code Vitals}, its {@code Pace} and a {@code Liaison} with whoever leads. That makes
- *       {@code TeamCalls}, and has a {@code CourierRelay} to the gateway, which waits through
- *       {@code Arrivals}. {@code Members} lets workers join a running site, and {@code Routes}
- *       avoids nodes that cannot be reached.
+ *       Orders}. It runs each rank as a {@code RankRun} in its {@link
+ *       org.crosscut.site.engine.Engine}, with its {@code Pace} and a {@code Liaison} with whoever
+ *       leads. That makes {@code TeamCalls}, and has a {@code CourierRelay} to the gateway, which
+ *       waits through {@code Arrivals}. {@code Members} lets workers join a running site, and
+ *       {@code Routes} avoids nodes that cannot be reached.
  *   <li>A voter adds a {@link org.crosscut.site.node.Voter}: the log, stored files and a gateway.
  *       It answers reads from its {@code ServedState}, and without the stale mark only under a
  *       {@code Lease}.
@@ -20,7 +19,6 @@
  *       machines of {@code site.team}, which pick a team and keep its ranks running.
  *   <li>In a large round {@code Porterage} has the hub's followers carry uploads, which ranks fetch
  *       through {@code Porters}.
- *   <li>{@link org.crosscut.site.node.Heap} maps a round's memory ahead of it.
  * </ul>
  *
  * <p>What differs between a bank and the hub is a {@link org.crosscut.site.node.Role}.

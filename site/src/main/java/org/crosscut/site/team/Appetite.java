@@ -1,7 +1,6 @@
 package org.crosscut.site.team;
 
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 
@@ -29,20 +28,11 @@ public final class Appetite {
 
   private double leastTeamBytes;
   private String evidence = "";
-  private boolean triedAgain;
 
-  /**
-   * Notes that a rank of such a team ended so. Each time rules out more, so tries are few. But a
-   * rank's peak differs from run to run, so one narrow miss does not rule out the last team.
-   */
-  public void outgrew(Ending ending, int ranks, BooleanSupplier anyTeamIsLeft) {
-    double before = leastTeamBytes;
-    leastTeamBytes = LEAST_GAIN * Math.max(before, (double) ending.outgrownBytes() * ranks);
+  /** Notes that a rank of such a team ended so. Each time rules out more, so tries are few. */
+  public void outgrew(Ending ending, int ranks) {
+    leastTeamBytes = LEAST_GAIN * Math.max(leastTeamBytes, (double) ending.outgrownBytes() * ranks);
     evidence = ". That is an estimate: " + ending.reason();
-    if (ending.narrowly() && !triedAgain && !anyTeamIsLeft.getAsBoolean()) {
-      triedAgain = true;
-      leastTeamBytes = before;
-    }
   }
 
   /** The end of a refusal's reason. Empty if no team was outgrown. */

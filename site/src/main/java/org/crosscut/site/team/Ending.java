@@ -6,9 +6,8 @@ package org.crosscut.site.team;
  * @param reason for all but {@code DONE}. Other sites see it, so it names no account or amount.
  * @param balance for {@code DONE}, the seat's {@link org.crosscut.net.mesh.MeshWires#balance}
  * @param outgrownBytes if the rank was refused for memory, a room that is too small for it
- * @param narrowly whether it then lacked so little that another try may fit
  */
-public record Ending(Kind kind, String reason, long balance, long outgrownBytes, boolean narrowly) {
+public record Ending(Kind kind, String reason, long balance, long outgrownBytes) {
   /** What can be done next. */
   public enum Kind {
     DONE,
@@ -21,14 +20,14 @@ public record Ending(Kind kind, String reason, long balance, long outgrownBytes,
   }
 
   public static Ending done(long balance) {
-    return new Ending(Kind.DONE, "", balance, 0, false);
+    return new Ending(Kind.DONE, "", balance, 0);
   }
 
   public static Ending of(Kind kind, String reason) {
-    return new Ending(kind, reason, 0, 0, false);
+    return new Ending(kind, reason, 0, 0);
   }
 
-  public static Ending outgrown(String reason, long roomBytes, boolean narrowly) {
-    return new Ending(Kind.REFUSED, reason, 0, Math.max(1, roomBytes), narrowly);
+  public static Ending outgrown(String reason, long roomBytes) {
+    return new Ending(Kind.REFUSED, reason, 0, Math.max(1, roomBytes));
   }
 }

@@ -9,17 +9,11 @@ import org.crosscut.site.team.Lineup.Candidate;
 
 /** Tells an operator what would make a round fit a site that has no team for it. */
 public final class Shortfall {
-  /** The part of a worker's heap that a rank may fill. The collector needs the rest. */
-  private static final double WORKER_SHARE = 0.9;
+  /** The part of an engine's heap that ranks may fill. The collector needs the rest. */
+  private static final double RANKS_SHARE = 0.9;
 
-  /** Less at a voter, which must outlive an estimate that is too low. */
-  private static final double VOTER_SHARE = 0.75;
-
-  /** What any node holds beside its data: connections and buffers. */
+  /** What an engine holds beside its ranks. */
   private static final long OWN_BYTES = 24 << 20;
-
-  /** At a bank's voter, also batches in progress and the log's cache. The hub's log is tiny. */
-  private static final long OWN_BYTES_WITH_CLIENTS = 64 << 20;
 
   /** Beyond any real site, so that the search for a team that fits ends. */
   private static final int MOST_RANKS = 4096;
@@ -35,11 +29,9 @@ public final class Shortfall {
     return reason.startsWith(PREFIX);
   }
 
-  /** What a node with this limit on its heap can give a rank, beside what it holds for itself. */
-  public static long roomBytes(long heapBytes, long heldBytes, Lineup lineup) {
-    boolean voter = lineup.self().voter();
-    long freeBytes = heapBytes - heldBytes - (voter ? votersOwnBytes(lineup) : OWN_BYTES);
-    return Math.max(0, (long) (freeBytes * (voter ? VOTER_SHARE : WORKER_SHARE)));
+  /** What an engine with this limit on its heap can give to ranks. */
+  public static long roomBytes(long heapBytes) {
+    return Math.max(0, (long) ((heapBytes - OWN_BYTES) * RANKS_SHARE));
   }
 
   /**
@@ -72,15 +64,14 @@ public final class Shortfall {
     long more = Math.max(1, enough - fit);
     reason.append(
         "%d more %s with %s of heap, or "
-            .formatted(more, more == 1 ? "worker" : "workers", workerHeap(roomBytes)));
+            .formatted(more, more == 1 ? "worker" : "workers", heapFor(roomBytes)));
     int ranks = Math.min(needs.mostRanks(), lineup.ranks(available, needs.mostRanks()));
     reason.append(
         workers.size() >= ranks
-            ? "%s of heap at each of %d workers"
-                .formatted(workerHeap(needs.heapBytes(ranks)), ranks)
-            : "%s of heap, beside any accounts, at %s"
+            ? "%s of heap at each of %d workers".formatted(heapFor(needs.heapBytes(ranks)), ranks)
+            : "%s of heap at %s"
                 .formatted(
-                    size(needs.heapBytes(ranks) / VOTER_SHARE + votersOwnBytes(lineup)),
+                    heapFor(needs.heapBytes(ranks)),
                     ranks == 1 ? "one node" : "each of " + ranks + " nodes"));
     if (!down.isEmpty()) {
       String named = String.join(", ", down.subList(0, Math.min(MOST_NAMED, down.size())));
@@ -97,12 +88,8 @@ public final class Shortfall {
             .formatted(site, size(Appetite.GUESS * outgrownBytes), voter, cause);
   }
 
-  private static long votersOwnBytes(Lineup lineup) {
-    return lineup.hasClients() ? OWN_BYTES_WITH_CLIENTS : OWN_BYTES;
-  }
-
-  private static String workerHeap(long roomBytes) {
-    return size(roomBytes / WORKER_SHARE + OWN_BYTES);
+  private static String heapFor(long roomBytes) {
+    return size(roomBytes / RANKS_SHARE + OWN_BYTES);
   }
 
   /** Rounded up, and written as a value of {@code -Xmx} would be read. */

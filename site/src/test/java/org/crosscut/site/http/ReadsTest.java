@@ -40,7 +40,7 @@ class ReadsTest {
     AtomicInteger tries = new AtomicInteger();
     Handler crowded =
         request -> {
-          if (tries.incrementAndGet() == 1) throw new NoRoom("full", 1, 1);
+          if (tries.incrementAndGet() == 1) throw new NoRoom("full", 1);
           request.result("the page");
         };
     try (Socket client = ask(crowded)) {
@@ -64,10 +64,7 @@ class ReadsTest {
     try (Socket client = ask(endless)) {
       assertEquals('H', client.getInputStream().read());
       Room.Work<Boolean, RuntimeException> round =
-          () -> {
-            Room.admit(Runtime.getRuntime().maxMemory());
-            return true;
-          };
+          () -> Room.make(Runtime.getRuntime().maxMemory(), () -> true);
       assertThrows(NoRoom.class, () -> Room.bounded(round));
       assertTrue(sent.isDone(), "the round gave up while the download held its memory");
     }

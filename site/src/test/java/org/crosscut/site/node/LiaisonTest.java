@@ -61,7 +61,13 @@ class LiaisonTest {
             Credentials.load(keys, List.of()));
     liaison =
         new Liaison(
-            rpc, new Seat(0, 0, NODE), _ -> Optional.empty(), NODE, "first", failure::complete);
+            rpc,
+            new Seat(0, 0, NODE),
+            new SentBodies(folder),
+            _ -> Optional.empty(),
+            NODE,
+            "first",
+            failure::complete);
     open("first", "brief", CompletableFuture.completedFuture("body"));
     liaison.brief();
     assertEquals("body", new String(liaison.receive(1, "in"), UTF_8));

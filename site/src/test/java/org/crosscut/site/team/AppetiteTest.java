@@ -19,7 +19,7 @@ class AppetiteTest {
 
   @Test
   void onceOutgrownOnlyARoomierTeamIsTriedAndMoreIsAdvised() {
-    appetite.outgrew(Ending.outgrown("full", 2000, false), 2, () -> false);
+    appetite.outgrew(Ending.outgrown("full", 2000), 2);
     assertFalse(tries(2, 2000));
     assertTrue(tries(2, 3000));
     assertTrue(tries(3, 2000));
@@ -30,23 +30,8 @@ class AppetiteTest {
   void aRankThatIsOutgrownAgainAndAgainBesideOtherWorkEndsTheTries() {
     for (int time = 0; time < 4; time++) {
       assertTrue(tries(1, 2000));
-      appetite.outgrew(Ending.outgrown("full", 1000, false), 1, () -> false);
+      appetite.outgrew(Ending.outgrown("full", 1000), 1);
     }
-    assertFalse(tries(1, 2000));
-  }
-
-  @Test
-  void aNarrowMissOfTheLastTeamGetsOneMoreTry() {
-    Ending narrow = Ending.outgrown("full", 2000, true);
-    appetite.outgrew(narrow, 1, () -> tries(1, 2000));
-    assertTrue(tries(1, 2000));
-    appetite.outgrew(narrow, 1, () -> tries(1, 2000));
-    assertFalse(tries(1, 2000));
-  }
-
-  @Test
-  void butARoomierTeamComesFirst() {
-    appetite.outgrew(Ending.outgrown("full", 2000, true), 1, () -> tries(2, 2000));
     assertFalse(tries(1, 2000));
   }
 

@@ -188,14 +188,7 @@ class LineupTest {
     Lineup alone = new Lineup(List.of(A), A, true);
     assertEquals(
         "not enough memory: bank2 needs 2 more workers with 1024 MiB of heap,"
-            + " or 1864 MiB of heap, beside any accounts, at one node; down: w0",
+            + " or 1524 MiB of heap at one node; down: w0",
         Shortfall.explain("bank2", alone, up(List.of(A)), needs(1, 1.5), List.of("w0")));
-  }
-
-  @Test
-  void onlyAVoterWithClientsKeepsRoomForThem() {
-    long heapBytes = 400 << 20;
-    assertEquals(252 << 20, Shortfall.roomBytes(heapBytes, 0, new Lineup(List.of(A), A, true)));
-    assertEquals(282 << 20, Shortfall.roomBytes(heapBytes, 0, new Lineup(List.of(A), A, false)));
   }
 }

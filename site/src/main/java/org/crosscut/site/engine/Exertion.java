@@ -1,4 +1,4 @@
-package org.crosscut.site.node;
+package org.crosscut.site.engine;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;

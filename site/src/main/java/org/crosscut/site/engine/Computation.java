@@ -1,4 +1,4 @@
-package org.crosscut.site.node;
+package org.crosscut.site.engine;
 
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;

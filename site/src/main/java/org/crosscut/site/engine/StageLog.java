@@ -1,4 +1,4 @@
-package org.crosscut.site.node;
+package org.crosscut.site.engine;
 
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Effort;
@@ -29,13 +29,13 @@ final class StageLog implements Progress, AutoCloseable {
 
   private final String title;
   private final SteppedTeam team;
-  private final Liaison courier;
+  private final NodeCalls courier;
   private String stage = "start";
   private Reading began;
   private long peakBytes;
   private long liveBytes;
 
-  StageLog(String title, SteppedTeam team, Liaison courier) {
+  StageLog(String title, SteppedTeam team, NodeCalls courier) {
     this.title = title;
     this.team = team;
     this.courier = courier;
@@ -82,7 +82,7 @@ final class StageLog implements Progress, AutoCloseable {
 
   private Reading read() {
     return new Reading(
-        Node.monotonicMillis(),
+        System.nanoTime() / MILLION,
         Gauges.cpuMillis(),
         Gauges.collectingMillis(),
         team.effort(),

@@ -1,4 +1,4 @@
-package org.crosscut.site.node;
+package org.crosscut.site.engine;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.GarbageCollectorMXBean;

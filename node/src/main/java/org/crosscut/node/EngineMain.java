@@ -1,0 +1,45 @@
+package org.crosscut.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.crosscut.bank.node.BankNode;
+import org.crosscut.base.Errors;
+import org.crosscut.hub.node.HubNode;
+import org.crosscut.node.inprocess.Rehearsal;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.engine.Computation;
+import org.crosscut.site.engine.Ranks;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Where an engine's process begins: {@code EngineMain [BANK]}, with no bank at the hub. */
+public final class EngineMain {
+  private EngineMain() {}
+
+  /** An engine keeps nothing, so however it ends, it just halts. */
+  public static void main(String[] arguments) {
+    Errors.endProcessWith(_ -> Runtime.getRuntime().halt(1));
+    try {
+      Ranks.serve(new Program(arguments.length == 0 ? null : arguments[0]));
+      Runtime.getRuntime().halt(0);
+    } catch (IOException | RuntimeException | Error e) {
+      LoggerFactory.getLogger(EngineMain.class).error("The engine cannot go on", e);
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private record Program(@Nullable String bank) implements Ranks.Program {
+    @Override
+    public Computation begin(RoundSpec spec) {
+      return bank == null
+          ? HubNode.computation(spec)
+          : BankNode.computation(spec, spec.banks().indexOf(bank));
+    }
+
+    @Override
+    public void rehearse(boolean inTeams) {
+      new Rehearsal(bank == null, inTeams)
+          .run(Path.of(System.getProperty("java.io.tmpdir"), "rehearsal"));
+    }
+  }
+}

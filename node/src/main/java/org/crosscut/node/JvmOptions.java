@@ -1,0 +1,92 @@
+package org.crosscut.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.engine.Engine;
+import org.crosscut.site.node.Node;
+
+/** The JVM options of a node, and the command with which it starts its engine. */
+public final class JvmOptions {
+  /**
+   * Set on a node whose engine should start cheaply instead of computing fast. That halves the CPU
+   * of a small first round. It is off because a large one then takes several times as long; {@code
+   * up --small} sets it at banks (journal/node-jvm.md).
+   */
+  public static final String QUICK_PROPERTY = "crosscut.quick";
+
+  /** Of the node's own options, those that its engine takes too. An agent's port is taken. */
+  private static final Pattern INHERITED =
+      Pattern.compile(
+          "-XX:ActiveProcessorCount=.*|-Dcrosscut\\.threads=.*|-Dorg\\.slf4j\\..*|-Djava\\.net\\.prefer.*");
+
+  /** What the node itself and both JVMs' own needs take of a machine. */
+  private static final long BESIDE_ENGINE_BYTES = 1L << 30;
+
+  private JvmOptions() {}
+
+  /** Those that every node has. */
+  public static List<String> ofNode() {
+    return read("node.options");
+  }
+
+  /** The options in an environment variable. */
+  public static List<String> inVariable(String name) {
+    String given = System.getenv().getOrDefault(name, "").strip();
+    return given.isEmpty() ? List.of() : List.of(given.split("\\s+"));
+  }
+
+  public static String java() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  public static long machineBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** The engine may have as much heap as the node, which needs little of its own. */
+  static Engine.Launch engine(NodeConfig config) {
+    long mostBytes = Math.max(machineBytes() / 2, machineBytes() - BESIDE_ENGINE_BYTES);
+    long heapMib = Math.min(Runtime.getRuntime().maxMemory(), mostBytes) >> 20;
+    Path scratch = Path.of(config.data(), Node.SCRATCH_FOLDER);
+    List<String> command = new ArrayList<>(List.of(java()));
+    command.addAll(read("engine.options"));
+    command.add("-Xmx" + heapMib + "m");
+    command.add("-Djava.io.tmpdir=" + scratch);
+    if (Boolean.getBoolean(QUICK_PROPERTY)) {
+      // Without the optimizing compiler, scalar kernels beat the Vector API's.
+      command.remove("--add-modules=jdk.incubator.vector");
+      command.add("-XX:TieredStopAtLevel=1");
+    }
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(INHERITED.asMatchPredicate())
+        .forEach(command::add);
+    command.addAll(inVariable("CROSSCUT_ENGINE_OPTS"));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), EngineMain.class.getName()));
+    if (config.hub().isEmpty()) command.add(config.site());
+    return new Engine.Launch(command, heapMib << 20, scratch);
+  }
+
+  private static List<String> read(String resource) {
+    try (InputStream file =
+        Objects.requireNonNull(JvmOptions.class.getResourceAsStream(resource))) {
+      return new String(file.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package org.crosscut.site.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Refusal;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.files.Disk;
+import org.crosscut.bsp.Wires;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.engine.Frame.Kind;
+import org.crosscut.site.team.Shortfall;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's end of its engine. The process starts when it is first needed, and again after it has
+ * ended. It lasts from round to round, since its code is then compiled.
+ */
+public final class Engine implements AutoCloseable {
+  /** For a halted rank to leave, before its process is killed. */
+  private static final Executor AFTER_GRACE =
+      CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS, Threads.POOL);
+
+  /**
+   * How to start the process.
+   *
+   * @param command of a JVM that calls {@link Ranks#serve}, and exits when its heap is full
+   * @param scratch its temporary folder
+   */
+  public record Launch(List<String> command, long heapBytes, Path scratch) {}
+
+  private final Launch launch;
+  private final Function<NoRoom, Refusal> tooSmall;
+  private final AtomicInteger runs = new AtomicInteger();
+  private final AtomicLong epoch = new AtomicLong();
+  private volatile @Nullable Child child;
+  private boolean closed;
+
+  /** {@code tooSmall} refuses a round whose message does not fit the node's own heap. */
+  public Engine(Launch launch, Function<NoRoom, Refusal> tooSmall) {
+    this.launch = launch;
+    this.tooSmall = tooSmall;
+  }
+
+  /** What a finished rank gives, and the CPU time that the engine used meanwhile. */
+  public record Result(byte[] bytes, long cpuMillis) {}
+
+  /** The heap that ranks may fill. */
+  public long roomBytes() {
+    return Shortfall.roomBytes(launch.heapBytes);
+  }
+
+  /**
+   * Runs a rank, and returns or throws only once it holds nothing more. The calling thread must not
+   * be in the background, which the process would inherit.
+   *
+   * @param halt completes with a reason if the rank is no longer wanted
+   * @throws NoRoom if it has outgrown the engine
+   * @throws Unavailable if it or the engine has failed
+   */
+  public Result run(
+      String title,
+      RoundSpec spec,
+      byte[] brief,
+      RankServices services,
+      CompletableFuture<String> halt) {
+    Wires wires = services.wires();
+    Task task =
+        new Task(title, spec, epoch.get(), wires.id(), wires.rank(), wires.size(), roomBytes());
+    Child at = child();
+    int run = runs.incrementAndGet();
+    CompletableFuture<Frame> reply = new CompletableFuture<>();
+    var _ =
+        halt.thenRunAsync(
+            () -> {
+              if (!reply.isDone()) at.kill();
+            },
+            AFTER_GRACE);
+    at.serve(run, services);
+    try {
+      Pipe pipe = at.pipe();
+      var _ =
+          pipe.begin(new Frame(Kind.RUN, run, 0, new String(Json.write(task), UTF_8), brief))
+              .thenAccept(reply::complete);
+      var _ =
+          halt.thenAcceptAsync(why -> pipe.post(Frame.of(Kind.HALT, run, 0, why)), Threads.POOL);
+      Frame result = Pipe.await(reply);
+      return new Result(result.body(), result.number());
+    } finally {
+      reply.cancel(false);
+      at.dismiss(run);
+    }
+  }
+
+  /** Lets go of all that ranks have kept for a later attempt. It does not wait. */
+  public void forget() {
+    long over = epoch.getAndIncrement();
+    Child at = child;
+    if (at != null) at.postSoon(Frame.of(Kind.FORGET, 0, over, ""));
+  }
+
+  /** Has the engine compile its code on a made-up round, which gives way to a real one. */
+  public void rehearse(boolean inTeams) {
+    child().postSoon(Frame.of(Kind.REHEARSE, 0, inTeams ? 1 : 0, ""));
+  }
+
+  public Condition condition() {
+    Child at = child;
+    return at == null ? Condition.IDLE : at.condition();
+  }
+
+  private Child child() {
+    try {
+      Disk.createFolder(launch.scratch);
+      synchronized (this) {
+        if (closed) throw new Aborted("the node is shutting down");
+        Child at = child;
+        if (at == null || !at.isAlive()) {
+          at = Child.start(launch, tooSmall);
+          child = at;
+        }
+        return at;
+      }
+    } catch (IOException e) {
+      throw new Unavailable("its engine cannot start: " + e, e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    Child at = child;
+    if (at != null) at.kill();
+  }
+}

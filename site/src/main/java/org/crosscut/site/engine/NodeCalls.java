@@ -1,0 +1,135 @@
+package org.crosscut.site.engine;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.crosscut.base.Halt;
+import org.crosscut.bsp.Wires;
+import org.crosscut.protocol.Courier;
+import org.crosscut.site.engine.Frame.Kind;
+
+/**
+ * A rank's ways out of its engine.
+ *
+ * <p>A message to another rank may be larger than a node's heap, so it passes through the nodes in
+ * pieces. The last piece is the first that is not full.
+ */
+final class NodeCalls implements Wires, Courier, Rank.Voters {
+  static final int PIECE_BYTES = 1 << 20;
+
+  private final Pipe pipe;
+  private final int run;
+  private final Task task;
+  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder receivedBytes = new LongAdder();
+  private final LongAdder waitedNanos = new LongAdder();
+
+  NodeCalls(Pipe pipe, int run, Task task) {
+    this.pipe = pipe;
+    this.run = run;
+    this.task = task;
+  }
+
+  @Override
+  public long id() {
+    return task.team();
+  }
+
+  @Override
+  public int rank() {
+    return task.rank();
+  }
+
+  @Override
+  public int size() {
+    return task.ranks();
+  }
+
+  @Override
+  public void send(int to, Message message) {
+    long address = (long) to << Integer.SIZE | message.step();
+    byte[] body = message.body();
+    for (long from = 0; from <= body.length; from += PIECE_BYTES) {
+      Halt.check();
+      byte[] piece =
+          body.length < PIECE_BYTES
+              ? body
+              : Arrays.copyOfRange(
+                  body, (int) from, (int) Math.min(body.length, from + PIECE_BYTES));
+      pipe.post(new Frame(Kind.SEND_TO_RANK, run, address, "", piece));
+    }
+  }
+
+  @Override
+  public void send(int site, String topic, byte[] body) {
+    Halt.check();
+    sentBytes.add(body.length);
+    pipe.post(new Frame(Kind.SEND_TO_SITE, run, site, topic, body));
+  }
+
+  /** The node's end of a piece's way. */
+  static void forward(Frame piece, Wires wires) {
+    wires.send(
+        (int) (piece.number() >> Integer.SIZE), new Message((int) piece.number(), piece.body()));
+  }
+
+  @Override
+  public Message receive(int from) {
+    List<byte[]> pieces = new ArrayList<>();
+    Frame piece;
+    do {
+      piece = call(Kind.RECEIVE_FROM_RANK, from, "", Frame.EMPTY);
+      pieces.add(piece.body());
+    } while (piece.body().length == PIECE_BYTES);
+    if (pieces.size() == 1) return new Message((int) piece.number(), piece.body());
+    ByteBuffer whole = ByteBuffer.allocate(pieces.stream().mapToInt(part -> part.length).sum());
+    pieces.forEach(whole::put);
+    return new Message((int) piece.number(), whole.array());
+  }
+
+  @Override
+  public byte[] receive(int site, String topic) {
+    long startNanos = System.nanoTime();
+    try {
+      byte[] body = call(Kind.RECEIVE_FROM_SITE, site, topic, Frame.EMPTY).body();
+      receivedBytes.add(body.length);
+      return body;
+    } finally {
+      waitedNanos.add(System.nanoTime() - startNanos);
+    }
+  }
+
+  @Override
+  public void vouch(long vertices) {
+    pipe.post(Frame.of(Kind.VOUCH, run, vertices, ""));
+  }
+
+  @Override
+  public byte[] ask(int turn, String method, byte[] request) {
+    return call(Kind.ASK_VOTERS, turn, method, request).body();
+  }
+
+  void tellLeader(String stage) {
+    call(Kind.STAGE, 0, stage, Frame.EMPTY);
+  }
+
+  /** To other sites. */
+  long sentBytes() {
+    return sentBytes.sum();
+  }
+
+  long receivedBytes() {
+    return receivedBytes.sum();
+  }
+
+  /** For other sites, summed over threads. */
+  long waitedNanos() {
+    return waitedNanos.sum();
+  }
+
+  private Frame call(Kind kind, long number, String text, byte[] body) {
+    return Pipe.await(pipe.begin(new Frame(kind, run, number, text, body)));
+  }
+}

@@ -1,0 +1,33 @@
+package org.crosscut.site.engine;
+
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Team;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * What a {@link Computation} is given for one attempt.
+ *
+ * @param progress logs each stage's cost here, and at rank 0 also tells the site's leader
+ * @param brief from {@link Role#brief}
+ * @param roomBytes the heap that it may fill here, on which no message may depend
+ */
+public record Rank(
+    RoundSpec spec,
+    Team team,
+    Courier courier,
+    Voters voters,
+    Progress progress,
+    byte[] brief,
+    long roomBytes) {
+  /** The site's voters, as one service. */
+  @FunctionalInterface
+  public interface Voters {
+    /**
+     * The first answer of any of them, beginning with this node if it is one. Any thread may ask.
+     *
+     * @param turn spreads the calls of other nodes over the voters
+     */
+    byte[] ask(int turn, String method, byte[] request);
+  }
+}

@@ -1,0 +1,18 @@
+package org.crosscut.site.engine;
+
+import java.util.function.Consumer;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Wires;
+import org.crosscut.protocol.Courier;
+
+/**
+ * What a node does for one rank in its engine.
+ *
+ * @param onFailure hears why a message could not be sent, since the rank has gone on
+ */
+public record RankServices(
+    Wires wires,
+    Courier courier,
+    Rank.Voters voters,
+    Progress progress,
+    Consumer<Throwable> onFailure) {}

@@ -1,0 +1,178 @@
+package org.crosscut.site.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.crosscut.base.Background;
+import org.crosscut.base.Halt;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Periodic;
+import org.crosscut.base.Progress;
+import org.crosscut.base.ThreadSupply;
+import org.crosscut.bsp.SteppedTeam;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.engine.Frame.Kind;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The engine's end of the pipe: it runs the ranks that its node asks for. */
+public final class Ranks {
+  private static final Logger LOG = LoggerFactory.getLogger(Ranks.class);
+
+  /** What a kind of site computes. */
+  public interface Program {
+    /** Called once for each round and rank. */
+    Computation begin(RoundSpec spec);
+
+    /** Runs a made-up round, until that ends or is interrupted. */
+    void rehearse(boolean inTeams);
+  }
+
+  private record Key(long epoch, int rank) {}
+
+  private record Run(Key key, Halt halt) {}
+
+  private final Pipe pipe;
+  private final Program program;
+  private final Map<Key, Computation> kept = new HashMap<>();
+  private final Map<Integer, Run> runs = new HashMap<>();
+  private final AtomicLong exertions = new AtomicLong();
+  private @Nullable Thread rehearsal;
+  private long forgotten = -1;
+  private boolean hasRun;
+
+  private Ranks(Pipe pipe, Program program) {
+    this.pipe = pipe;
+    this.program = program;
+  }
+
+  /** Connects to the node that has started this process, and returns when that node has gone. */
+  public static void serve(Program program) throws IOException {
+    DataInputStream input = new DataInputStream(System.in);
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), input.readInt());
+    socket.getOutputStream().write(input.readNBytes(Child.SECRET_BYTES));
+    Pipe pipe = new Pipe(socket);
+    pipe.listen(new Ranks(pipe, program).new Orders());
+  }
+
+  private final class Orders implements Pipe.Listener {
+    @Override
+    public void take(Frame post) {
+      switch (post.kind()) {
+        case HALT -> halt(post.run(), post.text());
+        case FORGET -> forget(post.number());
+        case REHEARSE -> rehearse(post.number() > 0);
+        default -> throw new IllegalArgumentException("an engine takes no " + post.kind());
+      }
+    }
+
+    @Override
+    public Runnable answer(Frame call, Consumer<Frame> reply) {
+      start(call, reply);
+      return () -> halt(call.run(), "the node waits no longer");
+    }
+
+    @Override
+    public Throwable overflow(int run, NoRoom cause) {
+      return cause;
+    }
+  }
+
+  private synchronized void start(Frame call, Consumer<Frame> reply) {
+    if (rehearsal != null) rehearsal.interrupt();
+    hasRun = true;
+    Task task = Json.read(call.text().getBytes(UTF_8), Task.class);
+    Run run = new Run(new Key(task.epoch(), task.rank()), new Halt());
+    runs.put(call.run(), run);
+    kept.keySet().retainAll(runs.values().stream().map(Run::key).toList());
+    Computation computation = kept.computeIfAbsent(run.key, _ -> program.begin(task.spec()));
+    Background.start(
+        "rank-" + task.rank(),
+        () -> {
+          Frame result = run.halt.govern(() -> compute(computation, task, call));
+          leave(call.run());
+          reply.accept(result);
+        });
+  }
+
+  private Frame compute(Computation computation, Task task, Frame call) {
+    NodeCalls node = new NodeCalls(pipe, call.run(), task);
+    SteppedTeam team = new SteppedTeam(node);
+    Exertion exertion = new Exertion();
+    long beganMillis = Gauges.cpuMillis();
+    try (StageLog stages = new StageLog(task.title(), team, node);
+        Vitals vitals = new Vitals(stages::noteHeap);
+        Periodic _ = Threads.repeat("condition", Condition.EVERY, () -> tell(exertion, vitals))) {
+      Progress progress =
+          stage -> {
+            stages.stage(stage);
+            if (task.rank() == 0) node.tellLeader(stage);
+          };
+      byte[] result =
+          computation.run(
+              new Rank(task.spec(), team, node, node, progress, call.body(), task.roomBytes()));
+      return Frame.reply(Gauges.cpuMillis() - beganMillis, result);
+    } catch (RuntimeException | Error e) {
+      return Frame.failure(e);
+    }
+  }
+
+  private void tell(Exertion exertion, Vitals vitals) {
+    long count = exertions.addAndGet(exertion.computed(Background.threads()) ? 1 : 0);
+    Condition now =
+        new Condition(count, Background.isAtWork(), vitals.absentMillis(), vitals.tight());
+    pipe.post(new Frame(Kind.CONDITION, 0, 0, "", now.encode()));
+  }
+
+  private synchronized void halt(int number, String reason) {
+    Run run = runs.get(number);
+    if (run != null) run.halt.call(reason);
+  }
+
+  private synchronized void leave(int number) {
+    runs.remove(number);
+    forget(forgotten);
+  }
+
+  /** The collection closes the round's temporary files, and spares the next round its marking. */
+  private synchronized void forget(long epoch) {
+    forgotten = Math.max(forgotten, epoch);
+    if (kept.keySet().removeIf(key -> key.epoch <= forgotten) && runs.isEmpty()) {
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Threads.POOL).execute(this::collect);
+    }
+  }
+
+  private synchronized void collect() {
+    if (runs.isEmpty()) System.gc();
+  }
+
+  /** Not in the background: a load would then starve it, and leave the first round cold. */
+  private synchronized void rehearse(boolean inTeams) {
+    if (hasRun || rehearsal != null) return;
+    Runnable task =
+        () -> {
+          try {
+            var _ = Json.MAPPER.readerFor(Task.class);
+            program.rehearse(inTeams);
+            LOG.info("rehearsed a round");
+          } catch (RuntimeException e) {
+            if (Thread.interrupted()) LOG.info("a real round came before the rehearsal had ended");
+            else LOG.warn("the rehearsal failed, so the first round will be slower", e);
+          }
+        };
+    rehearsal =
+        ThreadSupply.start(() -> Thread.ofPlatform().daemon().name("rehearsal").unstarted(task));
+  }
+}

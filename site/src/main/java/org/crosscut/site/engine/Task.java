@@ -1,0 +1,12 @@
+package org.crosscut.site.engine;
+
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * Which rank an engine is to run.
+ *
+ * @param title names it in the log
+ * @param epoch runs of one rank in one epoch share what their computation keeps
+ */
+record Task(
+    String title, RoundSpec spec, long epoch, long team, int rank, int ranks, long roomBytes) {}
