@@ -1,37 +1,71 @@
 package org.crosscut.graph;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.crosscut.base.Hoist;
+
 /**
  * The distinct ids among many, numbered in ascending order. Two bits for each vertex of the whole
  * graph are 100 MB at 400 million, and need no sorting.
  */
 public final class Distinct {
   private static final int SHIFT = 5;
+  private static final int LANDMARK_SHIFT = 7;
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
   /** For each 32 ids, how many came before them, above a bit for each. */
   private final long[] words;
 
   private int count;
 
+  /** The word of every 128th id, and then the last word. */
+  private int[] landmarks = new int[0];
+
   /** With no id yet. All will be below {@code limit}. */
-  Distinct(int limit) {
-    this.words = new long[Math.ceilDiv(limit, Integer.SIZE)];
+  public Distinct(int limit) {
+    this.words = new long[(limit >> SHIFT) + 1];
   }
 
   /** Those among the ids, which are all below {@code limit}. */
   public static Distinct of(int[] ids, int limit) {
     Distinct distinct = new Distinct(limit);
-    for (int id : ids) {
-      distinct.add(id);
-    }
+    distinct.addAll(ids, ids.length);
     distinct.number();
     return distinct;
   }
 
-  /** Returns one if the id is new, and else zero. */
-  int add(int id) {
-    long word = words[id >> SHIFT];
-    words[id >> SHIFT] = word | 1L << (id & (Integer.SIZE - 1));
-    return ~(int) word >>> id & 1;
+  /** Adds the first so many ids. Several threads may do so at once. */
+  public void addAll(int[] ids, int length) {
+    long[] all = words;
+    Hoist.arrays(ids, all);
+    for (int i = 0; i < length; ) {
+      int word = ids[i] >> SHIFT;
+      long bits = 0;
+      do {
+        bits |= 1L << (ids[i++] & (Integer.SIZE - 1));
+      } while (i < length && ids[i] >> SHIFT == word);
+      if ((bits & ~all[word]) != 0) {
+        var _ = (long) WORDS.getAndBitwiseOr(all, word, bits);
+      }
+    }
+  }
+
+  /** Adds one. No other thread may add any with the same quotient by 32 meanwhile. */
+  public void add(int id) {
+    words[id >> SHIFT] |= 1L << (id & (Integer.SIZE - 1));
+  }
+
+  /** Takes out the ids in {@code [from, to)}. */
+  void remove(int from, int to) {
+    for (int word = from >> SHIFT; word <= to >> SHIFT; word++) {
+      words[word] &= ~within(word, from, to);
+    }
+  }
+
+  private static long within(int word, int from, int to) {
+    int low = Math.clamp(from - (word << SHIFT), 0, Integer.SIZE);
+    int high = Math.clamp(to - (word << SHIFT), 0, Integer.SIZE);
+    return (1L << high) - (1L << low);
   }
 
   /** Ends the adding. */
@@ -41,6 +75,50 @@ public final class Distinct {
       words[i] |= (long) count << Integer.SIZE;
       count += here;
     }
+    landmarks = new int[(count >> LANDMARK_SHIFT) + 2];
+    for (int i = 0, word = 0; i < landmarks.length; i++) {
+      while (word + 1 < words.length && before(word + 1) <= (long) i << LANDMARK_SHIFT) {
+        word++;
+      }
+      landmarks[i] = word;
+    }
+  }
+
+  private int before(int word) {
+    return (int) (words[word] >>> Integer.SIZE);
+  }
+
+  int count() {
+    return count;
+  }
+
+  /** The id with this number. */
+  int id(int number) {
+    int word = landmarks[number >> LANDMARK_SHIFT];
+    for (int span = landmarks[(number >> LANDMARK_SHIFT) + 1] + 1 - word;
+        span > 1;
+        span -= span / 2) {
+      word += span / 2 & (before(word + span / 2) - 1 - number) >> 31;
+    }
+    int bit = Integer.expand(1 << (number - before(word)), (int) words[word]);
+    return word << SHIFT | Integer.numberOfTrailingZeros(bit);
+  }
+
+  /** A bit for each id in {@code [from, to)}, 64 to a word. */
+  long[] bits(int from, int to) {
+    long[] bits = new long[Math.ceilDiv(to - from, Long.SIZE)];
+    for (int word = from >> SHIFT; word <= to >> SHIFT; word++) {
+      long here = words[word] & within(word, from, to);
+      int place = (word << SHIFT) - from;
+      if (here != 0 && place < 0) {
+        bits[0] |= here >>> -place;
+      } else if (here != 0) {
+        bits[place >> 6] |= here << place;
+        long rest = here >>> 1 >>> ~place;
+        bits[(place >> 6) + Long.signum(rest)] |= rest;
+      }
+    }
+    return bits;
   }
 
   /** A new array of the ids, ascending. */

@@ -1,45 +1,68 @@
 package org.crosscut.graph;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntConsumer;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
+import org.crosscut.base.Refusal;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 
 /**
- * One rank's part of an undirected weighted graph, in compressed sparse rows.
+ * One rank's part of an undirected weighted graph, in rows.
  *
- * <p>A <em>slot</em> is a local vertex number. Slots below {@link #owned} are this rank's vertices,
- * in global order. The rest are the <em>halo</em>: their neighbours that other ranks own, in about
- * the order in which the rows first name them. Each owned vertex has a row with all its edges,
- * sorted by the neighbour's global id, without loops or repeats. An edge stands in both its ends'
- * rows with the same weight.
+ * <p>A <em>slot</em> is a local vertex number. Slots below {@link #owned} are this rank's vertices.
+ * The rest are the <em>halo</em>: their neighbours that other ranks own. Both are in global order.
+ * Each owned vertex has a row with all its edges, sorted by the neighbour's global id, without
+ * loops or repeats. An edge stands in both its ends' rows with the same weight.
  *
- * <p>Accessors return the backing arrays, which must not be changed. Those by entry may be longer
- * than {@link #entries}.
+ * <p>A large graph is <em>packed</em>, at under four bytes an entry and off the heap, and is read
+ * through {@link Rows}. A small one may be in arrays, which can also be read directly and must not
+ * be changed. Those by entry may be longer than {@link #entries}.
  */
 public final class Graph {
-  private static final int ROWS_A_CHUNK = 1 << 12;
+  /** So many rows are packed together. */
+  public static final int PAGE_ROWS = 1 << 12;
+
+  /** The entries of so many rows fit the first-level cache. */
+  public static final int ROWS_A_CHUNK = 1 << 8;
+
+  private static final int MOST_SHARES_OF_SUM = 256;
 
   private final Team team;
   private final Partition partition;
   private final int first;
   private final int[] start;
-  private final int[] target;
-  private final float[] weight;
+  private final Entries entries;
   private final Halo halo;
 
-  private Graph(
-      Team team, Partition partition, int[] start, int[] target, float[] weight, Halo halo) {
+  /** Works on some rows, which {@code rows} holds. {@code from} is a multiple of 64. */
+  @FunctionalInterface
+  public interface Pass {
+    void run(Rows rows, int from, int to);
+  }
+
+  /** The same with a result. */
+  @FunctionalInterface
+  public interface MappingPass<T> {
+    T run(Rows rows, int from, int to);
+  }
+
+  /** The same, adding to some sums. */
+  @FunctionalInterface
+  public interface SummingPass {
+    void run(Rows rows, int from, int to, double[] sums);
+  }
+
+  Graph(Team team, Partition partition, Entries entries, Halo halo) {
     this.team = team;
     this.partition = partition;
     this.first = partition.first(team.rank());
-    this.start = start;
-    this.target = target;
-    this.weight = weight;
+    this.start = entries.start();
+    this.entries = entries;
     this.halo = halo;
   }
 
@@ -49,8 +72,8 @@ public final class Graph {
    */
   public static Graph build(Team team, Partition partition, List<EdgeList> edges) {
     List<EdgeSlice> slices = EdgeSlice.cut(edges);
-    Rows rows =
-        Rows.sort(
+    RowSort rows =
+        RowSort.sort(
             team.size() == 1 ? slices : EdgeRouter.route(team, partition, slices),
             partition,
             team.rank());
@@ -63,19 +86,58 @@ public final class Graph {
    */
   public static Graph ofRows(
       Team team, Partition partition, int[] start, int[] globalTarget, float[] weight) {
-    HaloLayout layout =
-        HaloLayout.localizeInPlace(partition, team.rank(), globalTarget, start[start.length - 1]);
-    Halo halo = new Halo(team, partition, layout);
-    return new Graph(team, partition, start, globalTarget, weight, halo);
+    int count = team.size() == 1 ? 0 : start[start.length - 1];
+    Distinct named = new Distinct(team.size() == 1 ? 0 : partition.total());
+    for (int e = 0; e < count; e++) {
+      named.add(globalTarget[e]);
+    }
+    Halo halo = new Halo(team, partition, named);
+    halo.toSlotsInPlace(globalTarget, 0, count);
+    return new Graph(team, partition, new Entries.InArrays(start, globalTarget, weight), halo);
   }
 
-  /** As {@link #ofRows}, for rows that are read only a few times and have no locality. */
-  public static Graph ofScatteredRows(
-      Team team, Partition partition, int[] start, int[] globalTarget, float[] weight) {
-    HaloLayout layout =
-        HaloLayout.ascendingInPlace(partition, team.rank(), globalTarget, start[start.length - 1]);
-    return new Graph(
-        team, partition, start, globalTarget, weight, new Halo(team, partition, layout));
+  /** The same graph, packed. */
+  public Graph packed() {
+    Shelf targets = new Shelf(pages(), entryCount());
+    forPages((rows, from, to) -> {
+      rows.read(from, to);
+      targets.put(from / PAGE_ROWS, rows.coder().write(rows.target(), 0, rows.size()));
+    });
+    return packed(targets.seal(), (_, _, _) -> {});
+  }
+
+  private Graph packed(Shelf targets, Pass weigh) {
+    Shelf weights = new Shelf(pages(), entryCount());
+    boolean[] isCoded = new boolean[pages()];
+    forPages((rows, from, to) -> {
+      rows.read(from, to);
+      weigh.run(rows, from, to);
+      float[] weight = rows.weight();
+      int[] code = rows.codes();
+      isCoded[from / PAGE_ROWS] = EntryCode.encode(weight, rows.size(), code);
+      for (int e = 0, end = isCoded[from / PAGE_ROWS] ? 0 : rows.size(); e < end; e++) {
+        code[e] = Float.floatToRawIntBits(weight[e]);
+      }
+      weights.put(from / PAGE_ROWS, rows.coder().write(code, 0, rows.size()));
+    });
+    return with(new Entries.InColumns(start, entryCount(), targets, weights.seal(), isCoded));
+  }
+
+  /** The same graph, in arrays. */
+  public Graph inHeap() {
+    if (entries instanceof Entries.InArrays) {
+      return this;
+    }
+    if (entryCount() > Integer.MAX_VALUE / 2) {
+      throw new Refusal("a rank's " + entryCount() + " entries are too many for this method");
+    }
+    Rows all = rows();
+    all.read(0, owned());
+    return with(new Entries.InArrays(start, all.target(), all.weight()));
+  }
+
+  private Graph with(Entries others) {
+    return new Graph(team, partition, others, halo);
   }
 
   public Team team() {
@@ -97,71 +159,150 @@ public final class Graph {
 
   /** The number of owned and halo vertices. */
   public int slots() {
-    return owned() + halo.ids().length;
+    return halo.slots();
   }
 
   /** The number of entries in this rank's rows. */
+  public long entryCount() {
+    return entries.count();
+  }
+
+  /** The number of an owned vertex's neighbours. */
+  public int length(int v) {
+    return start[v + 1] - start[v];
+  }
+
+  /** A new reader, for one thread. */
+  public Rows rows() {
+    return new Rows(entries);
+  }
+
+  /** Visits all rows, a chunk at a time and from several threads. */
+  public void forRows(Pass body) {
+    forPages((rows, from, to) -> inChunks(rows, from, to, body));
+  }
+
+  /** What each page of rows gives, in order. */
+  public <T> List<T> mapRows(MappingPass<T> body) {
+    return mapRanges(
+        PAGE_ROWS,
+        (rows, from, to) -> {
+          rows.read(from, to);
+          return body.run(rows, from, to);
+        });
+  }
+
+  /** So many sums over this rank's rows. They do not depend on threads. */
+  public double[] sumRows(int width, SummingPass body) {
+    int pages = Math.max(Math.ceilDiv(pages(), MOST_SHARES_OF_SUM), 1 + width / PAGE_ROWS);
+    MappingPass<double[]> shares =
+        (rows, from, to) -> {
+          double[] sums = new double[width];
+          inChunks(rows, from, to, (_, some, end) -> body.run(rows, some, end, sums));
+          return sums;
+        };
+    double[] total = new double[width];
+    for (double[] share : mapRanges(pages * PAGE_ROWS, shares)) {
+      Arrays.setAll(total, i -> total[i] + share[i]);
+    }
+    return total;
+  }
+
+  private static void inChunks(Rows rows, int from, int to, Pass body) {
+    for (int some = from, end; some < to; some = end) {
+      end = some + Math.min(to - some, ROWS_A_CHUNK);
+      rows.read(some, end);
+      body.run(rows, some, end);
+    }
+  }
+
+  private int pages() {
+    return Math.ceilDiv(owned(), PAGE_ROWS);
+  }
+
+  private void forPages(Pass body) {
+    var _ =
+        mapRanges(
+            PAGE_ROWS,
+            (rows, from, to) -> {
+              body.run(rows, from, to);
+              return true;
+            });
+  }
+
+  /** Lends each range a reader that has not read it yet. */
+  private <T> List<T> mapRanges(int grain, MappingPass<T> body) {
+    Pool<Rows> readers = new Pool<>(this::rows);
+    return Parallel.mapRanges(
+        owned(), grain, (from, to) -> readers.lend(rows -> body.run(rows, from, to)));
+  }
+
+  /** {@link #entryCount} of a graph in arrays. */
   public int entries() {
-    return start[owned()];
+    return start()[owned()];
   }
 
   /** Row v is the entries from {@code start[v]} to {@code start[v + 1]}. */
   public int[] start() {
-    return start;
+    return arrays().start();
   }
 
   /** Each entry's neighbour, as a slot. */
   public int[] target() {
-    return target;
+    return arrays().target();
   }
 
   public float[] weight() {
-    return weight;
+    return arrays().weight();
   }
 
-  public int globalId(int slot) {
-    int[] ids = halo.ids();
-    if (ids.length == 0) {
-      return first + slot;
+  private Entries.InArrays arrays() {
+    if (entries instanceof Entries.InArrays arrays) {
+      return arrays;
     }
-    // Whether a row's next neighbour is in the halo cannot be foreseen, so there is no branch.
-    int isOwned = (slot - owned()) >> 31;
-    return (first + slot) & isOwned | ids[(slot - owned()) & ~isOwned] & ~isOwned;
+    throw new IllegalStateException("a packed graph has no arrays");
+  }
+
+  /** For a halo slot this is a search, and too slow for a pass over the entries. */
+  public int globalId(int slot) {
+    return slot < owned() ? first + slot : halo.globalId(slot);
+  }
+
+  /** Whether the first slot has the lower global id. */
+  public boolean precedes(int slot, int other) {
+    return halo.place(slot) < halo.place(other);
   }
 
   /** A new array of the weighted degrees by slot. Halo slots are zero until refreshed. */
   public double[] degrees() {
     double[] degrees = new double[slots()];
-    Parallel.forRange(
-        owned(),
-        ROWS_A_CHUNK,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            double degree = 0;
-            for (int e = start[v]; e < start[v + 1]; e++) {
-              degree += weight[e];
-            }
-            degrees[v] = degree;
-          }
-        });
+    forRows((rows, from, to) -> {
+      int[] begin = rows.start();
+      float[] weight = rows.weight();
+      for (int v = from; v < to; v++) {
+        double degree = 0;
+        for (int e = begin[v - from]; e < begin[v - from + 1]; e++) {
+          degree += weight[e];
+        }
+        degrees[v] = degree;
+      }
+    });
     return degrees;
   }
 
   /** Fills the halo slots with their owners' values. Collective. */
   public void refresh(int[] bySlot) {
-    halo.refresh(bySlot);
+    halo.refresh(BySlot.of(bySlot));
+  }
+
+  /** Fills the halo slots with their owners' values. Collective. */
+  public void refresh(char[] bySlot) {
+    halo.refresh(BySlot.of(bySlot));
   }
 
   /** Fills the halo slots with their owners' values. Collective. */
   public void refresh(byte[] bySlot) {
-    halo.refresh(
-        1,
-        (vertices, from, to, message) -> {
-          for (int i = from; i < to; i++) {
-            message[i] = bySlot[vertices[i]];
-          }
-        },
-        (message, row, slot, count) -> System.arraycopy(message, row, bySlot, slot, count));
+    halo.refresh(BySlot.of(bySlot));
   }
 
   /**
@@ -172,10 +313,25 @@ public final class Graph {
    */
   public void refreshChanged(int[] bySlot, Consumer<IntConsumer> changed) {
     if (team.size() > 1) {
-      BitSet marks = new BitSet(owned());
-      changed.accept(marks::set);
-      halo.refreshChanged(bySlot, marks);
+      long[] marks = new long[Math.ceilDiv(owned(), Long.SIZE)];
+      changed.accept(v -> marks[v / Long.SIZE] |= 1L << v);
+      refreshChanged(bySlot, marks);
     }
+  }
+
+  /** The same, given a bit for each owned vertex. */
+  public void refreshChanged(int[] bySlot, long[] changed) {
+    halo.refreshChanged(BySlot.of(bySlot), changed);
+  }
+
+  /** The same, given a bit for each owned vertex. */
+  public void refreshChanged(char[] bySlot, long[] changed) {
+    halo.refreshChanged(BySlot.of(bySlot), changed);
+  }
+
+  /** The same, given a bit for each owned vertex. */
+  public void refreshChanged(byte[] bySlot, long[] changed) {
+    halo.refreshChanged(BySlot.of(bySlot), changed);
   }
 
   /** Fills the halo slots with their owners' values. Collective. */
@@ -185,12 +341,12 @@ public final class Graph {
 
   /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */
   public void refresh(double[] bySlot, int width) {
-    RowCodecs.doubles(halo, bySlot, width);
+    halo.refresh(BySlot.of(bySlot, width));
   }
 
   /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */
   public void refresh(float[] bySlot, int width) {
-    RowCodecs.floats(halo, bySlot, width);
+    halo.refresh(BySlot.of(bySlot, width));
   }
 
   /** For refreshing values that have a coding of their own. */
@@ -209,14 +365,14 @@ public final class Graph {
     }
     Parallel.forRange(
         owned() * width,
-        ROWS_A_CHUNK * width,
+        PAGE_ROWS * width,
         (from, to) -> {
           for (int i = from; i < to; i++) {
             int bits = Float.floatToRawIntBits(bySlot[i]);
             bySlot[i] = Float.intBitsToFloat((bits + (1 << (Short.SIZE - 1))) & (-1 << Short.SIZE));
           }
         });
-    RowCodecs.upperHalves(halo, bySlot, width);
+    refresh(bySlot, width);
   }
 
   /** Folds the values in halo slots into their owners' entries. Collective. */
@@ -226,7 +382,40 @@ public final class Graph {
 
   /** The same edges with other weights, which the caller keeps symmetric. */
   public Graph withWeights(float[] newWeight) {
-    return new Graph(team, partition, start, target, newWeight, halo);
+    return with(new Entries.InArrays(start, target(), newWeight));
+  }
+
+  /**
+   * The same edges with the weights that {@code weigh} leaves in the rows of each page, and keeps
+   * symmetric. In a packed graph they take about a byte each if they are rounded to steps of {@link
+   * org.crosscut.base.codec.WeightCode} or to a few significant bits, and otherwise up to four.
+   */
+  public Graph reweighted(Pass weigh) {
+    if (entries instanceof Entries.InColumns columns) {
+      return packed(columns.target(), weigh);
+    }
+    float[] weight = new float[entries()];
+    forPages((rows, from, to) -> {
+      rows.read(from, to);
+      weigh.run(rows, from, to);
+      System.arraycopy(rows.weight(), 0, weight, start[from], start[to] - start[from]);
+    });
+    return withWeights(weight);
+  }
+
+  /** Frees a packed graph's weights at once, and not only when the graph is collected. */
+  public void close() {
+    if (entries instanceof Entries.InColumns columns) {
+      columns.weight().close();
+    }
+  }
+
+  /** Frees its targets too, which the graphs that were {@link #reweighted} from it share. */
+  public void discard() {
+    close();
+    if (entries instanceof Entries.InColumns columns) {
+      columns.target().close();
+    }
   }
 
   /**
@@ -235,8 +424,10 @@ public final class Graph {
    * Collective.
    */
   public Graph withRows(int[] newStart, int[] newTarget, float[] newWeight) {
-    Halo part = team.size() == 1 ? halo : halo.narrowInPlace(newTarget, newStart[owned()]);
-    return new Graph(team, partition, newStart, newTarget, newWeight, part);
+    for (int e = 0, end = team.size() == 1 ? 0 : newStart[owned()]; e < end; e++) {
+      newTarget[e] = globalId(newTarget[e]);
+    }
+    return ofRows(team, partition, newStart, newTarget, newWeight);
   }
 
   /**
@@ -244,17 +435,20 @@ public final class Graph {
    * weight zero. Collective.
    */
   public Graph contract(int[] newGlobalIdOfSlot, Partition newPartition) {
-    List<EdgeList> edges =
-        Parallel.mapRanges(
-            owned(), ROWS_A_CHUNK, (from, to) -> renumbered(from, to, newGlobalIdOfSlot));
-    return build(team, newPartition, edges);
+    return build(
+        team,
+        newPartition,
+        mapRows((rows, from, to) -> renumbered(rows, from, to, newGlobalIdOfSlot)));
   }
 
-  private EdgeList renumbered(int from, int to, int[] newId) {
-    EdgeList edges = new EdgeList((start[to] - start[from]) / 2);
+  private static EdgeList renumbered(Rows rows, int from, int to, int[] newId) {
+    int[] start = rows.start();
+    int[] target = rows.target();
+    float[] weight = rows.weight();
+    EdgeList edges = new EdgeList(rows.size() / 2);
     for (int v = from; v < to; v++) {
       int a = newId[v];
-      for (int e = start[v]; a >= 0 && e < start[v + 1]; e++) {
+      for (int e = start[v - from]; a >= 0 && e < start[v - from + 1]; e++) {
         int b = newId[target[e]];
         // Either end could give the edge; parity spreads that evenly over ranks and chunks.
         if (b >= 0 && a != b && (a < b) == (((a ^ b) & 1) == 0) && weight[e] > 0) {

@@ -1,12 +1,15 @@
 package org.crosscut.graph;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntBinaryOperator;
-import java.util.function.IntFunction;
-import org.crosscut.base.Counts;
-import org.crosscut.base.Indices;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
@@ -14,20 +17,266 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 
 /**
- * The neighbours that other ranks own, with the plan for reading their values. Making it and each
- * use of it are collective, and cost one superstep.
+ * The ids of other ranks that this one reads, with the means to fetch their values. Their slots
+ * follow the owned ones, in the order of the ids. Both sides know them as sets of bits, which is
+ * three bits for each id of the whole range. Making it and each refresh are collective.
  */
 public final class Halo {
-  private static final int GRAIN = 1 << 14;
+  /** The values of so many of an owner's ids are coded together, as one <em>stretch</em>. */
+  private static final int STRETCH = 1 << 16;
+
+  /** The stretches of one exchange, to all ranks together. This bounds the messages in the heap. */
+  private static final int STRETCHES_A_WAVE = 1 << 10;
+
   private static final byte[] NOTHING = new byte[0];
 
   private final Team team;
+  private final Partition partition;
+  private final int first;
   private final int owned;
-  private final int[] ids;
-  private final int[] runStart;
+  private final Distinct ids;
 
-  /** For each rank, the vertices owned here that are in its halo, in its order. */
-  private final int[][] served;
+  /** How many are below the owned ones. */
+  private final int below;
+
+  /** For each rank, a bit for each owned id that it reads; or no word, if it reads none. */
+  private final List<long[]> served;
+
+  /** Makes the bytes of one stretch for one rank. */
+  private interface Packer {
+    byte[] pack(int rank, int stretch, Scratch scratch);
+  }
+
+  /** Reads those that one rank has made. */
+  private interface Unpacker {
+    void unpack(int rank, int stretch, ByteReader in, Scratch scratch);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Scratch(int[] places, int[] numbers) {}
+
+  /** Takes over the ids, which may include owned ones. A team of one does not look at them. */
+  public Halo(Team team, Partition partition, Distinct named) {
+    this.team = team;
+    this.partition = partition;
+    this.first = partition.first(team.rank());
+    this.owned = partition.count(team.rank());
+    this.ids = team.size() == 1 ? new Distinct(0) : named;
+    ids.remove(first, team.size() == 1 ? first : first + owned);
+    ids.number();
+    this.below = ids.numberOf(first);
+    byte[][] wanted = team.exchange(Parallel.map(team.size(), this::wanted).toArray(byte[][]::new));
+    this.served = Parallel.map(wanted.length, rank -> served(wanted[rank]));
+  }
+
+  /** As bits, or as a list if that is shorter. */
+  private byte[] wanted(int rank) {
+    int count = rank == team.rank() ? 0 : firstSlot(rank + 1) - firstSlot(rank);
+    if (count == 0) {
+      return NOTHING;
+    }
+    long[] bits = ids.bits(partition.first(rank), partition.first(rank + 1));
+    if (count > partition.count(rank) / Byte.SIZE) {
+      return new ByteWriter().writeBoolean(true).writeBytes(Packed.of(bits)).toArray();
+    }
+    int[] list = new int[count];
+    list(bits, 0, bits.length, list);
+    return new ByteWriter().writeBoolean(false).writeBytes(Narrow.of(list)).toArray();
+  }
+
+  private long[] served(byte[] wanted) {
+    if (wanted.length == 0) {
+      return new long[0];
+    }
+    ByteReader in = new ByteReader(wanted);
+    if (in.readBoolean()) {
+      return Packed.longs(in.readBytes());
+    }
+    long[] bits = new long[Math.ceilDiv(owned, Long.SIZE)];
+    for (int v : Narrow.ints(in.readBytes())) {
+      bits[v / Long.SIZE] |= 1L << v;
+    }
+    return bits;
+  }
+
+  /** Lists the bits of some words, and returns their number. */
+  private static int list(long[] words, int from, int to, int[] into) {
+    int count = 0;
+    for (int word = from; word < Math.min(to, words.length); word++) {
+      for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+        into[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return count;
+  }
+
+  /** Owned ones included. */
+  public int slots() {
+    return owned + ids.count();
+  }
+
+  private int firstSlot(int rank) {
+    return owned + ids.numberOf(partition.first(rank));
+  }
+
+  private int firstSlot(int rank, int stretch) {
+    long before = Math.min((long) stretch * STRETCH, partition.count(rank));
+    return owned + ids.numberOf(partition.first(rank) + (int) before);
+  }
+
+  /** Of a slot that is not owned. */
+  int globalId(int slot) {
+    return ids.id(slot - owned);
+  }
+
+  /** A number that ascends with the slot's global id. */
+  int place(int slot) {
+    int isBelow = ~(slot - owned) & (slot - owned - below);
+    return slot - ((owned + below) & isBelow >> 31);
+  }
+
+  /** Replaces each id in {@code [from, to)}, which is owned or in the halo, by its slot. */
+  public void toSlotsInPlace(int[] values, int from, int to) {
+    Hoist.arrays(values, ids);
+    for (int i = team.size() == 1 ? to : from; i < to; i++) {
+      // An owned id looks up id zero, which is in the cache, as a branch would be a guess.
+      int own = values[i] - first;
+      int isOutside = (own | (owned - 1 - own)) >> 31;
+      int slot = owned + ids.numberOf(values[i] & isOutside);
+      values[i] = own ^ ((own ^ slot) & isOutside);
+    }
+  }
+
+  /** Fills the halo's slots with their owners' values. */
+  public void refresh(int[] bySlot) {
+    refresh(BySlot.of(bySlot));
+  }
+
+  void refresh(BySlot values) {
+    int width = values.width();
+    exchange(
+        width,
+        Math.max(1, STRETCHES_A_WAVE / width / Math.min(team.size(), Byte.SIZE)),
+        (rank, stretch, scratch) -> {
+          int word = stretch * (STRETCH / Long.SIZE);
+          int count = list(served.get(rank), word, word + STRETCH / Long.SIZE, scratch.numbers);
+          for (int i = width == 1 ? -1 : count * width - 1; i >= 0; i--) {
+            scratch.numbers[i] = scratch.numbers[i / width] * width + i % width;
+          }
+          return pack(values, count * width, scratch, new ByteWriter());
+        },
+        (rank, stretch, in, scratch) -> {
+          int from = firstSlot(rank, stretch) * width;
+          int count = firstSlot(rank, stretch + 1) * width - from;
+          for (int i = 0; i < count; i++) {
+            scratch.places[i] = from + i;
+          }
+          unpack(values, count, scratch, in);
+        });
+  }
+
+  /** A stretch has the changed ids' places among those served, and then their values. */
+  void refreshChanged(BySlot values, long[] changed) {
+    exchange(
+        1,
+        Integer.MAX_VALUE,
+        (rank, stretch, scratch) -> {
+          int count = listChanged(served.get(rank), changed, stretch, scratch);
+          ByteWriter out = new ByteWriter();
+          return count == 0
+              ? NOTHING
+              : pack(values, count, scratch, out.writeBytes(Narrow.of(scratch.places, 0, count)));
+        },
+        (rank, stretch, in, scratch) -> {
+          int count = Narrow.unpack(in.readBytes(), scratch.places, 0);
+          for (int i = 0, from = firstSlot(rank, stretch); i < count; i++) {
+            scratch.places[i] += from;
+          }
+          unpack(values, count, scratch, in);
+        });
+  }
+
+  private static int listChanged(long[] served, long[] changed, int stretch, Scratch into) {
+    int count = 0;
+    int from = stretch * (STRETCH / Long.SIZE);
+    int to = Math.min(from + STRETCH / Long.SIZE, Math.min(served.length, changed.length));
+    for (int word = from, before = 0; word < to; before += Long.bitCount(served[word++])) {
+      for (long bits = served[word] & changed[word]; bits != 0; bits &= bits - 1) {
+        into.places[count] = before + Long.bitCount(served[word] & (Long.lowestOneBit(bits) - 1));
+        into.numbers[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return count;
+  }
+
+  private static byte[] pack(BySlot values, int count, Scratch scratch, ByteWriter out) {
+    if (count == 0) {
+      return NOTHING;
+    }
+    values.reader().readInPlace(scratch.numbers, count);
+    Repeats.write(scratch.numbers, count, scratch.places, out);
+    return out.toArray();
+  }
+
+  private static void unpack(BySlot values, int count, Scratch scratch, ByteReader in) {
+    Repeats.read(in, scratch.numbers, count);
+    values.writer().write(scratch.places, scratch.numbers, count);
+  }
+
+  private void exchange(int width, int stretchesAWave, Packer packer, Unpacker unpacker) {
+    int longest = 0;
+    for (int rank = 0; team.size() > 1 && rank < team.size(); rank++) {
+      longest = Math.max(longest, partition.count(rank));
+    }
+    int room = Math.multiplyExact(Math.min(longest, STRETCH), width);
+    Pool<Scratch> scratch = new Pool<>(() -> new Scratch(new int[room], new int[room]));
+    for (int from = 0, all = Math.ceilDiv(longest, STRETCH), count; from < all; from += count) {
+      count = Math.min(stretchesAWave, all - from);
+      unpackWave(team.exchange(packWave(from, count, packer, scratch)), from, unpacker, scratch);
+    }
+  }
+
+  /** A message has each stretch that is not empty, after its place in the wave. */
+  private byte[][] packWave(int from, int count, Packer packer, Pool<Scratch> pool) {
+    List<byte[]> packed =
+        Parallel.map(
+            team.size() * count,
+            i -> {
+              if (served.get(i / count).length == 0) {
+                return NOTHING;
+              }
+              byte[] body = pool.lend(scratch -> packer.pack(i / count, from + i % count, scratch));
+              return body.length == 0
+                  ? NOTHING
+                  : new ByteWriter().writeVarInt(i % count).writeBytes(body).toArray();
+            });
+    byte[][] messages = new byte[team.size()][];
+    Arrays.setAll(
+        messages,
+        r -> Packed.join(packed.subList(r * count, (r + 1) * count).toArray(byte[][]::new)));
+    return messages;
+  }
+
+  private static void unpackWave(
+      byte[][] arrived, int from, Unpacker unpacker, Pool<Scratch> pool) {
+    record Piece(int rank, int stretch, ByteReader in) {}
+    List<Piece> pieces = new ArrayList<>();
+    for (int rank = 0; rank < arrived.length; rank++) {
+      for (ByteReader in = new ByteReader(arrived[rank]); in.remaining() > 0; ) {
+        int stretch = from + in.readVarInt();
+        int length = in.readVarInt();
+        ByteReader body = new ByteReader(arrived[rank], in.position(), in.position() + length);
+        pieces.add(new Piece(rank, stretch, body));
+        in.skip(length);
+      }
+    }
+    Parallel.forEach(
+        pieces.size(),
+        i -> {
+          Piece piece = pieces.get(i);
+          pool.use(scratch -> unpacker.unpack(piece.rank, piece.stretch, piece.in, scratch));
+        });
+  }
 
   /** Writes the rows of {@code vertices[from..to)} to the same places of a message. */
   public interface Pack {
@@ -39,190 +288,44 @@ public final class Halo {
     void rows(byte[] message, int row, int slot, int count);
   }
 
-  /** One run of slots, which begins at this place among those that its owner serves. */
-  private interface Run {
-    void slots(int place, int slot, int count);
+  /** Fills the halo from rows of so many bytes. */
+  public void refresh(int rowBytes, Pack pack, Unpack unpack) {
+    byte[][] messages = new byte[team.size()][];
+    for (int rank = 0; rank < messages.length; rank++) {
+      int[] vertices = servedTo(rank);
+      messages[rank] = new byte[Math.multiplyExact(vertices.length, rowBytes)];
+      if (vertices.length > 0) pack.rows(vertices, 0, vertices.length, messages[rank]);
+    }
+    byte[][] arrived = team.exchange(messages);
+    for (int rank = 0; rank < messages.length; rank++) {
+      unpack.rows(arrived[rank], 0, firstSlot(rank), arrived[rank].length / rowBytes);
+    }
   }
 
-  Halo(Team team, Partition partition, HaloLayout layout) {
-    this.team = team;
-    this.owned = partition.count(team.rank());
-    this.ids = layout.ids();
-    this.runStart = layout.runStart();
-    int[][] wanted = byOwner(ids, -owned);
-    for (int rank = 0; rank < wanted.length; rank++) {
-      for (int i = 0; i < wanted[rank].length; i++) {
-        wanted[rank][i] -= partition.first(rank);
-      }
-    }
-    this.served = Collectives.exchange(team, wanted);
-  }
-
-  private Halo(Halo whole, int[] ids, int[] runStart, int[][] served) {
-    this.team = whole.team;
-    this.owned = whole.owned;
-    this.ids = ids;
-    this.runStart = runStart;
-    this.served = served;
-  }
-
-  /**
-   * The part of this halo that the first {@code entries} targets name, in the same order. They
-   * become its slots. The owners are told by one bit a vertex.
-   */
-  Halo narrowInPlace(int[] target, int entries) {
-    // All owned slots share place zero, which spares a branch.
-    int[] named = new int[1 + ids.length + 1];
-    for (int e = 0; e < entries; e++) {
-      named[Math.max(0, target[e] + 1 - owned)] = 1;
-    }
-    named[0] = 0;
-    int[][] wanted = Collectives.exchange(team, byOwner(named, 1 - owned));
-    int[][] fewer = new int[wanted.length][];
-    Arrays.setAll(fewer, rank -> flagged(served[rank], wanted[rank], 0));
-    int[] fewerIds = flagged(ids, named, 1);
-    Counts.toStartsInPlace(named);
-    for (int e = 0; e < entries; e++) {
-      target[e] = Math.min(target[e], owned) + named[Math.max(0, target[e] + 1 - owned)];
-    }
-    return new Halo(
-        this, fewerIds, Arrays.stream(runStart).map(at -> named[at + 1]).toArray(), fewer);
-  }
-
-  /** The values whose flag, at their place plus the shift, is one and not zero. */
-  private static int[] flagged(int[] values, int[] flags, int shift) {
-    int[] kept = new int[values.length];
-    int count = 0;
-    for (int i = 0; i < values.length; i++) {
-      kept[count] = values[i];
-      count += flags[i + shift];
-    }
-    return Arrays.copyOf(kept, count);
+  private int[] servedTo(int rank) {
+    return BitSet.valueOf(served.get(rank)).stream().toArray();
   }
 
   /** The owned vertices that are in another rank's halo, ascending. Not collective. */
   public int[] seenByOthers() {
-    boolean[] isSeen = new boolean[owned];
-    for (int[] vertices : served) {
-      for (int v : vertices) {
-        isSeen[v] = true;
-      }
-    }
-    return Indices.where(owned, v -> isSeen[v]);
-  }
-
-  /** The global id of each halo slot. */
-  int[] ids() {
-    return ids;
-  }
-
-  /** Fills the halo from rows of so many bytes. Several threads pack and unpack. */
-  public void refresh(int rowBytes, Pack pack, Unpack unpack) {
-    byte[][] arrived =
-        exchange(rank -> {
-          byte[] message = new byte[Math.multiplyExact(served[rank].length, rowBytes)];
-          Parallel.forRange(
-              served[rank].length, GRAIN, (from, to) -> pack.rows(served[rank], from, to, message));
-          return message;
-        });
-    Parallel.forEach(
-        arrived.length,
-        rank -> runs(rank, (place, slot, count) -> unpack.rows(arrived[rank], place, slot, count)));
-  }
-
-  /** A message has the {@link Narrow} values. */
-  void refresh(int[] bySlot) {
-    byte[][] arrived = exchange(rank -> Narrow.of(Tables.select(bySlot, served[rank])));
-    Parallel.forEach(
-        arrived.length,
-        rank -> {
-          if (arrived[rank].length > 0) {
-            int[] values = Narrow.ints(arrived[rank]);
-            runs(rank, (place, slot, n) -> System.arraycopy(values, place, bySlot, slot, n));
-          }
-        });
-  }
-
-  /** A message has the changed vertices' {@link Narrow} values, and then their places likewise. */
-  void refreshChanged(int[] bySlot, BitSet changed) {
-    long[] marks = Arrays.copyOf(changed.toLongArray(), Math.ceilDiv(owned, Long.SIZE));
-    byte[][] arrived =
-        exchange(rank -> changed.isEmpty() ? NOTHING : packChanged(served[rank], bySlot, marks));
-    Parallel.forEach(arrived.length, rank -> unpackChanged(rank, arrived[rank], bySlot));
-  }
-
-  private static byte[] packChanged(int[] vertices, int[] bySlot, long[] marks) {
-    int[] places = new int[vertices.length];
-    int count = 0;
-    for (int i = 0; i < vertices.length; i++) {
-      places[count] = i;
-      count += (int) (marks[vertices[i] >>> 6] >>> vertices[i]) & 1;
-    }
-    int[] values = new int[count];
-    for (int i = 0; i < count; i++) {
-      values[i] = bySlot[vertices[places[i]]];
-    }
-    return count == 0 ? NOTHING : Packed.join(Narrow.of(values), Narrow.of(places, 0, count));
-  }
-
-  private void unpackChanged(int rank, byte[] message, int[] bySlot) {
-    if (message.length == 0) {
-      return;
-    }
-    int[] values = Narrow.ints(message);
-    int[] places = Narrow.ints(Arrays.copyOfRange(message, Narrow.length(message), message.length));
-    for (int run = rank, place = 0, i = 0; i < places.length; run += team.size()) {
-      int shift = owned + runStart[run] - place;
-      place += runStart[run + 1] - runStart[run];
-      for (; i < places.length && places[i] < place; i++) {
-        bySlot[shift + places[i]] = values[i];
-      }
-    }
+    BitSet seen = new BitSet();
+    served.forEach(bits -> seen.or(BitSet.valueOf(bits)));
+    return seen.stream().toArray();
   }
 
   /** Folds the halo slots' values into their owners' entries, in a fixed order. */
   void combineIntoOwners(int[] bySlot, IntBinaryOperator combine) {
-    int[][] arrived = Collectives.exchange(team, byOwner(bySlot, 0));
+    if (team.size() == 1) {
+      return;
+    }
+    int[][] parts = new int[team.size()][];
+    Arrays.setAll(parts, r -> Arrays.copyOfRange(bySlot, firstSlot(r), firstSlot(r + 1)));
+    int[][] arrived = Collectives.exchange(team, parts);
     for (int rank = 0; rank < arrived.length; rank++) {
-      int[] vertices = served[rank];
+      int[] vertices = servedTo(rank);
       for (int i = 0; i < vertices.length; i++) {
         bySlot[vertices[i]] = combine.applyAsInt(bySlot[vertices[i]], arrived[rank][i]);
       }
     }
-  }
-
-  /** Each owner's part of the halo's values. A slot's stands at its number plus the shift. */
-  private int[][] byOwner(int[] values, int shift) {
-    int[][] parts = new int[team.size()][];
-    Parallel.forEach(
-        parts.length,
-        rank -> {
-          int[] part = new int[runs(rank, (_, _, _) -> {})];
-          runs(rank, (place, slot, n) -> System.arraycopy(values, slot + shift, part, place, n));
-          parts[rank] = part;
-        });
-    return parts;
-  }
-
-  /** Visits the runs that a rank owns, and returns the number of their slots. */
-  private int runs(int rank, Run action) {
-    int place = 0;
-    for (int run = rank; run + 1 < runStart.length; run += team.size()) {
-      int count = runStart[run + 1] - runStart[run];
-      if (count > 0) {
-        action.slots(place, owned + runStart[run], count);
-        place += count;
-      }
-    }
-    return place;
-  }
-
-  /** A rank that is served nothing gets an empty message. */
-  private byte[][] exchange(IntFunction<byte[]> message) {
-    byte[][] messages = new byte[team.size()][];
-    Parallel.forEach(
-        messages.length,
-        rank -> messages[rank] = served[rank].length == 0 ? NOTHING : message.apply(rank));
-    return team.exchange(messages);
   }
 }

@@ -1,167 +1,126 @@
 package org.crosscut.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Parallel;
-import org.crosscut.bsp.Partition;
 
 /**
- * Sorts edges into compressed rows, with global ids as targets.
- *
- * <p>Entries are first dealt into {@link Buckets} of neighbouring rows, and a {@link BucketSorter}
- * then sorts each bucket in cache.
+ * One thread's copy of some of a graph's rows, in flat arrays. Targets and weights are each decoded
+ * when they are first asked for. The arrays may be longer than is needed, may be overwritten, and
+ * last until other rows are read.
  */
-final class Rows {
-  private static final int FEWEST_EDGES_A_TASK = 1 << 17;
-  private static final int TASKS_A_THREAD = 2;
-  private static final int SORTERS_A_THREAD = 4;
+public final class Rows {
+  private final Entries entries;
+  private final int[] graphStart;
+  private final Column.Coder coder = new Column.Coder();
 
-  /** Arrays that parallel edges have left emptier than this are replaced by shorter ones. */
-  private static final double LEAST_FILL = 0.85;
+  /** For each run of rows on one page: its first row, its end and its first entry here. */
+  private final IntArrayList runs = new IntArrayList();
 
-  private final int first;
-  private final int rows;
-  private final int[] start;
+  private int count;
+  private int[] start = new int[1];
   private int[] target = new int[0];
+  private int[] codes = new int[0];
   private float[] weight = new float[0];
+  private float[] paid = new float[0];
+  private boolean hasTargets;
+  private boolean hasWeights;
 
-  private Rows(int first, int rows) {
-    this.first = first;
-    this.rows = rows;
-    this.start = new int[rows + 1];
+  Rows(Entries entries) {
+    this.entries = entries;
+    this.graphStart = entries.start();
   }
 
-  /** The rows of the vertices that the partition gives to the rank. */
-  static Rows sort(List<? extends EdgeSource> sources, Partition partition, int rank) {
-    long edges = sources.stream().mapToLong(EdgeSource::size).sum();
-    long edgesATask = Math.max(FEWEST_EDGES_A_TASK, edges / (TASKS_A_THREAD * Parallel.threads()));
-    Rows result = new Rows(partition.first(rank), partition.count(rank));
-    result.fill(EdgeSource.tasks(List.<EdgeSource>copyOf(sources), edgesATask), partition.total());
-    return result;
+  /** Holds just the rows from {@code from} to before {@code to}. */
+  public void read(int from, int to) {
+    clear();
+    add(from, to);
   }
 
-  int[] start() {
+  public void clear() {
+    runs.clear();
+    count = 0;
+  }
+
+  /** Appends the rows from {@code from} to before {@code to}. */
+  public void add(int from, int to) {
+    hasTargets = false;
+    hasWeights = false;
+    if (start.length <= count + to - from) {
+      start = Arrays.copyOf(start, count + to - from + 1 + count / 2);
+    }
+    int[] here = start;
+    int[] there = graphStart;
+    Hoist.arrays(here, there);
+    int shift = here[count] - there[from];
+    for (int v = from + 1, place = count - from; v <= to; v++) {
+      here[place + v] = there[v] + shift;
+    }
+    count += to - from;
+    for (int first = from, end; first < to; first = end) {
+      end = Math.min(to - 1, first | (Graph.PAGE_ROWS - 1)) + 1;
+      runs.add(first);
+      runs.add(end);
+      runs.add(there[first] + shift);
+    }
+  }
+
+  /** The number of entries. */
+  public int size() {
+    return start[count];
+  }
+
+  /** The i-th row here is the entries from {@code start[i]} to {@code start[i + 1]}. Read only. */
+  public int[] start() {
     return start;
   }
 
-  int[] target() {
+  /** Each entry's neighbour, as a slot. */
+  public int[] target() {
+    if (!hasTargets) {
+      hasTargets = true;
+      target = target.length < size() ? new int[roomy()] : target;
+      int[] run = runs.elements();
+      for (int i = 0; i < runs.size(); i += 3) {
+        entries.targets(this, run[i], run[i + 1], target, run[i + 2]);
+      }
+    }
     return target;
   }
 
-  float[] weight() {
+  public float[] weight() {
+    if (!hasWeights) {
+      hasWeights = true;
+      weight = weight.length < size() ? new float[roomy()] : weight;
+      int[] run = runs.elements();
+      for (int i = 0; i < runs.size(); i += 3) {
+        entries.weights(this, run[i], run[i + 1], weight, run[i + 2]);
+      }
+    }
     return weight;
   }
 
-  private void fill(List<List<EdgeSource>> tasks, int vertices) {
-    List<int[]> counts = Parallel.map(tasks.size(), i -> countByGranule(tasks.get(i)));
-    Buckets buckets = Buckets.of(rows, counts);
-    int[][] cursors = counts.stream().map(buckets::add).toArray(int[][]::new);
-    int[] bucketStart = new int[buckets.count() + 1];
-    for (int bucket = 0; bucket < buckets.count(); bucket++) {
-      bucketStart[bucket + 1] = Counts.toStartsInPlace(cursors, bucket, bucketStart[bucket]);
+  /** The part of each weight that is {@link EntryCode#PAID}. Only a merged graph has any. */
+  public float[] paid() {
+    paid = paid.length < size() ? new float[roomy()] : paid;
+    int[] run = runs.elements();
+    for (int i = 0; i < runs.size(); i += 3) {
+      entries.paid(this, run[i], run[i + 1], paid, run[i + 2]);
     }
-    int entries = bucketStart[buckets.count()];
-    target = new int[entries];
-    weight = new float[entries];
-    char[] lowRow = new char[entries];
-    Parallel.forEach(tasks.size(), i -> deal(tasks.get(i), buckets, cursors[i], lowRow));
-    int[] firstRow = buckets.firstRow();
-    int[] kept = new int[buckets.count() + 1];
-    Parallel.forRange(
-        buckets.count(),
-        1 + buckets.count() / (SORTERS_A_THREAD * Parallel.threads()),
-        (from, to) -> {
-          BucketSorter sorter = new BucketSorter(target, weight, lowRow, vertices);
-          for (int b = from; b < to; b++) {
-            int count = firstRow[b + 1] - firstRow[b];
-            int[] ends =
-                sorter.sort(bucketStart[b], bucketStart[b + 1], first + firstRow[b], count);
-            System.arraycopy(ends, 0, start, firstRow[b] + 1, count);
-            kept[b] = ends[count - 1];
-          }
-        });
-    Counts.toStartsInPlace(kept);
-    closeGaps(firstRow, bucketStart, kept);
+    return paid;
   }
 
-  private int[] countByGranule(List<EdgeSource> sources) {
-    int[] counts = new int[Math.ceilDiv(rows, 1 << Buckets.shift(rows))];
-    EdgeList buffer = new EdgeList(0);
-    sources.forEach(source -> count(source.read(buffer), source.isForBothEnds(), counts));
-    return counts;
+  Column.Coder coder() {
+    return coder;
   }
 
-  private void count(EdgeSlice slice, boolean bothEnds, int[] counts) {
-    int[] from = slice.edges().from();
-    int[] to = slice.edges().to();
-    int shift = Buckets.shift(rows);
-    Hoist.arrays(from, to, counts);
-    for (int i = slice.from(), end = slice.to(); i < end; i++) {
-      if (from[i] != to[i]) {
-        counts[(from[i] - first) >> shift]++;
-        if (bothEnds) counts[(to[i] - first) >> shift]++;
-      }
-    }
+  /** Scratch space by entry. */
+  int[] codes() {
+    codes = codes.length < size() ? new int[roomy()] : codes;
+    return codes;
   }
 
-  private void deal(List<EdgeSource> sources, Buckets buckets, int[] cursor, char[] lowRow) {
-    EdgeList buffer = new EdgeList(0);
-    for (EdgeSource source : sources) {
-      deal(source.read(buffer), source.isForBothEnds(), buckets, cursor, lowRow);
-    }
-  }
-
-  private void deal(
-      EdgeSlice slice, boolean bothEnds, Buckets buckets, int[] cursor, char[] lowRow) {
-    int[] from = slice.edges().from();
-    int[] to = slice.edges().to();
-    float[] given = slice.edges().weight();
-    char[] bucketOf = buckets.ofGranule();
-    int shift = buckets.shift();
-    Hoist.arrays(from, to, given, cursor);
-    Hoist.arrays(lowRow, bucketOf, target, weight);
-    for (int i = slice.from(), end = slice.to(); i < end; i++) {
-      int u = from[i];
-      int v = to[i];
-      if (u != v) {
-        put(cursor[bucketOf[(u - first) >> shift]]++, u, v, given[i], lowRow);
-        if (bothEnds) put(cursor[bucketOf[(v - first) >> shift]]++, v, u, given[i], lowRow);
-      }
-    }
-  }
-
-  private void put(int entry, int row, int other, float itsWeight, char[] lowRow) {
-    lowRow[entry] = (char) row;
-    target[entry] = other;
-    weight[entry] = itsWeight;
-  }
-
-  /** Moves each bucket from where it was dealt to {@code keptStart}, and its rows' ends with it. */
-  private void closeGaps(int[] firstRow, int[] bucketStart, int[] keptStart) {
-    int buckets = firstRow.length - 1;
-    int[] oldTarget = target;
-    float[] oldWeight = weight;
-    IntConsumer move =
-        b -> {
-          int length = keptStart[b + 1] - keptStart[b];
-          System.arraycopy(oldTarget, bucketStart[b], target, keptStart[b], length);
-          System.arraycopy(oldWeight, bucketStart[b], weight, keptStart[b], length);
-          for (int row = firstRow[b]; row < firstRow[b + 1]; row++) {
-            start[row + 1] += keptStart[b];
-          }
-        };
-    if (keptStart[buckets] < LEAST_FILL * bucketStart[buckets]) {
-      target = new int[keptStart[buckets]];
-      weight = new float[keptStart[buckets]];
-      Parallel.forEach(buckets, move);
-    } else {
-      // In order, as a bucket may land where the one before it was.
-      IntStream.range(0, buckets).forEach(move);
-      Arrays.fill(weight, keptStart[buckets], weight.length, 0);
-    }
+  private int roomy() {
+    return size() + Math.min(size() / 4, 1 << 16);
   }
 }

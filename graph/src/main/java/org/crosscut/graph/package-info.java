@@ -1,11 +1,19 @@
 /**
  * Graphs partitioned over the ranks of a team.
  *
- * <p>To build a {@link org.crosscut.graph.Graph}, {@code EdgeRouter} sends each {@code EdgeSlice}
- * of an {@link org.crosscut.graph.EdgeList} to its ranks in {@code EdgeBatch}es. {@code Rows},
- * {@code Buckets} and {@code BucketSorter} sort either {@code EdgeSource} into rows, and {@code
- * HaloLayout} numbers the {@code Distinct} neighbours on other ranks. The {@link
- * org.crosscut.graph.Halo} then fetches their values, by {@code RowCodecs}. {@link
- * org.crosscut.graph.Tables} reads and moves numbers that are spread over ranks.
+ * <ul>
+ *   <li>A {@link org.crosscut.graph.Graph} is read through {@link org.crosscut.graph.Rows}. Its
+ *       {@code Entries} lie in arrays, or as packed {@link org.crosscut.graph.Column}s on a {@link
+ *       org.crosscut.graph.Shelf}, where a weight is mostly an {@link
+ *       org.crosscut.graph.EntryCode}. A {@link org.crosscut.graph.GraphWriter} packs rows as they
+ *       are made.
+ *   <li>To build one from an {@link org.crosscut.graph.EdgeList}, {@code EdgeRouter} sends each
+ *       {@code EdgeSlice} to its ranks in {@code EdgeBatch}es. {@code RowSort}, {@code Buckets} and
+ *       {@code BucketSorter} sort either {@code EdgeSource} into rows.
+ *   <li>The {@link org.crosscut.graph.Halo} numbers the {@link org.crosscut.graph.Distinct}
+ *       neighbours on other ranks, and fetches their values {@code BySlot}, without {@code
+ *       Repeats}.
+ *   <li>{@link org.crosscut.graph.Tables} reads and moves numbers that are spread over ranks.
+ * </ul>
  */
 package org.crosscut.graph;

@@ -2,8 +2,10 @@ package org.crosscut.graph;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -134,24 +137,96 @@ class GraphTest {
   }
 
   @Test
-  void aLargeHaloStandsInTheOrderOfFirstUseAndIsStillRefreshed() {
+  void aHaloOfManyStretchesAscendsAndIsRefreshedInEveryType() {
     LocalTeams.run(
         3,
         team -> {
-          Graph graph = build(team, 200_000, 600_000);
-          int[] ids = new int[graph.slots()];
-          Arrays.setAll(ids, slot -> slot < graph.owned() ? graph.globalId(slot) : -1);
-          int[] changed = ids.clone();
-          graph.refresh(ids);
-          graph.refreshChanged(changed, IntStream.range(0, graph.owned())::forEach);
-          assertArrayEquals(IntStream.range(0, ids.length).map(graph::globalId).toArray(), ids);
-          assertArrayEquals(ids, changed);
-          int[] early = Arrays.copyOf(graph.target(), 1 << 16);
-          long named =
-              Arrays.stream(early).filter(slot -> slot >= graph.owned()).distinct().count();
-          assertEquals(graph.owned() + named - 1, Arrays.stream(early).max().orElseThrow());
+          Graph graph = build(team, 500_000, 600_000);
+          int[] ids = IntStream.range(0, graph.slots()).map(graph::globalId).toArray();
+          for (int slot = 1; slot < ids.length; slot++) {
+            assertTrue(slot == graph.owned() || ids[slot - 1] < ids[slot]);
+            int other = Math.floorMod(Hashing.mix(1, slot), ids.length);
+            assertEquals(ids[slot] < ids[other], graph.precedes(slot, other));
+          }
+          int[] labels = Arrays.stream(ids).map(id -> id % 9 == 0 ? -id : id / 5000).toArray();
+          int[] ints = new int[ids.length];
+          char[] chars = new char[ids.length];
+          byte[] bytes = new byte[ids.length];
+          double[] doubles = new double[ids.length];
+          long[] all = new long[Math.ceilDiv(graph.owned(), Long.SIZE)];
+          for (int v = 0; v < graph.owned(); v++) {
+            ints[v] = labels[v];
+            chars[v] = (char) labels[v];
+            bytes[v] = (byte) labels[v];
+            doubles[v] = labels[v] / 7.0;
+            all[v / Long.SIZE] |= 1L << v;
+          }
+          graph.refresh(ints);
+          graph.refreshChanged(chars, all);
+          graph.refresh(bytes);
+          graph.refresh(doubles);
+          assertArrayEquals(labels, ints);
+          for (int slot = 0; slot < ids.length; slot++) {
+            assertEquals((char) labels[slot], chars[slot]);
+            assertEquals((byte) labels[slot], bytes[slot]);
+            assertEquals(labels[slot] / 7.0, doubles[slot]);
+          }
           return 0;
         });
+  }
+
+  @Property(seed = "7", tries = 20)
+  void aPackedGraphHasTheSameRowsUnderAnyWeights(
+      @ForAll @IntRange(min = 1, max = 20_000) int n,
+      @ForAll @IntRange(max = 100_000) int edges,
+      @ForAll @IntRange(min = 1, max = 3) int ranks) {
+    LocalTeams.run(ranks, team -> checkPacked(build(team, n, edges)));
+  }
+
+  @Test
+  void soHasOneInAFileUntilItIsDiscarded() {
+    Graph packed = checkPacked(build(Team.SOLO, 100_000, 600_000));
+    packed.reweighted((_, _, _) -> {}).close();
+    assertTrue(packed.degrees()[0] > 0);
+    packed.discard();
+    assertThrows(IllegalStateException.class, packed::degrees);
+  }
+
+  private static Graph checkPacked(Graph graph) {
+    Graph packed = graph.packed();
+    checkRows(graph, packed);
+    Graph.Pass rounded =
+        (rows, _, _) -> {
+          for (int e = 0; e < rows.size(); e++) {
+            rows.weight()[e] = rows.weight()[e] < 9 ? 0 : WeightCode.round(rows.weight()[e]);
+          }
+        };
+    checkRows(graph.reweighted(rounded), packed.reweighted(rounded));
+    assertEquals(
+        graph.entries(), packed.sumRows(1, (rows, _, _, sums) -> sums[0] += rows.size())[0]);
+    return packed;
+  }
+
+  /** Reads all rows, and then scattered runs of them, close together and far apart. */
+  private static void checkRows(Graph arrays, Graph packed) {
+    SplittableRandom random = new SplittableRandom(arrays.entries());
+    Rows rows = packed.rows();
+    for (int widestGap : new int[] {0, 2, 900}) {
+      rows.clear();
+      List<Integer> read = new ArrayList<>();
+      for (int from = 0, to; from < arrays.owned(); from = to + random.nextInt(widestGap + 1)) {
+        to = Math.min(arrays.owned(), from + random.nextInt(widestGap == 0 ? 9000 : 4));
+        rows.add(from, to);
+        IntStream.range(from, to).forEach(read::add);
+      }
+      for (int i = 0, at = 0; i < read.size(); i++) {
+        for (int e = arrays.start()[read.get(i)]; e < arrays.start()[read.get(i) + 1]; e++) {
+          assertEquals(arrays.target()[e], rows.target()[at]);
+          assertEquals(arrays.weight()[e], rows.weight()[at++]);
+        }
+        assertEquals(at, rows.start()[i + 1]);
+      }
+    }
   }
 
   private static EdgeList random(int n, int count, int rank, int ranks) {

@@ -37,7 +37,7 @@ record PayerRows(Graph rows) {
   record Unlinked(int[] start, int[] payee, float[] weight) {
     /** Finds the halo, and uses the arrays up. Collective. */
     PayerRows link(Team team, Places places) {
-      return new PayerRows(Graph.ofScatteredRows(team, places.partition(), start, payee, weight));
+      return new PayerRows(Graph.ofRows(team, places.partition(), start, payee, weight));
     }
   }
 
