@@ -2,24 +2,14 @@ package org.crosscut.spectral.kernel;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.util.Arrays;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KernelTest {
-  private static final int ROWS = 101;
 
-  private final Kernel scalar = new ScalarKernel();
-  private final Kernel vector = new VectorKernel();
   private final Random random = new Random(1);
-
-  @Test
-  void theVectorKernelIsChosenWhenItsModuleIsThere() {
-    assertInstanceOf(VectorKernel.class, Kernel.FASTEST);
-  }
 
   @Test
   void aBlockKeepsEachColumnToItsStatedError() {
@@ -40,7 +30,7 @@ class KernelTest {
             new int[] {1, 0}, new int[] {0, 1, 2}, new int[] {0, 1}, new float[] {1, 2});
     int[] y = rows(100, 200);
     for (int i = 0; i < 2; i++) {
-      scalar.stepRowInPlace(pair, i, new Kernel.Step(3, 10, -1), rows(5, 7), y);
+      Kernel.stepRowInPlace(pair, i, new Kernel.Step(3, 10, -1), rows(5, 7), y);
     }
     assertArrayEquals(rows(3 * 14 + 50 - 100, 3 * 5 + 70 - 200), y);
   }
@@ -48,36 +38,8 @@ class KernelTest {
   @Test
   void aDistanceFollowsItsFormula() {
     float[] parts = new float[Block.INTS];
-    scalar.squareDistances(rows(5, 8), 0, new int[] {1}, 0, 1, parts);
+    Kernel.squareDistances(rows(5, 8), 0, new int[] {1}, 0, 1, parts);
     assertEquals(Block.WIDTH * 9, parts[0] + parts[1] + parts[2] + parts[3]);
-  }
-
-  @Test
-  void stepsAgreeBitForBit() {
-    int[] start = random.ints(ROWS + 1, 0, 600).sorted().toArray();
-    int[] vertex = IntStream.range(0, ROWS).map(i -> 7 * i % ROWS).toArray();
-    Kernel.Matrix matrix =
-        new Kernel.Matrix(vertex, start, random.ints(600, 0, ROWS).toArray(), draw(600));
-    int[] x = block();
-    int[] expected = block();
-    int[] found = expected.clone();
-    Kernel.Step step = new Kernel.Step(1.7f, 0.3f, -0.9f);
-    for (int i = 3; i < ROWS; i++) {
-      scalar.stepRowInPlace(matrix, i, step, x, expected);
-      vector.stepRowInPlace(matrix, i, step, x, found);
-    }
-    assertArrayEquals(expected, found);
-  }
-
-  @Test
-  void distancesAgreeBitForBit() {
-    int[] block = block();
-    int[] others = random.ints(32, 0, ROWS).toArray();
-    float[] expected = new float[others.length * Block.INTS];
-    float[] found = expected.clone();
-    scalar.squareDistances(block, 7, others, 3, 22, expected);
-    vector.squareDistances(block, 7, others, 3, 22, found);
-    assertArrayEquals(expected, found);
   }
 
   /** A block of two rows, each with one value throughout. */
@@ -88,12 +50,6 @@ class KernelTest {
       Arrays.fill(row, values[v]);
       Block.set(block, v, row);
     }
-    return block;
-  }
-
-  private int[] block() {
-    int[] block = Block.ofRows(ROWS);
-    IntStream.range(0, ROWS).forEach(v -> Block.set(block, v, draw(Block.WIDTH)));
     return block;
   }
 

@@ -121,7 +121,7 @@ final class SlowModes {
       Prefetch.rows(x, Block.INTS, walk.target(), start[first], start[end]);
       Prefetch.rows(y, Block.INTS, walk.vertex(), first, end);
       for (int i = first; i < end; i++) {
-        Kernel.FASTEST.stepRowInPlace(walk, i, term, x, y);
+        Kernel.stepRowInPlace(walk, i, term, x, y);
       }
     }
   }
@@ -171,7 +171,7 @@ final class SlowModes {
       strip.read(share.target(), others);
       Prefetch.rows(block, Block.INTS, others, 0, strip.size());
       for (int v = strip.firstRow(); v < strip.endRow(); v++) {
-        Kernel.FASTEST.squareDistances(block, v, others, strip.from(v), strip.to(v), parts);
+        Kernel.squareDistances(block, v, others, strip.from(v), strip.to(v), parts);
       }
       addParts(strip.size(), parts, distance);
       strip.asBits(distance, brief);
