@@ -132,6 +132,11 @@ public final class Distinct {
     return ids;
   }
 
+  /** One if this is among the ids, and else zero. */
+  public int oneIfHas(int id) {
+    return (int) words[id >> SHIFT] >>> id & 1;
+  }
+
   /** How many of the ids are below this one. */
   public int numberOf(int id) {
     long word = words[id >> SHIFT];

@@ -35,15 +35,7 @@ final class TileWriter {
       for (int k = 0, from = 0; k < KINDS.length; k++) {
         for (int end = firstAt(entries, from, size, endOfKind[k] - base); from < end; ) {
           int to = Math.min(end, from + Tile.CHUNK);
-          int width = Pairs.WEIGHT_BITS + nearBits + stepBits(entries, from, to);
-          // A reader looks one word beyond a chunk.
-          if (used + Math.ceilDiv((to - from) * width, Long.SIZE) + 1 > Pages.WORDS) {
-            flush(chunks);
-          }
-          Chunk chunk = new Chunk(KINDS[k], to - from, base + far(entries[from]), width, 0, used);
-          pack(entries, from, to, nearBits, width, words, used);
-          waiting.add(chunk);
-          used += chunk.words();
+          append(KINDS[k], base, nearBits, entries, from, to, chunks);
           from = to;
         }
       }
@@ -52,7 +44,21 @@ final class TileWriter {
     return chunks;
   }
 
-  private void flush(List<Chunk> into) {
+  /** Packs sorted entries of the span that begins at {@code base} into one chunk. */
+  void append(
+      int kind, int base, int nearBits, long[] entries, int from, int to, List<Chunk> into) {
+    int width = Pairs.WEIGHT_BITS + nearBits + stepBits(entries, from, to);
+    // A reader looks one word beyond a chunk.
+    if (used + Math.ceilDiv((to - from) * width, Long.SIZE) + 1 > Pages.WORDS) {
+      flush(into);
+    }
+    Chunk chunk = new Chunk(kind, to - from, base + far(entries[from]), width, 0, used);
+    pack(entries, from, to, nearBits, width, words, used);
+    waiting.add(chunk);
+    used += chunk.words();
+  }
+
+  void flush(List<Chunk> into) {
     if (used > 0) {
       int page = pages.write(words, used + 1);
       waiting.forEach(c ->
