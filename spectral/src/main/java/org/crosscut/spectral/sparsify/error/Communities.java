@@ -1,0 +1,113 @@
+package org.crosscut.spectral.sparsify.error;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Indices;
+import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The small communities among the most remote and the noisiest rows, where a fault can be spread so
+ * that no star shows it. One pass picks their ghosts, and the next their own accounts.
+ */
+final class Communities implements Scan {
+  // The parts of the entries that are searched in any case, as the most remote and the noisiest.
+  private static final double LEAST_REMOTE_PART = 0.05;
+  private static final double NOISIEST_PART = 0.03;
+
+  // A row with fewer entries among the chosen rows belongs to no community of theirs.
+  private static final int FEWEST_INSIDE = 3;
+  private static final double LEAST_PART_INSIDE = 0.35;
+
+  /** Bounds the heap of one region. More are searched one after the other. */
+  private static final int MOST_INSIDE_A_REGION = 1 << 22;
+
+  private final Tiles tiles;
+  private final List<int[]> regions = new ArrayList<>();
+  private Chosen candidates;
+  private int @Nullable [] ghosts;
+
+  /** {@code noise} is that of {@link Noise#around}. */
+  Communities(Tiles tiles, Remoteness remoteness, char[] noise) {
+    IntUnaryOperator cost = remoteness.slow()::neighbours;
+    long entries = remoteness.entries();
+    long remoteEntries = Math.max(remoteness.remoteEntries(), (long) (LEAST_REMOTE_PART * entries));
+    float remote = Largest.threshold(tiles.own(), remoteness::of, cost, remoteEntries);
+    float noisy =
+        Largest.threshold(
+            tiles.own(), v -> Magnitudes.value(noise[v]), cost, (long) (NOISIEST_PART * entries));
+    this.tiles = tiles;
+    this.candidates =
+        new Chosen(
+            Indices.where(
+                tiles.own(),
+                v -> remoteness.of(v) >= remote || Magnitudes.value(noise[v]) >= noisy),
+            tiles);
+  }
+
+  /** Finds each member, and then its entries among the candidates. */
+  @Override
+  public Reader open(int from, int to) {
+    if ((from >= tiles.own()) != (ghosts == null)) {
+      return SKIP;
+    }
+    long[] counts = new long[to - from];
+    Chunks count =
+        (tile, _) -> {
+          count(tile.size(), tile.near, tile.far, from, counts);
+          count(tile.isInside() ? tile.size() : 0, tile.far, tile.near, from, counts);
+        };
+    return new Reader(false, count, () -> members(from, counts));
+  }
+
+  /** Counts the entries among the candidates above all entries. */
+  private void count(int size, int[] end, int[] other, int from, long[] counts) {
+    Chosen among = candidates;
+    Hoist.arrays(end, other, counts, among);
+    for (int i = 0; i < size; i++) {
+      counts[end[i] - from] += (long) among.oneIfHas(other[i]) << Integer.SIZE | 1;
+    }
+  }
+
+  private int[] members(int from, long[] counts) {
+    IntArrayList found = new IntArrayList();
+    for (int i = 0; i < counts.length; i++) {
+      int inside = (int) (counts[i] >>> Integer.SIZE);
+      if (inside >= FEWEST_INSIDE
+          && inside >= LEAST_PART_INSIDE * (int) counts[i]
+          && (ghosts == null || candidates.oneIfHas(from + i) > 0)) {
+        found.add(from + i);
+        found.add(inside);
+      }
+    }
+    return found.toIntArray();
+  }
+
+  @Override
+  public void finish(List<int[]> byTile) {
+    int[] found = Scan.joined(byTile);
+    int[] members = IntStream.range(0, found.length / 2).map(i -> found[2 * i]).toArray();
+    if (ghosts == null) {
+      ghosts = members;
+      candidates = new Chosen(Scan.joined(List.of(candidates.vertices(), members)), tiles);
+      return;
+    }
+    for (int first = 0, end = 0; first < members.length; first = end) {
+      for (long inside = 0; end < members.length && inside < MOST_INSIDE_A_REGION; end++) {
+        inside += found[2 * end + 1];
+      }
+      regions.add(Scan.joined(List.of(Arrays.copyOfRange(members, first, end), ghosts)));
+    }
+  }
+
+  /** The vertices of each region to search, after both passes. */
+  List<int[]> regions() {
+    return regions;
+  }
+}

@@ -1,0 +1,73 @@
+package org.crosscut.spectral.sparsify.error;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.Segments;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tiles;
+
+/**
+ * The two quadratic forms that a measurement compares: a graph G's and its sample H's.
+ *
+ * @param kept a subgraph on the same tiles
+ * @param ground by vertex, a conductance to the ground that both have. It stands for pairs at other
+ *     banks, whose ends are held at zero
+ */
+public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
+  /** Side 0 is that of downward errors, and side 1 that of upward ones. */
+  static final int SIDES = 2;
+
+  /** A part of each degree is added to the ground, so that rounding noise cannot pass for error. */
+  private static final double NOISE_FLOOR = 1e-6;
+
+  static int sign(int side) {
+    return 2 * side - 1;
+  }
+
+  Tiles tiles() {
+    return exact.tiles();
+  }
+
+  /** With the floor against noise, and so positive. */
+  double ground(int v, double degree) {
+    return ground.applyAsDouble(v) + NOISE_FLOOR * degree + Float.MIN_NORMAL;
+  }
+
+  /** Reads each tile once for all scans that want it. Collective. */
+  void pass(Scan... scans) {
+    List<List<byte[]>> byTile =
+        tiles().gather(index -> read(index, scans)).stream()
+            .map(message -> Segments.read(new ByteReader(message)))
+            .toList();
+    for (int i = 0; i < scans.length; i++) {
+      int scan = i;
+      scans[scan].finish(byTile.stream().map(all -> Packed.ints(all.get(scan))).toList());
+    }
+  }
+
+  private byte[] read(int index, Scan[] scans) {
+    List<Scan.Reader> readers =
+        Arrays.stream(scans)
+            .map(scan -> scan.open(tiles().from(index), tiles().to(index)))
+            .toList();
+    show(exact, index, readers.stream().filter(reader -> reader != Scan.SKIP).toList(), false);
+    show(kept, index, readers.stream().filter(Scan.Reader::wantsKept).toList(), true);
+    List<byte[]> found = readers.stream().map(reader -> Packed.of(reader.end().get())).toList();
+    return Segments.write(new ByteWriter(), found).toArray();
+  }
+
+  private static void show(Pairs pairs, int index, List<Scan.Reader> readers, boolean isKept) {
+    pairs.read(
+        index,
+        tile -> {
+          while (!readers.isEmpty() && tile.next()) {
+            readers.forEach(reader -> reader.chunks().read(tile, isKept));
+          }
+          return index;
+        });
+  }
+}

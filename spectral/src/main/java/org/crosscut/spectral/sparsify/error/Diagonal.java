@@ -1,0 +1,116 @@
+package org.crosscut.spectral.sparsify.error;
+
+import java.util.List;
+import org.crosscut.base.Hoist;
+
+/**
+ * Each vertex's sums, in one int. From the top it has G's degree with its ground (15 bits), H's
+ * over that (12 bits), and the octave of its number of pairs (5 bits).
+ */
+final class Diagonal implements Scan {
+  /**
+   * Keeps what is left of a rounded degree, once a heavy pair is taken from it, above the noise.
+   */
+  private static final double ROUNDING_SLACK = 0.014;
+
+  private static final int LENGTH_BITS = 5;
+  private static final int MOST_RATIO = (1 << 12) - 1;
+  private static final int RATIO_OF_ONE = 1 << 10;
+  private static final int DEGREE_MASK = -1 << 17;
+
+  private final Comparison comparison;
+  private final int[] codes;
+
+  private Diagonal(Comparison comparison) {
+    this.comparison = comparison;
+    this.codes = new int[comparison.tiles().vertices()];
+  }
+
+  /** Collective. */
+  static Diagonal of(Comparison comparison) {
+    Diagonal diagonal = new Diagonal(comparison);
+    comparison.pass(diagonal);
+    return diagonal;
+  }
+
+  @Override
+  public Reader open(int from, int to) {
+    double[] exact = new double[2 * (to - from)];
+    double[] kept = new double[2 * (to - from)];
+    Chunks sum =
+        (tile, isKept) -> {
+          add(tile.size(), tile.near, tile.weight, from, isKept ? kept : exact);
+          add(
+              tile.isInside() ? tile.size() : 0,
+              tile.far,
+              tile.weight,
+              from,
+              isKept ? kept : exact);
+        };
+    return new Reader(
+        true,
+        sum,
+        () -> {
+          for (int v = from, at = 0; v < to; v++, at += 2) {
+            codes[v] = encode(v, exact[at], kept[at], (int) exact[at + 1]);
+          }
+          return NOTHING;
+        });
+  }
+
+  /** Sums the weights, and counts them. */
+  private static void add(int size, int[] end, float[] weight, int from, double[] sums) {
+    Hoist.arrays(end, weight, sums);
+    for (int i = 0; i < size; i++) {
+      sums[2 * (end[i] - from)] += weight[i];
+      sums[2 * (end[i] - from) + 1]++;
+    }
+  }
+
+  private int encode(int v, double exact, double kept, int pairs) {
+    double ground = comparison.ground(v, exact);
+    float degree = (float) Math.min(Float.MAX_VALUE, (exact + ground) * (1 + ROUNDING_SLACK));
+    int ratio =
+        Math.min(MOST_RATIO, (int) (RATIO_OF_ONE * (kept + ground) / (exact + ground) + 0.5));
+    return Float.floatToRawIntBits(degree) << 1 & DEGREE_MASK
+        | ratio << LENGTH_BITS
+        | Integer.SIZE - Integer.numberOfLeadingZeros(pairs);
+  }
+
+  @Override
+  public void finish(List<int[]> byTile) {
+    comparison.tiles().share(codes);
+  }
+
+  /** By vertex. */
+  int[] codes() {
+    return codes;
+  }
+
+  /** Positive, and about 1% too high. */
+  static float degreeIn(int code) {
+    return Float.intBitsToFloat((code & DEGREE_MASK) >>> 1);
+  }
+
+  /** H's degree less G's, over G's. */
+  static float changeIn(int code) {
+    return ((code >>> LENGTH_BITS & MOST_RATIO) - RATIO_OF_ONE) * (1f / RATIO_OF_ONE);
+  }
+
+  float degree(int v) {
+    return degreeIn(codes[v]);
+  }
+
+  /** About how many pairs a vertex has. */
+  int pairs(int v) {
+    return (int) (11L << (codes[v] & (1 << LENGTH_BITS) - 1) >> 4);
+  }
+
+  /**
+   * A vertex's degree times the square of its value. It is raised by up to a quarter, so that a
+   * threshold can part those that equal weights make alike.
+   */
+  float mass(int v, float value) {
+    return degree(v) * value * value * (1 + (v * 0x9e3779b9 >>> 2) * 0x1p-32f);
+  }
+}

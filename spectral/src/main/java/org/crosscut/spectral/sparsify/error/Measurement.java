@@ -1,0 +1,101 @@
+package org.crosscut.spectral.sparsify.error;
+
+import java.util.BitSet;
+import java.util.stream.Stream;
+
+/** A sample's error, as far as the {@link Searches} find it, and how to repair a failure. */
+public final class Measurement {
+  /** The typical row's error that leaves room for the worst one, in limits. */
+  private static final double TYPICAL_AIM = 0.27;
+
+  /** Rates never rise everywhere by more than would bring the final error here, in limits. */
+  private static final double FINAL_AIM = 0.92;
+
+  /** A vertex is blamed if it has this many times the mean of a witness's energy. */
+  private static final double BLAME = 20;
+
+  /** A witness is spread out if the blamed vertices have less of its energy than this. */
+  private static final double LOCAL_ENERGY = 0.3;
+
+  /** Rates rise everywhere by at least this once local repairs have failed a few times. */
+  private static final float STUBBORN_RAISE = 1.1f;
+
+  private static final float MAX_RAISE = 1.3f;
+  private static final int LOCAL_REPAIRS = 3;
+
+  /** From this repair on all rates double, which ends with every pair kept. */
+  private static final int PATIENT_REPAIRS = 10;
+
+  private final int vertices;
+  private final double limit;
+  private final Searches.Result found;
+
+  /** All ranks get the same. Collective. */
+  public Measurement(Comparison comparison, double limit, Remoteness remoteness, long seed) {
+    this.vertices = comparison.tiles().vertices();
+    this.limit = limit;
+    this.found = new Searches(comparison, limit, remoteness, seed).run();
+  }
+
+  private Stream<Finding> findings(int side) {
+    return found.findings().stream().filter(finding -> finding.side() == side);
+  }
+
+  /** The size of the largest error found to one side. */
+  double error(int side) {
+    return findings(side).mapToDouble(Finding::error).reduce(0, Math::max);
+  }
+
+  public double error() {
+    return Math.max(error(0), error(1));
+  }
+
+  /** False too if the arithmetic overflowed and the error is not a number. */
+  public boolean passed() {
+    return error() <= limit;
+  }
+
+  /**
+   * The factors on the rates of the next sample: more where the witnesses are, and more everywhere
+   * if one is spread out or the typical row is too noisy.
+   *
+   * @param repairs how many came before
+   */
+  public Raises raises(int repairs) {
+    BitSet[] blamed = {new BitSet(), new BitSet()};
+    // A fault at one place mostly errs to one side, so the milder side shows the typical row.
+    double excess =
+        Math.min(found.typical() / TYPICAL_AIM, Math.min(error(0), error(1)) / FINAL_AIM);
+    for (int side = 0; side < Comparison.SIDES; side++) {
+      if (error(side) > limit && blame(side, blamed[side]) < LOCAL_ENERGY) {
+        excess = Math.max(excess, error(side) / FINAL_AIM);
+      }
+    }
+    return new Raises(raiseEverywhere(excess / limit, repairs), blamed[0], blamed[1]);
+  }
+
+  /** Marks the vertices that carry a witness, and returns their part of its energy. */
+  private double blame(int side, BitSet blamed) {
+    Finding failed =
+        findings(side).filter(finding -> finding.error() > limit).findFirst().orElseThrow();
+    double[] energy = {0};
+    failed
+        .witness()
+        .forEach((v, part) -> {
+          if (part > BLAME / vertices) {
+            blamed.set(v);
+            energy[0] += part;
+          }
+        });
+    return energy[0];
+  }
+
+  private float raiseEverywhere(double excess, int repairs) {
+    if (repairs >= PATIENT_REPAIRS || Double.isNaN(error())) {
+      return 2;
+    }
+    // Errors fall as the root of the rates.
+    return (float)
+        Math.clamp(excess * excess, repairs < LOCAL_REPAIRS ? 1 : STUBBORN_RAISE, MAX_RAISE);
+  }
+}

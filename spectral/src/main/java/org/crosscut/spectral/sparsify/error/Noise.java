@@ -1,0 +1,115 @@
+package org.crosscut.spectral.sparsify.error;
+
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+
+/**
+ * How much the {@link Stars} around each own account err, on average. Stars that each pass can fail
+ * together, but only if they are neighbours. A local fault errs to one side, so the milder one
+ * counts.
+ */
+final class Noise implements Scan {
+  private static final int RUN_ROWS = 512;
+
+  /**
+   * One run in this many is passed over, or chance alone would raise the largest mean with the size
+   * of the share. So few rows are among the noisiest, which are searched by themselves.
+   */
+  private static final int RUNS_AN_OUTLIER = 2048;
+
+  /** A mean over a few stars says little, so each row counts this many more that do not err. */
+  private static final int QUIET_STARS = 4;
+
+  /** A row's downward steps, its upward steps and its pairs, unsigned. */
+  private static final int SUMS = 3;
+
+  private final Tiles tiles;
+  private final char[] stars;
+  private final float step;
+  private final char[] around;
+  private double typical;
+
+  Noise(Tiles tiles, Stars stars, float limit) {
+    this.tiles = tiles;
+    this.stars = stars.steps();
+    this.step = limit / Stars.STEPS_A_LIMIT;
+    this.around = new char[tiles.own()];
+  }
+
+  /** By own account, a brief. */
+  char[] around() {
+    return around;
+  }
+
+  /**
+   * The largest mean around a run of rows, which mostly belong to one community, but for outliers.
+   */
+  double typical() {
+    return typical;
+  }
+
+  @Override
+  public Reader open(int from, int to) {
+    if (from >= tiles.own()) {
+      return SKIP;
+    }
+    int[] sums = new int[SUMS * (to - from)];
+    Chunks sum =
+        (tile, _) -> {
+          add(tile.size(), tile.near, tile.far, from, sums);
+          add(tile.isInside() ? tile.size() : 0, tile.far, tile.near, from, sums);
+        };
+    return new Reader(
+        false,
+        sum,
+        () -> {
+          int[] means = new int[Math.max(1, (to - from) / RUN_ROWS)];
+          for (int run = 0; run < means.length; run++) {
+            int end = run == means.length - 1 ? to - from : (run + 1) * RUN_ROWS;
+            means[run] = Float.floatToRawIntBits(average(sums, run * RUN_ROWS, end, from));
+          }
+          return means;
+        });
+  }
+
+  private void add(int size, int[] end, int[] other, int from, int[] sums) {
+    Hoist.arrays(end, other, sums, stars);
+    for (int i = 0; i < size; i++) {
+      int at = SUMS * (end[i] - from);
+      int star = stars[other[i]];
+      sums[at] += star & 0xff;
+      sums[at + 1] += star >>> Byte.SIZE;
+      sums[at + 2]++;
+    }
+  }
+
+  private float average(int[] sums, int firstRow, int endRow, int from) {
+    long allLow = 0;
+    long allHigh = 0;
+    long entries = 0;
+    for (int row = firstRow; row < endRow; row++) {
+      long low = Integer.toUnsignedLong(sums[SUMS * row]);
+      long high = Integer.toUnsignedLong(sums[SUMS * row + 1]);
+      int pairs = sums[SUMS * row + 2];
+      around[from + row] = Magnitudes.brief(step * Math.min(low, high) / (pairs + QUIET_STARS));
+      allLow += low;
+      allHigh += high;
+      entries += pairs;
+    }
+    return step * Math.min(allLow, allHigh) / Math.max(RUN_ROWS, entries);
+  }
+
+  @Override
+  public void finish(List<int[]> byTile) {
+    tiles.share(around);
+    int[] means = Scan.joined(byTile);
+    Arrays.sort(means);
+    typical =
+        means.length == 0
+            ? 0
+            : Float.intBitsToFloat(means[means.length - 1 - means.length / RUNS_AN_OUTLIER]);
+  }
+}

@@ -1,0 +1,152 @@
+package org.crosscut.spectral.sparsify.error;
+
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Follows the suspects' vectors outward, by a hop in each pass.
+ *
+ * <p>Each neighbour takes the value that would err most, as in a {@linkplain Stars star}. What a
+ * vertex has received and not yet passed on is <em>pending</em>, and each hop passes on only the
+ * largest of those, as Andersen, Chung and Lang (2006) push PageRank. So the memory does not grow
+ * with the share.
+ */
+final class Ripples implements Scan {
+  /** The entries that a hop follows for either side. */
+  private static final int ENTRIES_A_HOP = 50_000;
+
+  /** A push is its side, its vertex and the bits of its force. */
+  private static final int FIELDS = 3;
+
+  private final Comparison comparison;
+  private final Diagonal diagonal;
+  private final float limit;
+  private final List<Vector> sides = List.of(new Vector(), new Vector());
+
+  private Chosen sources;
+
+  /** For each side of each source, what the next hop passes on. */
+  private float[] moved = {};
+
+  /** The first hop passes on all suspects, however long their rows are. */
+  Ripples(Comparison comparison, Diagonal diagonal, int[][] suspects, float limit) {
+    this.comparison = comparison;
+    this.diagonal = diagonal;
+    this.limit = limit;
+    for (int side = 0; side < Comparison.SIDES; side++) {
+      for (int v : suspects[side]) {
+        sides.get(side).add(v, 1 / Math.sqrt(diagonal.degree(v)));
+      }
+    }
+    this.sources = takePending(List.of(suspects));
+  }
+
+  private Chosen takePending(List<int[]> bySide) {
+    int[] all = Arrays.stream(Scan.joined(bySide)).sorted().distinct().toArray();
+    Chosen chosen = new Chosen(all, comparison.tiles());
+    moved = new float[Comparison.SIDES * all.length];
+    for (int side = 0; side < Comparison.SIDES; side++) {
+      Vector vector = sides.get(side);
+      for (int v : bySide.get(side)) {
+        moved[Comparison.SIDES * chosen.place(v) + side] =
+            (float) vector.pending.set(vector.placeOf.get(v), 0);
+      }
+    }
+    return chosen;
+  }
+
+  @Override
+  public Reader open(int from, int to) {
+    if (sources.hasNone(from, to)) {
+      return SKIP;
+    }
+    IntArrayList pushes = new IntArrayList();
+    Chunks push =
+        (tile, isKept) ->
+            sources.visit(
+                tile,
+                (v, other, weight) ->
+                    push(v, other, isKept ? 0 : weight, isKept ? weight : -weight, pushes));
+    return new Reader(true, push, pushes::toIntArray);
+  }
+
+  /** A force is linear, so the share's pair and the sample's each give their part. */
+  private void push(int v, int other, float weight, float change, IntArrayList pushes) {
+    for (int side = 0; side < Comparison.SIDES; side++) {
+      float value = moved[Comparison.SIDES * sources.place(v) + side];
+      if (value != 0) {
+        pushes.add(side);
+        pushes.add(other);
+        pushes.add(
+            Float.floatToRawIntBits(
+                value * StarSums.force(limit, Comparison.sign(side), weight, change)));
+      }
+    }
+  }
+
+  @Override
+  public void finish(List<int[]> byTile) {
+    for (int[] pushes : byTile) {
+      for (int at = 0; at < pushes.length; at += FIELDS) {
+        follow(pushes[at], pushes[at + 1], Float.intBitsToFloat(pushes[at + 2]));
+      }
+    }
+    sources =
+        takePending(sides.stream().map(side -> side.largest(side.pending, ENTRIES_A_HOP)).toList());
+  }
+
+  private void follow(int side, int v, float force) {
+    float change = Diagonal.changeIn(diagonal.codes()[v]);
+    sides
+        .get(side)
+        .add(
+            v,
+            force / StarSums.stiffness(limit, Comparison.sign(side), diagonal.degree(v), change));
+  }
+
+  /** Where one side's vector has gathered. */
+  Region region(int side) {
+    Vector vector = sides.get(side);
+    return new Region(comparison, vector.largest(vector.value, Region.ENTRIES));
+  }
+
+  /** At a vertex of its region. */
+  float value(int side, int v) {
+    return (float) sides.get(side).value.getDouble(sides.get(side).placeOf.get(v));
+  }
+
+  /** One side's numbers, at the vertices that it has reached. */
+  private final class Vector {
+    private final Int2IntMap placeOf = new Int2IntOpenHashMap();
+    private final IntArrayList reached = new IntArrayList();
+    private final DoubleArrayList value = new DoubleArrayList();
+    private final DoubleArrayList pending = new DoubleArrayList();
+
+    void add(int v, double more) {
+      int place = placeOf.getOrDefault(v, reached.size());
+      if (place == reached.size()) {
+        placeOf.put(v, place);
+        reached.add(v);
+        value.add(0);
+        pending.add(0);
+      }
+      value.elements()[place] += more;
+      pending.elements()[place] += more;
+    }
+
+    /** The vertices with most of the numbers' mass, ascending, up to so many entries. */
+    int[] largest(DoubleArrayList numbers, int entries) {
+      int[] places =
+          Largest.items(
+              reached.size(),
+              i -> diagonal.mass(reached.getInt(i), (float) numbers.getDouble(i)),
+              i -> diagonal.pairs(reached.getInt(i)),
+              entries);
+      return Arrays.stream(places).map(reached::getInt).sorted().toArray();
+    }
+  }
+}

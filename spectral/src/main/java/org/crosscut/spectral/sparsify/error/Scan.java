@@ -1,0 +1,39 @@
+package org.crosscut.spectral.sparsify.error;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.crosscut.graph.pairs.Tile;
+
+/** One of the jobs that share a {@linkplain Comparison#pass pass}, since most of it is decoding. */
+interface Scan {
+  int[] NOTHING = {};
+
+  /** For a tile that is of no interest. */
+  Reader SKIP = new Reader(false, (_, _) -> {}, () -> NOTHING);
+
+  /** Sees each chunk, and leaves it as it is. */
+  interface Chunks {
+    void read(Tile tile, boolean isKept);
+  }
+
+  /**
+   * The work on one tile.
+   *
+   * @param wantsKept whether the sample's chunks follow the share's
+   * @param end gives what was found
+   */
+  record Reader(boolean wantsKept, Chunks chunks, Supplier<int[]> end) {}
+
+  /** For the tile of these vertices. Several threads call it. */
+  Reader open(int from, int to);
+
+  /** Takes what was found in every tile of every rank. Collective. */
+  void finish(List<int[]> byTile);
+
+  static int[] joined(List<int[]> parts) {
+    IntArrayList all = new IntArrayList(parts.stream().mapToInt(part -> part.length).sum());
+    parts.forEach(part -> all.addElements(all.size(), part));
+    return all.toIntArray();
+  }
+}

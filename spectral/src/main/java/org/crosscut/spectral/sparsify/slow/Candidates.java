@@ -1,0 +1,79 @@
+package org.crosscut.spectral.sparsify.slow;
+
+import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Excerpt;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+
+/**
+ * Ranks pairs for {@link Boruvka}, by weight over variance in the slow modes. So a weak set tends
+ * to be whole before a pair out of it is taken.
+ *
+ * <p>The ends of a light pair between heavy vertices hardly vary, whatever cut lies between them.
+ * So a variance below the filter's noise earns little, or that pair would come before far heavier
+ * ones.
+ */
+final class Candidates {
+  /** The filter leaves a pair about this much weight times variance, over the pairs of a row. */
+  private static final double NOISE_IN_A_ROW = 0x1p-17;
+
+  /** A variance's octaves below the noise count 32 times less: enough to order equal weights. */
+  private static final int BELOW_NOISE_SHIFT = 5;
+
+  /** The note of a pair whose weight times variance is the noise. */
+  private static final int AT_NOISE = Note.LARGEST / 2;
+
+  private final Modes modes;
+
+  /** As a sum of two levels. */
+  private final int noise;
+
+  Candidates(Pairs share, Modes modes) {
+    double meanRow = (2.0 * share.count() + 1) / (share.vertices() + 1);
+    this.modes = modes;
+    this.noise = Note.level(1) + Note.level((float) (NOISE_IN_A_ROW / meanRow));
+  }
+
+  /**
+   * Each pair once, at its true level and with a {@link Note} of its variance. Collective.
+   *
+   * @param isRaised whether the pairs are a {@link Skeleton}'s
+   */
+  Pairs among(Pairs pairs, boolean isRaised) {
+    return Excerpt.write(
+        pairs.tiles(),
+        (out, index) ->
+            pairs.read(
+                index,
+                tile -> {
+                  while (tile.next(Tile.ONCE)) {
+                    noteInPlace(tile.size(), tile.near, tile.far, isRaised ? -1 : 0, tile.weight);
+                    out.add(tile, tile.size());
+                  }
+                  return index;
+                }));
+  }
+
+  private void noteInPlace(int size, int[] near, int[] far, int raisedMask, float[] weight) {
+    Hoist.arrays(near, far, weight);
+    for (int i = 0; i < size; i++) {
+      int level = Math.max(1, Note.level(weight[i]) - (Note.in(weight[i]) & raisedMask));
+      weight[i] =
+          Note.of(level, AT_NOISE + level + Note.level(modes.variance(near[i], far[i])) - noise);
+    }
+  }
+
+  /** Positive, and larger for a candidate that is preferred. Its last bits are the level. */
+  static int rank(float candidate) {
+    int level = Note.level(candidate);
+    int excess = Note.in(candidate) - AT_NOISE;
+    int merit =
+        (2 * level + Note.LARGEST << BELOW_NOISE_SHIFT)
+            - Math.max(excess, excess << BELOW_NOISE_SHIFT);
+    return merit << Note.LEVEL_BITS | level;
+  }
+
+  static int levelOf(int rank) {
+    return rank & (1 << Note.LEVEL_BITS) - 1;
+  }
+}

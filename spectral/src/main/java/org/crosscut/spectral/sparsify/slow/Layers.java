@@ -1,0 +1,58 @@
+package org.crosscut.spectral.sparsify.slow;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import org.crosscut.graph.pairs.Excerpt;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.Tiles;
+
+/**
+ * A graph on a share's own accounts: the sum of some files on its tiles, less any ghosts' pairs.
+ */
+record Layers(List<Pairs> files) {
+  Layers(Pairs... files) {
+    this(List.of(files));
+  }
+
+  Tiles tiles() {
+    return files.getFirst().tiles();
+  }
+
+  /** Runs this rank's tiles of own accounts in parallel. */
+  void forEachTile(IntConsumer body) {
+    tiles()
+        .forEachMine(index -> {
+          if (tiles().from(index) < tiles().own()) {
+            body.accept(index);
+          }
+        });
+  }
+
+  /** The same, for a body that keeps some entries. Collective. */
+  Pairs excerpt(ObjIntConsumer<Excerpt> body) {
+    return Excerpt.write(
+        tiles(),
+        (out, index) -> {
+          if (tiles().from(index) < tiles().own()) {
+            body.accept(out, index);
+          }
+        });
+  }
+
+  /** Shows each chunk of a tile of own accounts. */
+  void read(int index, Consumer<Tile> chunk) {
+    for (Pairs file : files) {
+      file.read(
+          index,
+          tile -> {
+            while (tile.next(Tile.ALL & ~Tile.GHOSTS)) {
+              chunk.accept(tile);
+            }
+            return index;
+          });
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package org.crosscut.spectral.sparsify.slow;
+
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+
+/**
+ * The part of a share's effective resistances that many accounts have in common. They are estimates
+ * made to err upward, not proven bounds, and are the same at every rank.
+ */
+public final class SlowResistances {
+  private static final int GRAIN = 1 << 14;
+
+  private final Modes modes;
+  private final RowSums rows;
+  private final WeakCuts cuts;
+  private final int components;
+  private final long seed;
+
+  /** By own account, a brief. */
+  private final char[] toBulk;
+
+  private SlowResistances(Modes modes, Hierarchy hierarchy, RowSums rows, char[] local, long seed) {
+    this.modes = modes;
+    this.rows = rows;
+    this.cuts = new WeakCuts(hierarchy, rows);
+    this.components = hierarchy.components();
+    this.seed = seed;
+    this.toBulk = new char[rows.briefs().length];
+    Parallel.forRange(
+        toBulk.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            toBulk[v] = Magnitudes.brief(cuts.toBulk(v));
+          }
+        });
+    float[] centre =
+        modes.centre(v -> 1.0 / (Magnitudes.value(local[v]) + toBulk(v) + Float.MIN_VALUE));
+    Parallel.forRange(
+        toBulk.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            toBulk[v] =
+                (char)
+                    Math.max(
+                        toBulk[v], Magnitudes.brief(cuts.slowness(v) * modes.variance(v, centre)));
+          }
+        });
+  }
+
+  /**
+   * Reads the share twice, and a skeleton of it some twenty times. Collective.
+   *
+   * @param local by own account, the brief of its local resistance
+   */
+  public static SlowResistances estimate(Pairs share, char[] local, long seed) {
+    try (Pairs links = Links.of(share, Hashing.mix(seed, 0))) {
+      Layers graph = new Layers(share, links);
+      Search search = searchSkeleton(share, graph, local, seed);
+      Hierarchy hierarchy = search.boruvka.hierarchy();
+      RowSums rows = new RowSums(share.own());
+      int summed = hierarchy.levels();
+      try (Pairs between = CutSums.begin(graph, hierarchy, rows);
+          Pairs candidates = new Candidates(share, search.modes).among(between, false)) {
+        search.boruvka.finish(candidates);
+        CutSums.finish(new Layers(between), hierarchy, summed);
+      }
+      share.tiles().share(rows.briefs());
+      return new SlowResistances(search.modes, hierarchy, rows, local, Hashing.mix(seed, 3));
+    }
+  }
+
+  private record Search(Modes modes, Boruvka boruvka) {}
+
+  private static Search searchSkeleton(Pairs share, Layers graph, char[] local, long seed) {
+    try (Skeleton skeleton = Skeleton.of(graph, local, Hashing.mix(seed, 1))) {
+      Modes modes = Filter.run(skeleton, local, Hashing.mix(seed, 2));
+      Boruvka boruvka = new Boruvka(share.own());
+      try (Pairs candidates = new Candidates(share, modes).among(skeleton.pairs(), true)) {
+        boruvka.begin(candidates, skeleton.omitted());
+      }
+      return new Search(modes, boruvka);
+    }
+  }
+
+  /**
+   * What slow modes and weak cuts add between an own account and the share's <em>bulk</em>, the
+   * component with most of its pairs. It is infinite outside that.
+   */
+  public float toBulk(int account) {
+    return Magnitudes.value(toBulk[account]);
+  }
+
+  /** About how many other own accounts this one has a pair or a ghost's link with. */
+  public int neighbours(int account) {
+    return (int) rows.pairs(account);
+  }
+
+  public WeakSets weakSets() {
+    return cuts.weakSets();
+  }
+
+  /**
+   * The rates of a tile of the share, as so many times the resistances. A tile of ghosts is read
+   * once, and rewound.
+   */
+  public SlowRates rates(Tile tile, float factor) {
+    return new SlowRates(modes, cuts, toBulk, factor, tile, seed);
+  }
+
+  /** Those of the share that have an own account. */
+  int components() {
+    return components;
+  }
+}
