@@ -9,7 +9,7 @@ import java.util.Arrays;
  * near end's in the tile, and the weight. Only the last page is in the heap.
  */
 final class Lane {
-  static final int FAR_SHIFT = Pairs.WEIGHT_BITS + Chunk.nearBits(Tiles.MAX_VERTICES);
+  static final int FAR_SHIFT = Pairs.WEIGHT_BITS + Chunk.bitsBelow(Tiles.MAX_VERTICES);
   static final int SPAN_BITS = Long.SIZE - FAR_SHIFT;
 
   private static final long[] NONE = {};
@@ -33,30 +33,30 @@ final class Lane {
 
   synchronized void add(long[] entries, int from, int to) {
     while (from < to) {
-      int count = Math.min(to - from, Pages.WORDS - size);
+      int count = Math.min(to - from, Pages.LONGS - size);
       if (size + count > last.length) {
-        last = Arrays.copyOf(last, Math.min(Pages.WORDS, Math.max(4 * size, size + count)));
+        last = Arrays.copyOf(last, Math.min(Pages.LONGS, Math.max(4 * size, size + count)));
       }
       System.arraycopy(entries, from, last, size, count);
       from += count;
       size += count;
-      if (size == Pages.WORDS) {
-        full.add(pages.write(last, size));
+      if (size == Pages.LONGS) {
+        full.add(pages.put(last));
         size = 0;
       }
     }
   }
 
   synchronized int size() {
-    return Math.toIntExact((long) full.size() * Pages.WORDS + size);
+    return Math.toIntExact((long) full.size() * Pages.LONGS + size);
   }
 
   /** Moves all entries to the start of an array, and frees their pages. */
   synchronized void drain(long[] into) {
     for (int i = 0; i < full.size(); i++) {
-      pages.take(full.getInt(i), into, i * Pages.WORDS);
+      pages.take(full.getInt(i), into, i * Pages.LONGS);
     }
-    System.arraycopy(last, 0, into, full.size() * Pages.WORDS, size);
+    System.arraycopy(last, 0, into, full.size() * Pages.LONGS, size);
     full.clear();
     last = NONE;
     size = 0;

@@ -6,9 +6,13 @@ import org.crosscut.base.Hoist;
 
 /** Sorts lanes by far end and then near end, a digit at a time. One thread uses it. */
 final class LaneSorter {
+  private static final int[] KINDS = {Tile.EARLIER, Tile.INSIDE, Tile.LATER, Tile.GHOSTS};
   private static final int MOST_DIGIT_BITS = 13;
   private static final int LEAST_DIGIT_BITS = 6;
 
+  private final int[] near = new int[Tile.CHUNK];
+  private final int[] far = new int[Tile.CHUNK];
+  private final float[] weight = new float[Tile.CHUNK];
   private final int[] next = new int[1 << MOST_DIGIT_BITS];
   private long[] entries = {};
   private long[] spare = {};
@@ -31,6 +35,66 @@ final class LaneSorter {
     sortBy(varying & -1L << Lane.FAR_SHIFT, size);
     orderRepeats(entries, size);
     return size;
+  }
+
+  /** Empties one tile's lanes into its writer, and adds up repeats. */
+  void write(Tiles tiles, int tile, Lane[] bySpan, TileWriter out) {
+    int[] endOfKind = {tiles.from(tile), tiles.to(tile), tiles.own(), tiles.vertices()};
+    for (int span = 0; span < bySpan.length; span++) {
+      int unmerged = sort(bySpan[span]);
+      int size = addRepeatsInPlace(entries, unmerged);
+      int base = span << Lane.SPAN_BITS;
+      for (int k = 0, from = 0; k < KINDS.length; k++) {
+        for (int end = firstAt(entries, from, size, endOfKind[k] - base); from < end; ) {
+          int count = Math.min(end - from, Tile.CHUNK);
+          unpack(entries, from, count, tiles.from(tile), base);
+          out.add(KINDS[k], count, near, far, weight);
+          from += count;
+        }
+      }
+    }
+  }
+
+  private void unpack(long[] sorted, int from, int count, int firstNear, int firstFar) {
+    for (int i = 0; i < count; i++) {
+      long entry = sorted[from + i];
+      near[i] = firstNear + ((int) (entry >>> Pairs.WEIGHT_BITS) & Tiles.MAX_VERTICES - 1);
+      far[i] = firstFar + far(entry);
+      weight[i] = Pairs.weightOf((int) entry & Pairs.WEIGHT_MASK);
+    }
+  }
+
+  private static int far(long entry) {
+    return (int) (entry >>> Lane.FAR_SHIFT);
+  }
+
+  private static int addRepeatsInPlace(long[] entries, int size) {
+    int kept = 0;
+    for (int i = 0; i < size; ) {
+      long entry = entries[i++];
+      if (i < size && Lane.isSamePair(entry, entries[i])) {
+        double sum = Pairs.weightOf((int) entry & Pairs.WEIGHT_MASK);
+        while (i < size && Lane.isSamePair(entry, entries[i])) {
+          sum += Pairs.weightOf((int) entries[i++] & Pairs.WEIGHT_MASK);
+        }
+        entry = entry & ~Pairs.WEIGHT_MASK | Pairs.codeOf((float) sum);
+      }
+      entries[kept++] = entry;
+    }
+    return kept;
+  }
+
+  /** The first entry whose far end is at least this. */
+  private static int firstAt(long[] entries, int from, int to, int least) {
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (far(entries[middle]) < least) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
   }
 
   private static void orderRepeats(long[] entries, int size) {
@@ -56,7 +120,7 @@ final class LaneSorter {
   }
 
   private void sortBy(long field, int size) {
-    int most = Math.clamp(Chunk.nearBits(size), LEAST_DIGIT_BITS, MOST_DIGIT_BITS);
+    int most = Math.clamp(Chunk.bitsBelow(size), LEAST_DIGIT_BITS, MOST_DIGIT_BITS);
     int end = Long.SIZE - Long.numberOfLeadingZeros(field);
     for (int shift = Long.numberOfTrailingZeros(field); shift < end; ) {
       int bits = Math.ceilDiv(end - shift, Math.ceilDiv(end - shift, most));

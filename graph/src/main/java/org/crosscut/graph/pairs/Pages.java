@@ -3,6 +3,7 @@ package org.crosscut.graph.pairs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,58 +15,72 @@ import org.jspecify.annotations.Nullable;
  * in the heap, under negative numbers, so that a small graph needs no file.
  */
 final class Pages {
-  static final int WORDS = 1 << 14;
+  private static final int BYTES = 1 << 17;
 
-  private static final int BYTES = WORDS * Long.BYTES;
-  private static final int MOST_HEAP_WORDS = 1 << 16;
+  static final int INTS = BYTES / Integer.BYTES;
+  static final int LONGS = BYTES / Long.BYTES;
+
+  private static final int MOST_HEAP_INTS = 1 << 17;
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(
           () -> ByteBuffer.allocateDirect(BYTES).order(ByteOrder.nativeOrder()));
 
-  private final List<long[]> inHeap = new ArrayList<>();
+  private final List<int[]> inHeap = new ArrayList<>();
   private final IntArrayList sizes = new IntArrayList();
   private final IntArrayList free = new IntArrayList();
-  private int heapWords;
+  private int heapInts;
   private @Nullable Spill file;
 
-  /** Stores the first words of an array, and returns the page. */
-  int write(long[] words, int size) {
-    int page;
+  /** Stores the first ints of an array, and returns the page. */
+  int write(int[] words, int size) {
     synchronized (this) {
-      if (size < WORDS && heapWords + size <= MOST_HEAP_WORDS) {
-        heapWords += size;
+      if (heapInts + size <= MOST_HEAP_INTS) {
+        heapInts += size;
         inHeap.add(Arrays.copyOf(words, size));
         return -inHeap.size();
       }
-      if (free.isEmpty()) {
-        free.add(sizes.size());
-        sizes.add(0);
-      }
-      page = free.popInt();
-      sizes.set(page, size);
     }
-    ByteBuffer bytes = BUFFER.get().clear().limit(size * Long.BYTES);
-    bytes.asLongBuffer().put(words, 0, size);
-    file().write((long) page * BYTES, bytes);
-    return page;
+    ByteBuffer bytes = BUFFER.get().clear().limit(size * Integer.BYTES);
+    bytes.asIntBuffer().put(words, 0, size);
+    return store(bytes);
+  }
+
+  /** Stores a full page until it is taken. */
+  int put(long[] words) {
+    ByteBuffer bytes = BUFFER.get().clear();
+    bytes.asLongBuffer().put(words);
+    return store(bytes);
   }
 
   /** Reads a full page and frees it. */
   void take(int page, long[] into, int offset) {
-    load(page, into, offset);
+    load(page).asLongBuffer().get(into, offset, LONGS);
     synchronized (this) {
       free.add(page);
     }
   }
 
-  private void load(int page, long[] into, int offset) {
-    int size;
+  private int store(ByteBuffer bytes) {
+    int page;
     synchronized (this) {
-      size = sizes.getInt(page);
+      if (free.isEmpty()) {
+        free.add(sizes.size());
+        sizes.add(0);
+      }
+      page = free.popInt();
+      sizes.set(page, bytes.limit());
     }
-    ByteBuffer bytes = BUFFER.get().clear().limit(size * Long.BYTES);
+    file().write((long) page * BYTES, bytes);
+    return page;
+  }
+
+  private ByteBuffer load(int page) {
+    ByteBuffer bytes = BUFFER.get().clear();
+    synchronized (this) {
+      bytes.limit(sizes.getInt(page));
+    }
     file().read((long) page * BYTES, bytes);
-    bytes.flip().asLongBuffer().get(into, offset, size);
+    return bytes.flip();
   }
 
   private synchronized Spill file() {
@@ -84,18 +99,19 @@ final class Pages {
 
   /** Holds one thread's present page. */
   final class Reader {
-    private long[] words = {};
+    private int[] words = {};
     private int loaded = -1;
 
-    long[] read(int page) {
+    int[] read(int page) {
       if (page < 0) {
         synchronized (Pages.this) {
           return inHeap.get(-page - 1);
         }
       }
       if (page != loaded) {
-        words = words.length == 0 ? new long[WORDS] : words;
-        load(page, words, 0);
+        words = words.length == 0 ? new int[INTS] : words;
+        IntBuffer stored = load(page).asIntBuffer();
+        stored.get(words, 0, stored.remaining());
         loaded = page;
       }
       return words;

@@ -1,5 +1,7 @@
 package org.crosscut.graph.pairs;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -49,12 +51,36 @@ public final class Pairs implements AutoCloseable {
   private final Queue<Tile> idle = new ConcurrentLinkedQueue<>();
 
   /** Collective. */
-  Pairs(Tiles tiles, Pages pages, List<List<Chunk>> chunks) {
+  private Pairs(Tiles tiles, Pages pages, List<List<Chunk>> chunks) {
     this.tiles = tiles;
     this.pages = pages;
     this.chunks = chunks;
     long here = chunks.stream().mapToLong(ofTile -> Chunk.entries(ofTile, Tile.ONCE)).sum();
     this.count = Collectives.sum(tiles.team(), here);
+  }
+
+  /**
+   * Pairs whose entries need no sorting: {@code body} gives those of each of this rank's tiles in
+   * order. It must itself give a pair between tiles to both. Collective.
+   */
+  public static Pairs write(Tiles tiles, BiConsumer<Integer, TileWriter> body) {
+    Pages pages = new Pages();
+    try {
+      return write(tiles, pages, body);
+    } catch (RuntimeException | Error e) {
+      pages.close();
+      throw e;
+    }
+  }
+
+  static Pairs write(Tiles tiles, Pages pages, BiConsumer<Integer, TileWriter> body) {
+    List<List<Chunk>> chunks = new ArrayList<>(Collections.nCopies(tiles.count(), List.of()));
+    tiles.forEachMine(tile -> {
+      TileWriter out = new TileWriter(tiles.from(tile), tiles.to(tile), pages);
+      body.accept(tile, out);
+      chunks.set(tile, out.finish());
+    });
+    return new Pairs(tiles, pages, chunks);
   }
 
   /** A positive weight as it is stored: positive, finite and within {@link #MAX_ERROR}. */
@@ -94,18 +120,28 @@ public final class Pairs implements AutoCloseable {
 
   /** What a pass over all of this rank's tiles reads. */
   public long bytes() {
-    return chunks.stream().flatMap(List::stream).mapToLong(Chunk::words).sum() * Long.BYTES;
+    return chunks.stream().flatMap(List::stream).mapToLong(Chunk::ints).sum() * Integer.BYTES;
   }
 
   /** Runs this rank's tiles in parallel. It sends nothing. */
   public void pass(Consumer<Tile> body) {
-    tiles.forEachMine(index ->
-        read(
-            index,
-            tile -> {
-              body.accept(tile);
-              return index;
-            }));
+    tiles.forEachMine(index -> {
+      try (Tile tile = open(index)) {
+        body.accept(tile);
+      }
+    });
+  }
+
+  /** A pass that writes any pairs into a new file on the same tiles. Collective. */
+  public Pairs derive(BiConsumer<Tile, PairsBuilder.Writer> body) {
+    try (PairsBuilder builder = new PairsBuilder(tiles)) {
+      pass(tile -> {
+        try (PairsBuilder.Writer writer = builder.writer()) {
+          body.accept(tile, writer);
+        }
+      });
+      return builder.build();
+    }
   }
 
   /** A pass in which each tile adds to a zeroed array. All ranks get the totals. Collective. */
@@ -124,17 +160,22 @@ public final class Pairs implements AutoCloseable {
     return tiles.gather(index -> read(index, body));
   }
 
-  /** Reads one of this rank's tiles on the calling thread. Any number of reads may run at once. */
+  /** What a function makes of one tile, which is {@linkplain #open opened} for it. */
   public <T> T read(int index, Function<Tile, T> body) {
+    try (Tile tile = open(index)) {
+      return body.apply(tile);
+    }
+  }
+
+  /** One of this rank's tiles, for the calling thread. Any number may be open at once. */
+  public Tile open(int index) {
     if (!tiles.isMine(index)) {
       throw new IllegalArgumentException("tile " + index + " is at rank " + tiles.rankOf(index));
     }
     Tile spare = idle.poll();
-    Tile tile = spare == null ? new Tile(tiles, pages.new Reader()) : spare;
+    Tile tile = spare == null ? new Tile(tiles, pages.new Reader(), idle) : spare;
     tile.open(index, chunks.get(index));
-    T result = body.apply(tile);
-    idle.add(tile);
-    return result;
+    return tile;
   }
 
   /** Frees the file. */

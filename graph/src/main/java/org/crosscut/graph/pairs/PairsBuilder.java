@@ -1,9 +1,6 @@
 package org.crosscut.graph.pairs;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.crosscut.base.Parallel;
@@ -91,16 +88,18 @@ public final class PairsBuilder implements AutoCloseable {
         route(team, first, span);
       }
     }
-    List<List<Chunk>> chunks = new ArrayList<>(Collections.nCopies(tiles.count(), List.of()));
-    Queue<TileWriter> sorters = new ConcurrentLinkedQueue<>();
-    tiles.forEachMine(tile -> {
-      TileWriter spare = sorters.poll();
-      TileWriter sorter = spare == null ? new TileWriter(tiles, pages) : spare;
-      chunks.set(
-          tile, sorter.write(tile, Arrays.copyOfRange(lanes, tile * spans, (tile + 1) * spans)));
-      sorters.add(sorter);
-    });
-    Pairs pairs = new Pairs(tiles, pages, chunks);
+    Queue<LaneSorter> sorters = new ConcurrentLinkedQueue<>();
+    Pairs pairs =
+        Pairs.write(
+            tiles,
+            pages,
+            (tile, out) -> {
+              LaneSorter spare = sorters.poll();
+              LaneSorter sorter = spare == null ? new LaneSorter() : spare;
+              sorter.write(
+                  tiles, tile, Arrays.copyOfRange(lanes, tile * spans, (tile + 1) * spans), out);
+              sorters.add(sorter);
+            });
     isBuilt = true;
     return pairs;
   }

@@ -1,6 +1,7 @@
 package org.crosscut.graph.pairs;
 
 import java.util.List;
+import java.util.Queue;
 import org.crosscut.base.Hoist;
 
 /**
@@ -12,7 +13,7 @@ import org.crosscut.base.Hoist;
  * the tile are read in rising order, and those inside it stay in the cache. There are no rows: keep
  * a row's running state in an array by near end, or ask for {@link #rows}.
  */
-public final class Tile {
+public final class Tile implements AutoCloseable {
   /** The most entries in a chunk. */
   public static final int CHUNK = 1 << 11;
 
@@ -39,6 +40,7 @@ public final class Tile {
 
   private final Tiles tiles;
   private final Pages.Reader pages;
+  private final Queue<Tile> idle;
   private List<Chunk> chunks = List.of();
   private int index;
   private int nextChunk;
@@ -46,9 +48,10 @@ public final class Tile {
   private int size;
   private int position;
 
-  Tile(Tiles tiles, Pages.Reader pages) {
+  Tile(Tiles tiles, Pages.Reader pages, Queue<Tile> idle) {
     this.tiles = tiles;
     this.pages = pages;
+    this.idle = idle;
   }
 
   void open(int tile, List<Chunk> ofTile) {
@@ -99,31 +102,11 @@ public final class Tile {
       kind = chunk.kind();
       size = chunk.size();
       if ((kind & kinds) != 0) {
-        decode(pages.read(chunk.page()), chunk, from(), Chunk.nearBits(to() - from()));
+        chunk.decode(pages.read(chunk.page()), from(), to(), near, far, weight);
         return true;
       }
     }
     return false;
-  }
-
-  private void decode(long[] words, Chunk chunk, int from, int nearBits) {
-    int[] nears = near;
-    int[] fars = far;
-    float[] weights = weight;
-    int width = chunk.width();
-    int nearMask = (1 << nearBits) - 1;
-    int stepShift = Pairs.WEIGHT_BITS + nearBits;
-    int stepMask = (1 << (width - stepShift)) - 1;
-    int end = chunk.firstFar();
-    int bit = chunk.firstWord() * Long.SIZE;
-    Hoist.arrays(words, nears, fars, weights);
-    for (int i = 0, n = chunk.size(); i < n; i++, bit += width) {
-      long entry = words[bit >>> 6] >>> bit | words[(bit >>> 6) + 1] << 1 << ~bit;
-      end += (int) (entry >>> stepShift) & stepMask;
-      fars[i] = end;
-      nears[i] = from + ((int) (entry >>> Pairs.WEIGHT_BITS) & nearMask);
-      weights[i] = Pairs.weightOf((int) entry & Pairs.WEIGHT_MASK);
-    }
   }
 
   /** The number of entries in this chunk. */
@@ -163,5 +146,11 @@ public final class Tile {
   /** The tile's whole rows. This reads it twice, and takes 8 bytes of heap for each end in it. */
   public TileRows rows() {
     return TileRows.of(this);
+  }
+
+  /** Gives the arrays back for another reader. */
+  @Override
+  public void close() {
+    idle.add(this);
   }
 }
