@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.security.SecureRandom;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class Cut implements Snapshot {
   private final List<PeerTotals> totals;
   private final Accounts accounts;
   private final PairStore pairs;
+  private final long layout = new SecureRandom().nextLong();
   private long pairsEstimate = -1;
 
   Cut(
@@ -120,18 +122,8 @@ final class Cut implements Snapshot {
   }
 
   @Override
-  public byte[] shard(int shard) {
-    return read(Shards.OWNED, shard).encode();
-  }
-
-  @Override
-  public byte[] mirrors(int shard) {
-    return read(Shards.MIRRORS, shard).encode();
-  }
-
-  @Override
-  public byte[] outside(int shard) {
-    return read(Shards.OUTSIDE, shard).encode();
+  public byte[] answer(int shard, byte[] request) {
+    return Shard.answer(request, layout, view.bins(), pairs, round);
   }
 
   @Override
@@ -140,11 +132,6 @@ final class Cut implements Snapshot {
   }
 
   private Sums owned(int shard) {
-    return read(Shards.OWNED, shard).sums();
-  }
-
-  private Shard read(int kind, int shard) {
-    int partition = Shards.partition(kind, Objects.checkIndex(shard, SHARDS));
-    return new Shard(shard, view.bins(), pairs.runs(round, partition));
+    return shard(shard).sums();
   }
 }

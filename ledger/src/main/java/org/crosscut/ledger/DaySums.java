@@ -23,8 +23,7 @@ public final class DaySums {
   private DaySums() {}
 
   /** Of what {@link Snapshot#shard} gave. */
-  public static void ofOwned(byte[] bytes, OwnedVisitor visitor) {
-    Shard shard = Shard.decode(bytes);
+  public static void ofOwned(Shard shard, OwnedVisitor visitor) {
     shard
         .sums()
         .forEachPart((key, number, amount, tally) ->
@@ -37,8 +36,7 @@ public final class DaySums {
   }
 
   /** Of what {@link Snapshot#mirrors} gave. */
-  public static void ofMirrors(byte[] bytes, MirrorVisitor visitor) {
-    Shard shard = Shard.decode(bytes);
+  public static void ofMirrors(Shard shard, MirrorVisitor visitor) {
     shard
         .sums()
         .forEachPart((key, number, amount, tally) ->

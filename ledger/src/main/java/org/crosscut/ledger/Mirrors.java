@@ -17,6 +17,8 @@ import org.crosscut.ledger.store.Sums;
  * original may lie.
  */
 final class Mirrors {
+  static final int LAST_BANK = 255;
+
   private static final int LINE_BITS = 23;
 
   private final Sums pairs;
@@ -54,6 +56,12 @@ final class Mirrors {
   boolean next() {
     first = pairs.key();
     return more;
+  }
+
+  /** Instead of reading the present payee, passes over all before this one. */
+  void skipTo(int bank, int line) {
+    pairs.skipTo(key(bank, line, 0));
+    more = pairs.next();
   }
 
   int bank() {

@@ -54,26 +54,33 @@ public final class Shards {
     return 2L * (account / COUNT) + (incoming ? 1 : 0);
   }
 
-  /** The shard's pairs with a positive sum, from payer to payee, in ascending order of both. */
-  public static EdgeList decode(byte[] bytes, Weighting weighting) {
-    Shard shard = Shard.decode(bytes);
-    Sums sums = shard.sums();
-    EdgeList edges = new EdgeList(sums.mostKeysInARun());
-    while (sums.next()) {
+  /** Hears of a shard's pairs, in ascending order of payer and then of payee. */
+  public interface PairVisitor {
+    /** Of one with a positive sum. */
+    void paid(int payer, int payee, float weight);
+
+    /** Of any other, with its payments less its reversals, unless that is zero. */
+    default void cancelled(int payee, long count) {}
+  }
+
+  public static void forEachPair(Shard shard, Weighting weighting, PairVisitor visitor) {
+    for (Sums sums = shard.sums(); sums.next(); ) {
       if (sums.amount().signum() > 0) {
-        edges.add(
+        visitor.paid(
             shard.account(Run.major(sums.key())),
             Run.minor(sums.key()),
             weighting.of(sums.amount().doubleValue(), sums.count()));
+      } else if (sums.count() != 0) {
+        visitor.cancelled(Run.minor(sums.key()), sums.count());
       }
     }
-    return edges.size() == edges.from().length ? edges : edges.trimmed();
   }
 
-  /** A shard of any kind with its days added up, for a reader that holds it for long. */
-  public static byte[] totals(byte[] bytes) {
-    Shard shard = Shard.decode(bytes);
-    return new Shard(shard.number(), BinMap.NONE, List.of(shard.sums().toTotals())).encode();
+  /** The shard's pairs with a positive sum, from payer to payee, in ascending order of both. */
+  public static EdgeList decode(Shard shard, Weighting weighting) {
+    EdgeList edges = new EdgeList();
+    forEachPair(shard, weighting, edges::add);
+    return edges.trimmed();
   }
 
   /** Hears of a bank that, by its mirrors, pays an account. */
@@ -82,8 +89,7 @@ public final class Shards {
   }
 
   /** Visits a shard's payees with each bank whose mirrors to them have a positive sum. */
-  public static void decodeMirrors(byte[] bytes, MirrorVisitor visitor) {
-    Shard shard = Shard.decode(bytes);
+  public static void decodeMirrors(Shard shard, MirrorVisitor visitor) {
     Decimal sum = new Decimal();
     for (Mirrors mirrors = new Mirrors(shard.sums()); mirrors.next(); ) {
       mirrors.addAll(sum.set(0, 0));
@@ -108,91 +114,74 @@ public final class Shards {
   /** An own account's totals with banks that are not members. Neither is below zero. */
   public record Outside(int account, Ring.Sum paid, Ring.Sum received) {}
 
-  /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
-  public static List<Total> paidBy(byte[] bytes, IntPredicate accounts) {
-    return paidBy(Shard.decode(bytes), accounts);
+  /** The accounts that a search is for. */
+  public interface Wanted {
+    Wanted ALL = account -> account;
+
+    /** The first of them from this one on, in the same shard, or -1. */
+    int from(int account);
+
+    /** The accounts are of one shard, and ascend. */
+    static Wanted among(int[] accounts) {
+      return account -> {
+        int found = Arrays.binarySearch(accounts, account);
+        return found >= 0 ? account : ~found < accounts.length ? accounts[~found] : -1;
+      };
+    }
   }
 
-  private static List<Total> paidBy(Shard shard, IntPredicate accounts) {
+  /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
+  public static List<Total> paidBy(Shard shard, Wanted payers) {
+    return paidBy(shard, payers, _ -> true);
+  }
+
+  /** Of those, the ones to some payees. */
+  public static List<Total> paidBy(Shard shard, Wanted payers, IntPredicate payees) {
     List<Total> totals = new ArrayList<>();
-    int account = -1;
-    boolean wanted = false;
     for (Sums sums = shard.sums(); sums.next(); ) {
-      int next = shard.account(Run.major(sums.key()));
-      if (next != account) {
-        account = next;
-        wanted = accounts.test(account);
-      }
-      if (wanted && sums.amount().signum() > 0) {
-        totals.add(new Total(account, Run.minor(sums.key()), Ring.Sum.of(sums), sums.count()));
+      int payer = shard.account(Run.major(sums.key()));
+      int wanted = payers.from(payer);
+      if (wanted < 0) break;
+      if (wanted > payer) {
+        sums.skipTo(key(wanted, 0));
+      } else if (sums.amount().signum() > 0 && payees.test(Run.minor(sums.key()))) {
+        totals.add(new Total(payer, Run.minor(sums.key()), Ring.Sum.of(sums), sums.count()));
       }
     }
     return totals;
   }
 
-  /** A shard that has been read through. It holds each pair once. */
-  public static final class Index {
-    private final int number;
-    private final RunIndex pairs;
-
-    public Index(byte[] bytes) {
-      Shard shard = Shard.decode(bytes);
-      number = shard.number();
-      pairs = new RunIndex(shard.sums());
-    }
-
-    /** Finds at once the pairs that a few accounts pay. */
-    public List<Total> paidBy(int[] accounts) {
-      int[] lines =
-          Arrays.stream(accounts)
-              .filter(a -> a % COUNT == number)
-              .map(a -> a / COUNT)
-              .sorted()
-              .toArray();
-      return Shards.paidBy(new Shard(number, BinMap.NONE, List.of(pairs.select(lines))), _ -> true);
-    }
-
-    /**
-     * By payee, what some accounts are paid, netted by pair, and counted as {@link Received#rows}.
-     * This reads all pairs.
-     */
-    public Map<Integer, Ring.Sum> paidTo(IntPredicate payees) {
-      Map<Integer, Ring.Sum> paid = new HashMap<>();
-      for (Sums sums = new Sums(List.of(pairs.whole()), BinMap.NONE); sums.next(); ) {
-        if (payees.test(Run.minor(sums.key()))) {
-          BigDecimal amount = sums.amount().toBigDecimal().max(BigDecimal.ZERO);
-          paid.merge(Run.minor(sums.key()), new Ring.Sum(amount, sums.count()), Ring.Sum::plus);
-        }
-      }
-      return paid;
-    }
-  }
-
   /** What some accounts received from each bank, by the shard's mirrors. */
-  public static List<Received> mirroredTo(byte[] bytes, IntPredicate accounts) {
-    Shard shard = Shard.decode(bytes);
+  public static List<Received> mirroredTo(Shard shard, Wanted payees) {
     List<Received> totals = new ArrayList<>();
-    Decimal skipped = new Decimal();
     for (Mirrors mirrors = new Mirrors(shard.sums()); mirrors.next(); ) {
       int payee = shard.account(mirrors.line());
-      if (accounts.test(payee)) {
+      int wanted = payees.from(payee);
+      if (wanted == payee) {
         Ring.Sum sum = mirrors.received();
         if (sum.amount().signum() > 0)
           totals.add(new Received(payee, mirrors.bank(), sum, mirrors.rows()));
+      } else if (wanted > payee) {
+        mirrors.skipTo(mirrors.bank(), wanted / COUNT);
+      } else if (mirrors.bank() < Mirrors.LAST_BANK) {
+        mirrors.skipTo(mirrors.bank() + 1, 0);
       } else {
-        mirrors.addAll(skipped.set(0, 0));
+        break;
       }
     }
     return totals;
   }
 
   /** Of some accounts, in order, those that have any such total in a {@link Snapshot#outside}. */
-  public static List<Outside> outside(byte[] bytes, IntPredicate accounts) {
-    Shard shard = Shard.decode(bytes);
+  public static List<Outside> outside(Shard shard, Wanted accounts) {
     List<Outside> totals = new ArrayList<>();
     for (Sums sums = shard.sums(); sums.next(); ) {
       int account = shard.account((int) (sums.key() / 2));
-      if (sums.amount().signum() > 0 && accounts.test(account)) {
+      int wanted = accounts.from(account);
+      if (wanted < 0) break;
+      if (wanted > account) {
+        sums.skipTo(outsideKey(wanted, false));
+      } else if (sums.amount().signum() > 0) {
         boolean hasPaid = !totals.isEmpty() && totals.getLast().account == account;
         Ring.Sum paid = hasPaid ? totals.removeLast().paid : Ring.Sum.ZERO;
         totals.add(
@@ -202,6 +191,23 @@ public final class Shards {
       }
     }
     return totals;
+  }
+
+  /** Hears of what an account paid to non-members, or received from them. */
+  public interface OutsideVisitor {
+    void visit(int account, boolean received, float weight);
+  }
+
+  /** Visits all of those totals that are positive. */
+  public static void forEachOutside(Shard shard, Weighting weighting, OutsideVisitor visitor) {
+    for (Sums sums = shard.sums(); sums.next(); ) {
+      if (sums.amount().signum() > 0) {
+        visitor.visit(
+            shard.account((int) (sums.key() / 2)),
+            sums.key() % 2 == 1,
+            weighting.of(sums.amount().doubleValue(), sums.count()));
+      }
+    }
   }
 
   /** Which of the pairs have a positive sum now. It reads each shard that has one of the payers. */

@@ -9,7 +9,7 @@ import java.util.List;
  * is released, or the ledger restored or closed, reading its sums throws {@link
  * org.crosscut.base.Aborted}.
  */
-public interface Snapshot {
+public interface Snapshot extends ShardSource {
   int SHARDS = 256;
 
   /** The cut's place in the log. */
@@ -36,22 +36,6 @@ public interface Snapshot {
 
   /** The accounts at the ends of the first few pairs with a positive sum, or of all, if few. */
   BitSet someVertices();
-
-  /**
-   * The owned pairs whose payer's number is {@code shard} modulo {@link #SHARDS}, for {@link
-   * Shards#decode}. It costs the voter only a copy. The bytes may differ from voter to voter; what
-   * they decode to does not.
-   */
-  byte[] shard(int shard);
-
-  /**
-   * The mirrors whose payee's number is {@code shard} modulo {@link #SHARDS}, for {@link
-   * Shards#decodeMirrors}. They are a good guess at the peers' ghosts here, and no more.
-   */
-  byte[] mirrors(int shard);
-
-  /** The totals with non-members of the same accounts, for {@link Shards#outside}. */
-  byte[] outside(int shard);
 
   /** One {@link NamePage} of the accounts. This too costs the voter only a copy. */
   byte[] namePage(int page);

@@ -273,7 +273,7 @@ class BooksModelTest {
 
   private static void readTotals(Snapshot cut, int shard, Map<Pair, Ring.Sum> into) {
     int[] accounts = {shard, shard + Snapshot.SHARDS * 8_000_000};
-    List<Shards.Total> paid = new Shards.Index(cut.shard(shard)).paidBy(accounts);
+    List<Shards.Total> paid = Shards.paidBy(cut.shard(shard), Shards.Wanted.ALL);
     EdgeList edges = Shards.decode(cut.shard(shard), Weighting.AMOUNT);
     assertEquals(paid.size(), edges.size());
     assertEquals(paid.size(), edges.from().length, "memory follows pairs, not their days");
@@ -281,10 +281,10 @@ class BooksModelTest {
       into.put(new Pair(Kind.OWNED, edges.from()[i], edges.to()[i]), paid.get(i).sum());
       assertEquals((float) paid.get(i).sum().amount().doubleValue(), edges.weight()[i]);
     }
-    for (Shards.Received one : Shards.mirroredTo(Shards.totals(cut.mirrors(shard)), _ -> true)) {
+    for (Shards.Received one : Shards.mirroredTo(cut.mirrors(shard), Shards.Wanted.ALL)) {
       into.put(new Pair(Kind.MIRROR, one.account(), (byte) one.bank()), one.sum());
     }
-    for (Shards.Outside one : Shards.outside(cut.outside(shard), _ -> true)) {
+    for (Shards.Outside one : Shards.outside(cut.outside(shard), Shards.Wanted.ALL)) {
       into.put(new Pair(Kind.PAID_OUTSIDE, one.account(), 0), one.paid());
       into.put(new Pair(Kind.RECEIVED_OUTSIDE, one.account(), 0), one.received());
     }

@@ -41,8 +41,11 @@ class DamageTest {
   void everyFormatRefusesDamage() throws IOException {
     try (Replica bank = new Replica(folder, 100)) {
       bank.add("a,x,a,y,1.5", "a,x,b,y,1e20", "c,x,a,y,2");
-      byte[] shard = bank.cut(1, 0).shard(0);
-      refusesDamage("shard", shard, bytes -> Shards.decode(bytes, Weighting.AMOUNT));
+      byte[] shard = bank.cut(1, 0).answer(0, new byte[] {0});
+      refusesDamage(
+          "shard",
+          shard,
+          bytes -> Shards.decode(((ShardSource) (_, _) -> bytes).shard(0), Weighting.AMOUNT));
       refusesDamage("entry", bank.entries.getFirst(), bytes -> bank.ledger.apply(9, bytes));
       refusesDamage("names", bank.ledger.snapshot(1).namePage(0), NamePage::new);
       List<byte[]> table = LabelTableTest.encode(LabelTableTest.labels(100), List.of());

@@ -241,7 +241,7 @@ class LedgerTest {
       bank.add("a,x,a,y,1");
       assertEquals(Map.of("x>a:y", 1f), amounts(bank.cut(1, 0)));
       bank.ledger.release(1);
-      assertThrows(Aborted.class, () -> first.shard(0));
+      assertThrows(Aborted.class, () -> Shards.decode(first.shard(0), Weighting.AMOUNT));
       assertThrows(Aborted.class, () -> bank.ledger.snapshot(1));
     }
   }

@@ -103,7 +103,7 @@ final class Replica implements AutoCloseable {
         0,
         snapshot ->
             IntStream.range(0, Snapshot.SHARDS)
-                .mapToObj(shard -> Shards.outside(snapshot.outside(shard), _ -> true))
+                .mapToObj(shard -> Shards.outside(snapshot.outside(shard), Shards.Wanted.ALL))
                 .flatMap(List::stream)
                 .map(total ->
                     name(snapshot.accounts(), total.account())
@@ -121,7 +121,7 @@ final class Replica implements AutoCloseable {
   static Map<String, String> mirrors(Snapshot snapshot) {
     Map<String, String> received = new TreeMap<>();
     for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
-      for (Shards.Received each : Shards.mirroredTo(snapshot.mirrors(shard), _ -> true)) {
+      for (Shards.Received each : Shards.mirroredTo(snapshot.mirrors(shard), Shards.Wanted.ALL)) {
         received.put(
             each.bank() + ">" + name(snapshot.accounts(), each.account()),
             each.sum() + " in " + each.rows());

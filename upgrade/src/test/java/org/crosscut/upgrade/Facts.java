@@ -85,7 +85,7 @@ final class Facts {
         String pair = name(known, sums.from()[edge]) + ">" + name(known, sums.to()[edge]);
         add(window, pair, sums.weight()[edge], counts.weight()[edge]);
       }
-      for (Shards.Received paid : Shards.mirroredTo(cut.mirrors(shard), _ -> true)) {
+      for (Shards.Received paid : Shards.mirroredTo(cut.mirrors(shard), Shards.Wanted.ALL)) {
         add(
             window,
             BANKS.get(paid.bank()) + ">" + name(known, paid.account()),

@@ -12,34 +12,13 @@ import org.crosscut.site.engine.Rank;
 /** One rank's calls to the {@link VoterService}. */
 record VoterCalls(Rank.Voters voters, long round) implements Voters {
   @Override
-  public byte[] shard(int shard) {
-    return read(shard, request(VoterService.SHARD, shard));
-  }
-
-  @Override
-  public byte[] mirrors(int shard) {
-    return read(shard, request(VoterService.MIRRORS, shard));
-  }
-
-  @Override
-  public byte[] outside(int shard) {
-    return read(shard, request(VoterService.OUTSIDE, shard));
+  public byte[] answer(int shard, byte[] request) {
+    return read(shard, request(VoterService.SUMS, shard).writeBytes(request));
   }
 
   @Override
   public byte[] namePage(int page) {
     return read(page, request(VoterService.NAMES, page));
-  }
-
-  @Override
-  public int[] numbers(int bank, List<byte[]> names) {
-    ByteWriter request = Segments.write(request(VoterService.NUMBERS, bank), names);
-    return new ByteReader(read(names.size(), request)).readInts();
-  }
-
-  @Override
-  public byte[] holders(int[] accounts) {
-    return read(accounts.length, request(VoterService.HOLDERS, 0).writeInts(accounts));
   }
 
   @Override

@@ -21,7 +21,7 @@ import org.crosscut.site.node.Node;
  * <pre>
  * bank.read    round:varint kind:u8 number:varint Rest
  * Rest       = table:string parts:varint     for an excerpt
- *            | name:bytes* | accounts:ints   for numbers, and for holders
+ *            | request:bytes                 for sums
  *            | file:string                   for a file; other kinds have none
  * bank.store   file                          replies with its content name
  * </pre>
@@ -30,15 +30,10 @@ final class VoterService {
   static final String READ = "bank.read";
   static final String STORE = "bank.store";
 
-  static final int SHARD = 0;
-  static final int MIRRORS = 1;
-  static final int NAMES = 2;
-  static final int EXCERPT = 3;
-  static final int NUMBERS = 4;
-  static final int HOLDERS = 5;
-  static final int FILE = 6;
-
-  static final int OUTSIDE = 9;
+  static final int SUMS = 0;
+  static final int NAMES = 1;
+  static final int EXCERPT = 2;
+  static final int FILE = 3;
 
   /** What a reply is taken to need while it is being made. */
   private static final long REPLY_BYTES = 4 << 20;
@@ -99,19 +94,10 @@ final class VoterService {
       return tables.read(name, table -> table.excerpt(number, parts));
     }
     try {
-
       Snapshot snapshot = ledger.snapshot(round);
       return switch (kind) {
-        case SHARD -> snapshot.shard(number);
-        case MIRRORS -> snapshot.mirrors(number);
-        case OUTSIDE -> snapshot.outside(number);
-
+        case SUMS -> snapshot.answer(number, in.readBytes());
         case NAMES -> snapshot.namePage(number);
-        case NUMBERS ->
-            new ByteWriter()
-                .writeInts(snapshot.accounts().find(number, Segments.read(in)))
-                .toArray();
-        case HOLDERS -> snapshot.accounts().banks(in.readInts());
         default -> throw new IllegalArgumentException("no read is of kind " + kind);
       };
     } catch (Unavailable e) {

@@ -1,30 +1,16 @@
 package org.crosscut.bank.round;
 
+import org.crosscut.ledger.ShardSource;
 import java.util.List;
 
 /**
  * All that a rank asks of its bank's voters in one round. They copy what they have stored, and do
- * no work for each account but those of ring candidates. Any thread may call, and every call may be
+ * no work for each account. Any thread may call, and every call may be
  * repeated.
  */
-public interface Voters {
-  /** As {@link Snapshot#shard}. */
-  byte[] shard(int shard);
-
-  /** As {@link Snapshot#mirrors}. */
-  byte[] mirrors(int shard);
-
-  /** As {@link Snapshot#outside}. */
-  byte[] outside(int shard);
-
+public interface Voters extends ShardSource {
   /** As {@link Snapshot#namePage}. */
   byte[] namePage(int page);
-
-  /** As {@link Accounts#find(int, List)}. */
-  int[] numbers(int bank, List<byte[]> names);
-
-  /** As {@link Accounts#banks}. */
-  byte[] holders(int[] accounts);
 
   /** As {@link LabelTable#excerpt}, of the stored table with this name. */
   byte[] excerpt(String table, int part, int parts);

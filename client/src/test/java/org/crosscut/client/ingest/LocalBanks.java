@@ -76,7 +76,7 @@ final class LocalBanks implements AutoCloseable {
     Accounts accounts = snapshot.accounts();
     Map<String, BigDecimal> sums = new HashMap<>();
     for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
-      for (Shards.Total pair : Shards.paidBy(snapshot.shard(shard), _ -> true)) {
+      for (Shards.Total pair : Shards.paidBy(snapshot.shard(shard), Shards.Wanted.ALL)) {
         String payer = new String(accounts.name(pair.account()), UTF_8);
         String payee = new String(accounts.name(pair.other()), UTF_8);
         sums.put(

@@ -1,5 +1,8 @@
 package org.crosscut.ledger.store;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Map;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.io.IOException;
@@ -34,10 +37,15 @@ public final class BlockFile {
   static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
   static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
+  private static final int PAGE_BYTES = 1 << 14;
+
   private final String name;
   private final MemorySegment bytes;
   private final long[] starts;
   private final int[] checksums;
+
+  /** Of the blocks that have been read in part, a checksum for each page. */
+  private final Map<Integer, int[]> pageChecksums = new ConcurrentHashMap<>();
 
   /** Checks the index. Each block is checked whenever it is read. */
   public BlockFile(String name, int version, MemorySegment bytes) {
@@ -146,10 +154,56 @@ public final class BlockFile {
 
   public byte[] block(int number) {
     byte[] block = copy(name, bytes, starts[number], starts[number + 1]);
-    if (checksum(block, 0, block.length) != checksums[number]) {
+    check(number, checksum(block, 0, block.length), checksums[number]);
+    return block;
+  }
+
+  int length(int number) {
+    return (int) (starts[number + 1] - starts[number]);
+  }
+
+  /** A range of a block. The whole is checked once, and the pages of the range each time. */
+  byte[] part(int number, int from, int to) {
+    Objects.checkFromToIndex(from, to, length(number));
+    if (to - from == length(number)) return block(number);
+    int[] expected = pageChecksums.computeIfAbsent(number, this::checkPages);
+    byte[] part = new byte[to - from];
+    byte[] buffer = new byte[PAGE_BYTES];
+    for (int at = from; at < to; ) {
+      int page = at / PAGE_BYTES;
+      int size = readPage(number, page, buffer);
+      check(number, checksum(buffer, 0, size), expected[page]);
+      int taken = Math.min(size - at % PAGE_BYTES, to - at);
+      System.arraycopy(buffer, at % PAGE_BYTES, part, at - from, taken);
+      at += taken;
+    }
+    return part;
+  }
+
+  private int[] checkPages(int number) {
+    int[] pages = new int[Math.ceilDiv(length(number), PAGE_BYTES)];
+    byte[] buffer = new byte[PAGE_BYTES];
+    CRC32C whole = new CRC32C();
+    for (int page = 0; page < pages.length; page++) {
+      int size = readPage(number, page, buffer);
+      pages[page] = checksum(buffer, 0, size);
+      whole.update(buffer, 0, size);
+    }
+    check(number, (int) whole.getValue(), checksums[number]);
+    return pages;
+  }
+
+  private int readPage(int number, int page, byte[] into) {
+    int size = Math.min(PAGE_BYTES, length(number) - page * PAGE_BYTES);
+    long from = starts[number] + (long) page * PAGE_BYTES;
+    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, from, into, 0, size);
+    return size;
+  }
+
+  private void check(int number, int found, int expected) {
+    if (found != expected) {
       throw new FormatException(name + " is damaged: block " + number + " fails its checksum");
     }
-    return block;
   }
 
   private static byte[] copy(String name, MemorySegment bytes, long from, long to) {

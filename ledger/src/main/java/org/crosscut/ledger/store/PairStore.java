@@ -1,5 +1,6 @@
 package org.crosscut.ledger.store;
 
+import java.util.function.Function;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -118,8 +119,17 @@ public final class PairStore implements AutoCloseable {
     merger.wake();
   }
 
-  /** The runs whose {@link Sums} are one partition as it was pinned. */
-  public List<byte[]> runs(long pin, int partition) {
+  /** The lengths in bytes of the runs whose {@link Sums} are one partition as it was pinned. */
+  public int[] lengths(long pin, int partition) {
+    return readPinned(pin, all -> all.stream().mapToInt(one -> one.length(partition)).toArray());
+  }
+
+  /** A range of one of those runs. */
+  public byte[] piece(long pin, int partition, int run, int from, int to) {
+    return readPinned(pin, segments -> segments.get(run).piece(partition, from, to));
+  }
+
+  private <T> T readPinned(long pin, Function<List<Segment>, T> read) {
     return readers.during(() -> {
       List<Segment> segments;
       synchronized (this) {
@@ -128,11 +138,11 @@ public final class PairStore implements AutoCloseable {
       if (segments == null || closed) {
         throw new Aborted("cut " + pin + " is no longer held");
       }
-      return Segment.runs(segments, partition);
+      return read.apply(segments);
     });
   }
 
-  /** The same of no pin, with every row from before the last {@link #compact}. */
+  /** The runs of no pin, with every row from before the last {@link #compact}. */
   List<byte[]> currentRuns(int partition) {
     return readers.during(() -> {
       List<Segment> segments = current();

@@ -1,5 +1,6 @@
 package org.crosscut.ledger.store;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -20,6 +21,11 @@ import org.crosscut.base.codec.Packed;
  */
 public final class Run {
   private static final int MINOR_BITS = 31;
+
+  /** Ample, since an amount has under a hundred digits. */
+  private static final int LONGEST_SUM_BYTES = 256;
+
+  private static final int BYTES_AFTER_A_JUMP = 1 << 15;
 
   private Run() {}
 
@@ -89,27 +95,6 @@ public final class Run {
       open++;
     }
 
-    /** Instead of {@link #add}, for a key that has this one sum, in bin 0. */
-    void addTotal(long totalKey, Decimal amount, long tally) {
-      key = totalKey;
-      writeSum(0, amount, tally);
-      keys = sums;
-    }
-
-    /** The sums written so far, which end at {@link #position} with {@link #lastKey}. */
-    int sums() {
-      return sums;
-    }
-
-    /** Not counting the run's head. */
-    int position() {
-      return out.size();
-    }
-
-    long lastKey() {
-      return writtenKey;
-    }
-
     byte[] finish() {
       writeKey();
       return Packed.join(
@@ -173,27 +158,77 @@ public final class Run {
     /** What the map makes of the sum's bin. */
     int number;
 
-    private final ByteReader in;
     private final BinMap map;
+    private final @Nullable RunPieces pieces;
+    private ByteReader in;
     private int bin;
 
+    /** The place in the run of the first byte that is held. */
+    private int base;
+
+    /** From this place among the bytes held, there is more to do than to read on. */
+    private int limit;
+
     Reader(byte[] run, BinMap map) {
-      this.in = new ByteReader(run);
+      this(run, null, map);
+      limit = run.length;
+    }
+
+    Reader(RunPieces run, BinMap map) {
+      this(run.head(), run, map);
+    }
+
+    private Reader(byte[] head, @Nullable RunPieces pieces, BinMap map) {
+      this.in = new ByteReader(head);
+      this.pieces = pieces;
       this.map = map;
       this.number = map.numberOf(0);
       in.readVarInt();
       in.readVarInt();
     }
 
-    /** From where a {@link Writer} of totals once stood. */
-    Reader(byte[] run, int position, long lastKey) {
-      this(run, BinMap.NONE);
-      in.skip(position);
-      key = lastKey;
+    /** Moves on to the first sum with at least this key, if there is one. */
+    boolean skipTo(long least) {
+      if (pieces != null) jump(pieces, pieces.marks().before(least));
+      while (next()) {
+        if (key >= least) return true;
+      }
+      return false;
+    }
+
+    private void jump(RunPieces run, RunPieces.Mark mark) {
+      int ahead = mark.position() - base - in.position();
+      if (ahead <= 0) return;
+      if (ahead <= in.remaining()) in.skip(ahead);
+      else fetch(run, mark.position(), BYTES_AFTER_A_JUMP);
+      key = mark.key();
+      bin = mark.bin();
+      number = map.numberOf(bin);
+    }
+
+    private void fetch(RunPieces run, int from, int bytes) {
+      int to = from + Math.min(bytes, run.length() - from);
+      in = new ByteReader(from == to ? new byte[0] : run.fetch().bytes(from, to));
+      base = from;
+      limit = 0;
+    }
+
+    /** Returns whether a sum follows, which is then held whole. */
+    private boolean proceed() {
+      if (pieces == null) return false;
+      int position = base + in.position();
+      if (position == pieces.length()) return false;
+      if (in.remaining() <= LONGEST_SUM_BYTES && in.remaining() < pieces.length() - position) {
+        fetch(pieces, position, pieces.pieceBytes());
+      }
+      int end = position + in.remaining();
+      int safe = end == pieces.length() ? end : end - LONGEST_SUM_BYTES;
+      limit = (int) Math.min(safe, pieces.marks().pass(position, key, bin)) - base;
+      return true;
     }
 
     boolean next() {
-      while (in.remaining() > 0) {
+      while (in.position() < limit || proceed()) {
         long step = in.readVarLong();
         key += step >>> 1;
         if ((step & 1) != 0) {

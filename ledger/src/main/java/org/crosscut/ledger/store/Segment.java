@@ -42,6 +42,7 @@ final class Segment {
   private boolean closed;
   private volatile BitSet bins;
   private volatile @Nullable IntFunction<byte[]> runs;
+  private volatile @Nullable BlockFile saved;
   private volatile long size;
 
   private Segment(Path file, BitSet bins, Scratch scratch) {
@@ -79,6 +80,18 @@ final class Segment {
   byte[] run(int partition) {
     IntFunction<byte[]> ready = runs;
     return (ready == null ? sort() : ready).apply(partition);
+  }
+
+  int length(int partition) {
+    BlockFile blocks = saved;
+    return blocks == null ? run(partition).length : blocks.length(partition);
+  }
+
+  byte[] piece(int partition, int from, int to) {
+    BlockFile blocks = saved;
+    return blocks == null
+        ? Arrays.copyOfRange(run(partition), from, to)
+        : scratch.checked(() -> blocks.part(partition, from, to));
   }
 
   /** The number of sums; until the segment is saved, of rows. */
@@ -161,6 +174,7 @@ final class Segment {
       held.set(bin);
     }
     bins = held;
+    saved = blocks;
     runs = partition -> scratch.checked(() -> blocks.block(partition));
     return arena;
   }

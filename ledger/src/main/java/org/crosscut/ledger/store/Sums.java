@@ -1,5 +1,7 @@
 package org.crosscut.ledger.store;
 
+import org.crosscut.base.Aborted;
+import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,39 +14,79 @@ import java.util.List;
  */
 public final class Sums {
   private static final long FINISHED = Long.MAX_VALUE;
+  private static final long UNREAD = -1;
+  private static final int MOST_OPENINGS = 8;
+  private static final int SUMS_AT_ONCE = 1 << 13;
 
   /** Hears of a key's sum under one of the map's numbers. The amount is only lent. */
   public interface PartVisitor {
     void visit(long key, int number, Decimal amount, long tally);
   }
 
-  private final Run.Reader[] readers;
+  /** Runs that come in pieces, and the map to read them by. */
+  public record Runs(List<RunPieces> pieces, BinMap map) {}
 
-  /** Node i is the lower of nodes 2i and 2i + 1. The second half holds each run's next key. */
-  private final long[] tournament;
-
-  /** The run that each node's key is from. */
-  private final int[] places;
-
+  private final Supplier<Run.Reader[]> opener;
   private final int mostKeysInARun;
   private final Decimal amount = new Decimal();
+  private Run.Reader[] readers = {};
+
+  /** Node i is the lower of nodes 2i and 2i + 1. The second half holds each run's next key. */
+  private long[] tournament = {};
+
+  /** The run that each node's key is from. */
+  private int[] places = {};
+
+  private int openings;
   private long key;
   private long tally;
 
   public Sums(List<byte[]> runs, BinMap map) {
-    readers = runs.stream().map(run -> new Run.Reader(run, map)).toArray(Run.Reader[]::new);
+    opener = () -> runs.stream().map(run -> new Run.Reader(run, map)).toArray(Run.Reader[]::new);
     mostKeysInARun = runs.stream().mapToInt(Run::keys).max().orElse(0);
+    openAt(0);
+  }
+
+  /** It asks for the runs again if they are {@linkplain RunPieces.Gone gone}. */
+  public Sums(Supplier<Runs> source) {
+    opener = () -> readersOf(source.get());
+    mostKeysInARun = 0;
+    openAt(0);
+  }
+
+  private static Run.Reader[] readersOf(Runs runs) {
+    return runs.pieces.stream().map(run -> new Run.Reader(run, runs.map)).toArray(Run.Reader[]::new);
+  }
+
+  private void openAt(long least) {
+    if (++openings > MOST_OPENINGS) throw new Aborted("no voter serves a shard to its end");
+    readers = opener.get();
     tournament = new long[2 * Integer.highestOneBit(Math.max(1, 2 * readers.length - 1))];
     places = new int[tournament.length];
     Arrays.fill(tournament, FINISHED);
-    for (int place = 0; place < readers.length; place++) {
-      advance(place);
-    }
+    Arrays.fill(tournament, places.length / 2, places.length / 2 + readers.length, UNREAD);
+    skipTo(least);
   }
 
-  /** A first guess at the number of keys, which does not grow with their repeats. */
-  public int mostKeysInARun() {
-    return mostKeysInARun;
+  /** Passes over all lower keys. */
+  public void skipTo(long least) {
+    int leaves = tournament.length / 2;
+    try {
+      for (int run = 0; run < readers.length; run++) {
+        if (tournament[leaves + run] < least) {
+          tournament[leaves + run] = readers[run].skipTo(least) ? readers[run].key : FINISHED;
+          places[leaves + run] = run;
+        }
+      }
+    } catch (RunPieces.Gone e) {
+      openAt(least);
+      return;
+    }
+    for (int node = leaves - 1; node > 0; node--) {
+      int winner = tournament[2 * node] <= tournament[2 * node + 1] ? 2 * node : 2 * node + 1;
+      tournament[node] = tournament[winner];
+      places[node] = places[winner];
+    }
   }
 
   public boolean next() {
@@ -52,6 +94,16 @@ public final class Sums {
     if (key == FINISHED) {
       return false;
     }
+    try {
+      addUp();
+      return true;
+    } catch (RunPieces.Gone e) {
+      openAt(key);
+      return next();
+    }
+  }
+
+  private void addUp() {
     int place = places[1];
     amount.set(readers[place].amount);
     tally = readers[place].tally;
@@ -60,7 +112,6 @@ public final class Sums {
       amount.add(readers[place].amount);
       tally += readers[place].tally;
     }
-    return true;
   }
 
   public long key() {
@@ -87,27 +138,35 @@ public final class Sums {
 
   /** Visits all that is left, in order of key and then of the map's numbers. */
   public void forEachPart(PartVisitor visitor) {
-    for (Run.Reader part = new Run.Reader(toRun(), BinMap.NONE); part.next(); ) {
-      visitor.visit(part.key, part.number, part.amount, part.tally);
+    for (long first; (first = tournament[1]) != FINISHED; ) {
+      byte[] some;
+      try {
+        some = toRun(SUMS_AT_ONCE, 0);
+      } catch (RunPieces.Gone e) {
+        openAt(first);
+        continue;
+      }
+      for (Run.Reader part = new Run.Reader(some, BinMap.NONE); part.next(); ) {
+        visitor.visit(part.key, part.number, part.amount, part.tally);
+      }
     }
   }
 
   /** All that is left, as one run whose bins are the map's numbers. */
   byte[] toRun() {
-    Run.Writer run = new Run.Writer(mostKeysInARun);
-    while (tournament[1] != FINISHED) {
-      Run.Reader reader = readers[places[1]];
-      run.add(reader.key, reader.number, reader.amount, reader.tally);
-      advance(places[1]);
-    }
-    return run.finish();
+    return toRun(Long.MAX_VALUE, mostKeysInARun);
   }
 
-  /** All that is left, as one run that has each key's total in bin 0. */
-  public byte[] toTotals() {
-    Run.Writer run = new Run.Writer(mostKeysInARun);
-    while (next()) {
-      run.addTotal(key, amount, tally);
+  /** Ends between two keys, once it has taken enough. */
+  private byte[] toRun(long enough, int expectedSums) {
+    Run.Writer run = new Run.Writer(expectedSums);
+    for (long taken = 0;
+        tournament[1] != FINISHED && (taken < enough || tournament[1] == key);
+        taken++) {
+      Run.Reader reader = readers[places[1]];
+      key = reader.key;
+      run.add(key, reader.number, reader.amount, reader.tally);
+      advance(places[1]);
     }
     return run.finish();
   }

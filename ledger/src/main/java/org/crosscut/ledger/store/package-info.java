@@ -6,8 +6,8 @@
  * each key and bin. New rows go to a {@code Memtable}, which becomes an immutable {@code Segment}
  * of sorted {@link org.crosscut.ledger.store.Run}s, and {@code MergePolicy} says which segments to
  * merge. {@link org.crosscut.ledger.store.Sums} reads any number of runs as one, in the bins that a
- * {@link org.crosscut.ledger.store.BinMap} keeps. A {@link org.crosscut.ledger.store.RunIndex}
- * finds a few keys among them.
+ * {@link org.crosscut.ledger.store.BinMap} keeps. A reader elsewhere fetches {@link
+ * org.crosscut.ledger.store.RunPieces}.
  *
  * <p>{@link org.crosscut.ledger.store.Dictionary} numbers byte strings in {@code Page}s: an {@code
  * OpenPage} in the heap, and then a {@code PageFile}. A {@code Lookup} finds them through the

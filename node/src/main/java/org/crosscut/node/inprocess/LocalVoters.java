@@ -13,33 +13,13 @@ import org.jspecify.annotations.Nullable;
 record LocalVoters(Snapshot snapshot, @Nullable LabelTable earlier, Map<String, byte[]> stored)
     implements Voters {
   @Override
-  public byte[] shard(int shard) {
-    return snapshot.shard(shard);
-  }
-
-  @Override
-  public byte[] mirrors(int shard) {
-    return snapshot.mirrors(shard);
-  }
-
-  @Override
-  public byte[] outside(int shard) {
-    return snapshot.outside(shard);
+  public byte[] answer(int shard, byte[] request) {
+    return snapshot.answer(shard, request);
   }
 
   @Override
   public byte[] namePage(int page) {
     return snapshot.namePage(page);
-  }
-
-  @Override
-  public int[] numbers(int bank, List<byte[]> names) {
-    return snapshot.accounts().find(bank, names);
-  }
-
-  @Override
-  public byte[] holders(int[] accounts) {
-    return snapshot.accounts().banks(accounts);
   }
 
   @Override

@@ -1,0 +1,140 @@
+package org.crosscut.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Weighting;
+import org.crosscut.ledger.Shards.Wanted;
+import org.crosscut.ledger.store.BinMap;
+import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.PairStore;
+import org.crosscut.ledger.store.Scratch;
+import org.crosscut.ledger.store.Tally;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One shard that is too large for one reply, at two voters that have divided it differently. */
+class ShardTest {
+  private static final int ROWS = 400_000;
+  private static final int LINES = 20_000;
+
+  private static final List<PairStore> STORES = new ArrayList<>();
+  private static final Map<Long, Long> CENTS = new TreeMap<>();
+
+  private long fetched;
+  private int largestReply;
+  private int calls;
+
+  @BeforeAll
+  static void fill(@TempDir Path folder) throws IOException {
+    for (int memtableRows : new int[] {70_000, 150_000}) {
+      Path own = Files.createDirectory(folder.resolve("voter" + memtableRows));
+      STORES.add(new PairStore(new Scratch(own), memtableRows));
+    }
+    Random random = new Random(1);
+    for (int row = 0; row < ROWS; row++) {
+      long key = Shards.key(random.nextInt(LINES) * Snapshot.SHARDS, random.nextInt(30) << 20);
+      long cents = random.nextLong(-20_000, 100_000);
+      Decimal amount = new Decimal().set(cents, 2);
+      int bin = random.nextInt(3);
+      STORES.forEach(store -> store.add(0, 0, key, bin, amount, Tally.ofRow(amount)));
+      CENTS.merge(key, cents, Long::sum);
+    }
+    CENTS.values().removeIf(cents -> cents <= 0);
+    for (PairStore store : STORES) {
+      store.pin(1, BinMap.NONE);
+      while (!store.compact()) {
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
+  }
+
+  @AfterAll
+  static void close() {
+    STORES.forEach(PairStore::close);
+  }
+
+  private byte[] ask(int voter, byte[] request) {
+    byte[] reply = Shard.answer(request, voter, BinMap.NONE, STORES.get(voter), 1);
+    fetched += reply.length;
+    largestReply = Math.max(largestReply, reply.length);
+    calls++;
+    return reply;
+  }
+
+  private static Map<Long, Long> cents(Shard shard) {
+    Map<Long, Long> read = new TreeMap<>();
+    Shards.forEachPair(
+        shard,
+        Weighting.AMOUNT,
+        (payer, payee, weight) ->
+            read.merge(Shards.key(payer, payee), Math.round(100.0 * weight), Long::sum));
+    return read;
+  }
+
+  private static List<String> days(Shard shard) {
+    List<String> read = new ArrayList<>();
+    shard
+        .sums()
+        .forEachPart((key, bin, amount, _) -> read.add(key + " " + bin + " " + amount.doubleValue()));
+    return read;
+  }
+
+  @Test
+  void comesInPiecesAndAddsUpExactly() {
+    ShardSource voter = (_, request) -> ask(0, request);
+    assertEquals(CENTS, cents(voter.shard(0)));
+    assertTrue(4L * largestReply < fetched, largestReply + " of " + fetched);
+  }
+
+  @Test
+  void aReaderFindsItsPlaceAtAnotherVoter() {
+    ShardSource steady = (_, request) -> ask(0, request);
+    List<String> days = days(steady.shard(0));
+    for (int before : new int[] {1, 4, calls - 1}) {
+      ShardSource changing = (_, request) -> ask(calls < before ? 0 : 1, request);
+      calls = 0;
+      assertEquals(CENTS, cents(changing.shard(0)));
+      calls = 0;
+      assertEquals(days, days(changing.shard(0)));
+    }
+  }
+
+  @Test
+  void votersThatNeverServeTwiceInARowEndTheReading() {
+    ShardSource flapping = (_, request) -> ask(calls % 2, request);
+    assertThrows(Aborted.class, () -> cents(flapping.shard(0)));
+  }
+
+  @Test
+  void aSearchOfAShardThatHasBeenReadFetchesLittle() {
+    ShardSource voter = (_, request) -> ask(1, request);
+    Shard shard = voter.shard(0);
+    List<Shards.Total> all = Shards.paidBy(shard, Wanted.ALL);
+    long whole = fetched;
+    for (int count : new int[] {1, 3, 2000}) {
+      int[] payers =
+          new Random(count).ints(count, 0, LINES).map(shard::account).sorted().distinct().toArray();
+      List<Shards.Total> expected =
+          all.stream().filter(total -> Arrays.binarySearch(payers, total.account()) >= 0).toList();
+      assertEquals(expected, Shards.paidBy(voter.shard(0), Wanted.among(payers)));
+      fetched = 0;
+      assertEquals(expected, Shards.paidBy(shard, Wanted.among(payers)));
+      assertTrue(fetched < (count > 3 ? 1.1 : 0.35) * whole, fetched + " of " + whole);
+    }
+  }
+}
