@@ -3,15 +3,9 @@ package org.crosscut.bank.round.build;
 import static org.crosscut.bank.round.build.Neighbourhoods.NONE;
 
 import java.util.Arrays;
-import org.crosscut.graph.Graph;
 
-/**
- * The labels of a few voters' payees. All are read before any is counted, since simple long loops
- * overlap their cache misses. One thread uses it for one batch after another.
- */
+/** The labels of a batch of voters' payees. */
 final class Ballots {
-  static final int MOST_VOTERS = 256;
-
   /**
    * An account with more payees counts only its heavy ones. In a dense graph everyone pays the
    * bank's busiest account, whose label would otherwise win every first tie.
@@ -20,75 +14,56 @@ final class Ballots {
 
   private static final int HEAVIEST_OVER_HEAVY = 16;
 
-  private final Graph rows;
-  private final int[] label;
-  private final int[] start = new int[MOST_VOTERS + 1];
-  private int[] votes = new int[0];
+  private final int[] start;
+  private final int[] votes;
+  private final float[] weight;
 
   /** Open addressing. An entry is a count above a label, or zero. */
   private long[] table = new long[0];
 
-  Ballots(Graph rows, int[] label) {
-    this.rows = rows;
-    this.label = label;
-  }
-
-  void collect(int[] voters, int from, int to) {
-    int[] rowStart = rows.start();
-    int most = 0;
-    for (int i = from; i < to; i++) {
-      most += rowStart[voters[i] + 1] - rowStart[voters[i]];
-    }
-    if (votes.length < most) {
-      votes = new int[most + most / 4];
-    }
-    int end = 0;
-    for (int i = from; i < to; i++) {
-      end = copyPayees(rowStart[voters[i]], rowStart[voters[i] + 1], end);
-      start[i - from + 1] = end;
-    }
-    for (int i = 0; i < end; i++) {
-      votes[i] = label[votes[i]];
-    }
-  }
-
-  private int copyPayees(int from, int to, int firstVote) {
-    if (to - from <= MANY_PAYEES) {
-      System.arraycopy(rows.target(), from, votes, firstVote, to - from);
-      return firstVote + to - from;
-    }
-    float heaviest = 0;
-    for (int e = from; e < to; e++) {
-      heaviest = Math.max(heaviest, rows.weight()[e]);
-    }
-    int next = firstVote;
-    for (int e = from; e < to; e++) {
-      votes[next] = rows.target()[e];
-      next += rows.weight()[e] >= heaviest / HEAVIEST_OVER_HEAVY ? 1 : 0;
-    }
-    return next;
+  /** Uses the rows up. */
+  Ballots(RowBatch rows, int[] label) {
+    rows.lookUpInPlace(label);
+    this.start = rows.start;
+    this.votes = rows.target;
+    this.weight = rows.weight;
   }
 
   /**
-   * The commonest label on one ballot of the batch, and among those the highest; {@code NONE} only
-   * if there is no other. {@code likely} is tried first, and does not change the result.
+   * The commonest label in a row, and among those the highest; {@code NONE} only if there is no
+   * other. {@code likely} is tried first, and does not change the result.
    */
-  int winner(int ballot, int likely) {
-    int from = start[ballot];
+  int winner(int row, int likely) {
+    int from = start[row];
+    int end = start[row + 1] - from > MANY_PAYEES ? keepHeavy(from, start[row + 1]) : start[row + 1];
     int to = from;
     int others = 0;
-    for (int i = from; i < start[ballot + 1]; i++) {
+    for (int i = from; i < end; i++) {
       int vote = votes[i];
       votes[to] = vote;
       to += (NONE - vote) >>> 31;
       others += -(vote ^ likely) >>> 31;
     }
-    int forLikely = start[ballot + 1] - from - others;
+    int forLikely = likely == NONE ? 0 : end - from - others;
     return 2 * forLikely > to - from ? likely : count(from, to);
   }
 
+  private int keepHeavy(int from, int to) {
+    float heaviest = 0;
+    for (int i = from; i < to; i++) {
+      heaviest = Math.max(heaviest, weight[i]);
+    }
+    int next = from;
+    for (int i = from; i < to; i++) {
+      votes[next] = votes[i];
+      next += weight[i] >= heaviest / HEAVIEST_OVER_HEAVY ? 1 : 0;
+    }
+    return next;
+  }
+
   private int count(int from, int to) {
-    int places = Integer.highestOneBit(to - from) << 4;
+    // A sparse table is quick for a few votes, but an account may have millions of payees.
+    int places = Integer.highestOneBit(to - from) << (to - from > MANY_PAYEES ? 2 : 4);
     if (table.length < places) {
       table = new long[places];
     }

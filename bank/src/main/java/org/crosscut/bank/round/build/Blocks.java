@@ -1,21 +1,18 @@
 package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import java.util.List;
 import org.crosscut.base.Hashing;
-import org.crosscut.bsp.Collectives;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
-import org.crosscut.graph.Tables;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The neighbourhoods that are worth naming, numbered from 1 in order of falling size. Block 0 is
- * the rest. Every rank knows them all.
+ * the rest.
  *
  * <p>A small rest is dealt among the blocks instead. It has the processors and the accounts that
- * mostly pay other banks, so a rank that held it all would be late for every step at the boundary.
+ * mostly pay other banks, so its tiles would be the slowest of every pass.
  */
 final class Blocks {
   /** Naming a smaller block costs more bits than it saves. */
@@ -24,55 +21,66 @@ final class Blocks {
   /** Dealing out this part of the accounts costs each pair within a block 0.23 bits. */
   private static final double LARGEST_REST_DEALT = 0.15;
 
+  private static final int GRAIN = 1 << 18;
+
   private final Int2IntOpenHashMap blockOfLabel = new Int2IntOpenHashMap();
 
   /** The accounts of blocks 1 and on, as if those were ranks; null if the rest stays together. */
   private final @Nullable Partition hosts;
 
-  /** Collective. {@code sizes} counts this rank's own accounts by their neighbourhood's label. */
-  Blocks(Team team, Int2IntOpenHashMap sizes) {
+  private Blocks(Int2IntOpenHashMap sizes) {
     long[] large =
-        addUp(team, sizes).int2IntEntrySet().stream()
+        sizes.int2IntEntrySet().stream()
             .filter(size -> size.getIntValue() >= SMALLEST_BLOCK)
             .mapToLong(size -> (long) -size.getIntValue() << Integer.SIZE | size.getIntKey())
+            .sorted()
             .toArray();
-    long[] all = Arrays.stream(Collectives.allGather(team, large)).sorted().toArray();
-    int[] starts = new int[all.length + 1];
-    for (int i = 0; i < all.length; i++) {
-      blockOfLabel.put((int) all[i], i + 1);
-      starts[i + 1] = starts[i] - (int) (all[i] >> Integer.SIZE);
+    int[] starts = new int[large.length + 1];
+    for (int i = 0; i < large.length; i++) {
+      blockOfLabel.put((int) large[i], i + 1);
+      starts[i + 1] = starts[i] - (int) (large[i] >> Integer.SIZE);
     }
-    long accounts = Collectives.sum(team, sizes.values().intStream().asLongStream().sum());
-    boolean isDealt = all.length > 0 && starts[all.length] >= (1 - LARGEST_REST_DEALT) * accounts;
+    int accounts = sizes.values().intStream().sum();
+    boolean isDealt =
+        large.length > 0 && starts[large.length] >= (1 - LARGEST_REST_DEALT) * accounts;
     this.hosts = isDealt ? new Partition(starts) : null;
   }
 
-  /** The whole sizes of the labels that fall to this rank. */
-  private static Int2IntOpenHashMap addUp(Team team, Int2IntOpenHashMap sizes) {
-    IntArrayList[] pairs = new IntArrayList[team.size()];
-    Arrays.setAll(pairs, _ -> new IntArrayList());
-    sizes
-        .int2IntEntrySet()
-        .fastForEach(size -> {
-          IntArrayList list = pairs[size.getIntKey() % team.size()];
-          list.add(size.getIntKey());
-          list.add(size.getIntValue());
-        });
-    int[][] messages = Arrays.stream(pairs).map(IntArrayList::toIntArray).toArray(int[][]::new);
+  /**
+   * Replaces each id's label by its block, which is 0 for one with no pair, and returns the number
+   * of blocks.
+   */
+  static int nameInPlace(ShareSource source, byte[] degree, int[] label) {
+    List<Int2IntOpenHashMap> parts =
+        Parallel.mapRanges(
+            label.length, GRAIN, (from, to) -> sizes(source, degree, label, from, to));
     // Sized at once: keys that come in another table's order would pile up in a growing one.
-    int[] arrived = Tables.join(Arrays.asList(Collectives.exchange(team, messages)));
-    Int2IntOpenHashMap totals = new Int2IntOpenHashMap(arrived.length / 2);
-    for (int i = 0; i < arrived.length; i += 2) {
-      totals.addTo(arrived[i], arrived[i + 1]);
+    Int2IntOpenHashMap sizes =
+        new Int2IntOpenHashMap(parts.stream().mapToInt(Int2IntOpenHashMap::size).sum());
+    parts.forEach(part -> part.forEach(sizes::addTo));
+    Blocks blocks = new Blocks(sizes);
+    Parallel.forRange(
+        label.length,
+        GRAIN,
+        (from, to) -> {
+          for (int id = from; id < to; id++) {
+            label[id] = degree[id] > 0 ? blocks.of(label[id]) : 0;
+          }
+        });
+    return blocks.blockOfLabel.size() + 1;
+  }
+
+  /** The own vertices of each label. */
+  private static Int2IntOpenHashMap sizes(
+      ShareSource source, byte[] degree, int[] label, int from, int to) {
+    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
+    for (int id = from; id < to; id++) {
+      if (degree[id] > 0 && source.holder(id) == source.bank()) sizes.addTo(label[id], 1);
     }
-    return totals;
+    return sizes;
   }
 
-  int count() {
-    return blockOfLabel.size() + 1;
-  }
-
-  int of(int label) {
+  private int of(int label) {
     int block = blockOfLabel.get(label);
     return block > 0 || hosts == null
         ? block

@@ -1,63 +1,71 @@
 package org.crosscut.bank.round.build;
 
 import java.util.List;
-import java.util.Optional;
-import org.crosscut.base.Aside;
+import java.util.stream.IntStream;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.Graph;
-import org.jspecify.annotations.Nullable;
+import org.crosscut.graph.pairs.PairsBuilder;
+import org.crosscut.ledger.Snapshot;
 
-/**
- * A share with what ties it to the ledger.
- *
- * @param vertexOfPlace for each owned place, its vertex, or -1 if it has no edge
- * @param foundBlocks this rank's file of {@link KeptBlocks}, unless it used an earlier round's.
- */
-public record BuiltShare(
-    Share share, Places places, int[] vertexOfPlace, byte @Nullable [] foundBlocks) {
-  /**
-   * Collective.
-   *
-   * @param roomBytes the heap that this rank may use for the whole round
-   */
-  public static BuiltShare of(
-      Team team, int banks, Places places, ShareSource source, long roomBytes) {
-    Numbered numbered = number(team, banks, places, source);
-    Payments payments = numbered.payments;
-    long beside = ShareMemory.besideShare(payments.payer().length, payments.payee().length);
-    Balance balance = Balance.of(team, numbered.runs, payments);
-    long expected = beside + balance.bytes()[team.rank()];
-    source.numbered(payments.payer(), Math.max(0, roomBytes - expected));
-    Graph graph = Graph.build(team, balance.partition(), List.of(payments.edges()));
-    return new BuiltShare(
-        new Share(graph, numbered.runs), places, payments.payer(), numbered.foundBlocks);
+/** A share, and what else its making has learnt from the ledger. */
+public record BuiltShare(Share share, Residue residue) implements AutoCloseable {
+  /** Hears of what others can go on with before the pairs are sorted. All ranks' hear at once. */
+  public interface Listener {
+    /** This rank's part of the files of new {@link KeptBlocks}, if the old ones did not do. */
+    void foundBlocks(List<byte[]> files);
+
+    /** Each id's vertex, or -1, and {@link Share#blockStarts}. Neither may be changed. */
+    void numbered(int[] vertexOfId, int[] blockStarts);
   }
 
-  /** All that outlives the numbering. Its halo and labels are let go before the rows are sorted. */
-  private record Numbered(Runs runs, Payments payments, byte @Nullable [] foundBlocks) {}
+  /** The shards of the ledger that this rank reads. */
+  public static int[] shardsOf(Team team) {
+    Partition readers = Partition.even(Snapshot.SHARDS, team.size());
+    return IntStream.range(readers.first(team.rank()), readers.first(team.rank() + 1)).toArray();
+  }
 
-  private static Numbered number(Team team, int banks, Places places, ShareSource source) {
-    Optional<KeptBlocks> kept;
-    long[] hash;
-    PayerRows payers;
-    int rank = team.rank();
-    try (var reading = new Aside<>("pairs", () -> PayerRows.read(rank, places, source::shard))) {
-      kept = source.keptBlocks();
-      hash = source.hashes();
-      payers = reading.await().link(team, places);
+  /** Collective. */
+  public static BuiltShare of(
+      Team team, ShareSource source, KeptBlocks kept, Listener listener, Progress progress) {
+    try (Payments payments = new Payments(team, source)) {
+      // One array is each id's degree, then its label, then its block and at last its vertex.
+      int[] byId = new int[source.accounts()];
+      progress.stage("read");
+      Residue residue = payments.read(byId);
+      progress.stage("build");
+      Numbering numbering = number(payments, byId, kept, listener);
+      listener.numbered(byId, numbering.blockStarts());
+      progress.stage("rows");
+      try (PairsBuilder builder = new PairsBuilder(numbering.tiles(team))) {
+        payments.drain(rows -> add(rows, byId, builder));
+        progress.stage("tiles");
+        return new BuiltShare(
+            new Share(builder.build(), numbering.blockStarts(), numbering.ghostBank()), residue);
+      }
     }
-    int[] degree = payers.degrees();
-    Optional<int[]> resumed =
-        kept.flatMap(blocks -> Neighbourhoods.resume(payers, hash, degree, blocks));
-    int[] neighbourhood = resumed.orElseGet(() -> Neighbourhoods.find(payers, hash, degree));
-    Numbering numbering = Numbering.of(team, banks, hash, degree, neighbourhood);
-    Runs runs = numbering.runs();
-    Payments payments = payers.renumberInPlace(numbering.vertex());
-    return new Numbered(
-        runs,
-        payments,
-        resumed.isEmpty()
-            ? KeptBlocks.of(team, source.round(), runs, payments, hash).encode(places)
-            : null);
+  }
+
+  private static Numbering number(
+      Payments payments, int[] byId, KeptBlocks kept, Listener listener) {
+    byte[] degree = Degrees.classes(payments, byId);
+    boolean resumes = kept.load(payments, byId);
+    if (resumes) new Neighbourhoods(payments, degree, byId).resume();
+    else new Neighbourhoods(payments, degree, byId).find();
+    int blocks = Blocks.nameInPlace(payments.source(), degree, byId);
+    if (!resumes) listener.foundBlocks(kept.encode(payments, byId));
+    return new Numbering(payments.source(), degree, byId, blocks);
+  }
+
+  private static void add(RowBatch rows, int[] vertexOfId, PairsBuilder builder) {
+    int[] payer = rows.ofAccounts(vertexOfId);
+    rows.lookUpInPlace(vertexOfId);
+    try (PairsBuilder.Writer writer = builder.writer()) {
+      for (int row = 0; row < payer.length; row++) {
+        for (int pair = rows.start[row], end = rows.start[row + 1]; pair < end; pair++) {
+          writer.add(payer[row], rows.target[pair], rows.weight[pair]);
+        }
+      }
+    }
   }
 }

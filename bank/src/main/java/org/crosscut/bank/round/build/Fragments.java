@@ -79,8 +79,8 @@ final class Fragments {
         label.length,
         GRAIN,
         (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            label[slot] = renamed.getOrDefault(label[slot], label[slot]);
+          for (int id = from; id < to; id++) {
+            label[id] = renamed.getOrDefault(label[id], label[id]);
           }
         });
   }

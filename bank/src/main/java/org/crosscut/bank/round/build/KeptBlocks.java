@@ -1,29 +1,33 @@
 package org.crosscut.bank.round.build;
 
+import static org.crosscut.ledger.Snapshot.SHARDS;
+
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
-import org.crosscut.ledger.Snapshot;
 
 /**
- * The blocks that one round found, kept for later ones. Finding them is a third of a build, and who
- * pays whom changes slowly. Each rank of that round stores the shards that it read:
+ * The blocks that one round found, kept for later ones. Finding them is half of a build, and who
+ * pays whom changes slowly. The files have even ranges of the shards, and each shard has a block
+ * for every id in it, or zero:
  *
  * <pre>
  * File = Envelope("crosscut.blocks", 1, round:varint inside:f32 perShard:varint block:varint*)
  * </pre>
  *
- * @param inside as {@link Inside} measured it then
- * @param block by owned place; zero for an account of no block, and for a newer one
+ * <p>{@code inside} is the share of pairs that joined two own accounts of one block in that round.
+ *
+ * @param now the round that is being built
+ * @param files the names of the last ones that were stored; there may be none
  */
-public record KeptBlocks(long round, float inside, int[] block) {
+public record KeptBlocks(long now, List<String> files, Function<String, byte[]> stored) {
   private static final String FORMAT = "crosscut.blocks";
 
   /** Poor blocks stay as good as they were, so they are also sought anew after this many rounds. */
@@ -32,63 +36,89 @@ public record KeptBlocks(long round, float inside, int[] block) {
   /** Of the share of pairs that was inside blocks, the part that must still be. */
   private static final double LEAST_REMAINING = 0.95;
 
-  /** The blocks of a share that has just been numbered. Collective. */
-  static KeptBlocks of(Team team, long round, Runs runs, Payments payments, long[] hash) {
-    IntUnaryOperator blockOf = runs.blockFinder();
-    int[] block = runs.blocksOf(payments.payer());
-    IntUnaryOperator ofPayee =
-        pair -> {
-          int payee = payments.payee()[pair];
-          int its = blockOf.applyAsInt(payee);
-          return payee < runs.firstGhost(its) ? its : 0;
-        };
-    return new KeptBlocks(
-        round, new Inside(team, payments.start(), hash).share(block, ofPayee), block);
+  /** No payer counts for more pairs, so that the sample's luck with a processor decides nothing. */
+  private static final int MOST_PAIRS_A_PAYER = 64;
+
+  private static final int IDS_A_FILE = 1 << 21;
+
+  /** Reads them by id, and returns whether they will do. Collective. */
+  boolean load(Payments payments, int[] block) {
+    if (files.isEmpty()) return false;
+    ByteReader head = open(0);
+    if (now - head.readVarLong() > MOST_ROUNDS) return false;
+    Arrays.fill(block, 0);
+    Parallel.forEach(files.size(), file -> read(file, block));
+    return inside(payments, block) > LEAST_REMAINING * head.readFloat();
   }
 
-  /**
-   * This rank's part of what a team of any size stored, unless that is too old.
-   *
-   * @param files by rank of that team; there may be none
-   */
-  public static Optional<KeptBlocks> read(
-      Team team, Places places, long now, List<String> files, Function<String, byte[]> stored) {
-    if (files.isEmpty()) {
-      return Optional.empty();
-    }
-    Partition writers = Partition.even(Snapshot.SHARDS, files.size());
-    int first = places.readers().first(team.rank());
-    int end = places.readers().first(team.rank() + 1);
-    int[] block = new int[(end - first) * places.perShard()];
-    KeptBlocks kept = null;
-    // A rank with no shard still reads one file, for its head.
-    for (int shard = first; kept == null || shard < end; ) {
-      int file = writers.owner(shard);
-      ByteReader in = Envelope.read(FORMAT, 1, stored.apply(files.get(file)));
-      kept = new KeptBlocks(in.readVarLong(), in.readFloat(), block);
-      int lines = in.readVarInt();
-      for (shard = writers.first(file); shard < Math.min(end, writers.first(file + 1)); shard++) {
-        for (int line = 0; line < lines; line++) {
-          int value = in.readVarInt();
-          if (shard >= first && line < places.perShard()) {
-            block[(shard - first) * places.perShard() + line] = value;
-          }
-        }
+  private ByteReader open(int file) {
+    return Envelope.read(FORMAT, 1, stored.apply(files.get(file)));
+  }
+
+  private void read(int file, int[] block) {
+    Partition shards = Partition.even(SHARDS, files.size());
+    ByteReader in = open(file);
+    in.readVarLong();
+    in.readFloat();
+    long end = (long) in.readVarInt() * SHARDS;
+    for (int shard = shards.first(file); shard < shards.first(file + 1); shard++) {
+      for (long id = shard; id < end; id += SHARDS) {
+        int value = in.readVarInt();
+        if (id < block.length) block[(int) id] = value;
       }
     }
-    return Optional.of(kept).filter(found -> now - found.round <= MOST_ROUNDS);
   }
 
-  /** This rank's file. */
-  public byte[] encode(Places places) {
-    ByteWriter out = new ByteWriter(block.length).writeVarLong(round).writeFloat(inside);
-    out.writeVarInt(places.perShard());
-    Arrays.stream(block).forEach(out::writeVarInt);
-    return Envelope.seal(FORMAT, 1, out.toArray());
+  /** This rank's range of the files for blocks that have just been found. Collective. */
+  List<byte[]> encode(Payments payments, int[] block) {
+    float inside = inside(payments, block);
+    Partition shards = Partition.even(SHARDS, Math.clamp(block.length / IDS_A_FILE, 1, SHARDS));
+    Partition writers = Partition.even(shards.ranks(), payments.team().size());
+    int rank = payments.team().rank();
+    int perShard = Math.ceilDiv(block.length, SHARDS);
+    return Parallel.map(
+        writers.count(rank),
+        i -> {
+          int file = writers.first(rank) + i;
+          ByteWriter out = new ByteWriter(2 * perShard * shards.count(file));
+          out.writeVarLong(now).writeFloat(inside).writeVarInt(perShard);
+          for (int shard = shards.first(file); shard < shards.first(file + 1); shard++) {
+            for (long id = shard; id < (long) perShard * SHARDS; id += SHARDS) {
+              out.writeVarInt(id < block.length ? block[(int) id] : 0);
+            }
+          }
+          return Envelope.seal(FORMAT, 1, out.toArray());
+        });
   }
 
-  /** Whether they will do for a graph of which they have this share inside. */
-  boolean fit(float insideNow) {
-    return insideNow > LEAST_REMAINING * inside;
+  /** By a sample of the payers. Collective. */
+  private static float inside(Payments payments, int[] block) {
+    int[] counts =
+        payments.ofSample(
+            Fragments.sampledPart(payments.pairs()), rows -> count(rows, block, payments.source()));
+    long[] sums = new long[2];
+    for (int i = 0; i < counts.length; i++) {
+      sums[i % 2] += counts[i];
+    }
+    long[] all = Collectives.sum(payments.team(), sums);
+    return (float) all[0] / Math.max(1, all[1]);
+  }
+
+  /** The pairs that are inside, and all. */
+  private static int[] count(RowBatch rows, int[] block, ShareSource source) {
+    int[] sums = new int[2];
+    for (int row = 0; row < rows.rows; row++) {
+      int own = block[rows.account[row]];
+      long inside = 0;
+      for (int pair = rows.start[row]; own > 0 && pair < rows.start[row + 1]; pair++) {
+        int payee = rows.target[pair];
+        inside += block[payee] == own && source.holder(payee) == source.bank() ? 1 : 0;
+      }
+      int pairs = rows.start[row + 1] - rows.start[row];
+      int weight = Math.min(pairs, MOST_PAIRS_A_PAYER);
+      sums[0] += (int) (inside * weight / pairs);
+      sums[1] += weight;
+    }
+    return sums;
   }
 }

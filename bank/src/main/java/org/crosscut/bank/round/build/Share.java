@@ -1,19 +1,12 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.graph.Graph;
-import org.crosscut.spectral.sparsify.Sparsifier;
+import org.crosscut.graph.pairs.Pairs;
 
 /**
- * One rank's part of the pairs that a bank owns at its cut. It needs no word from any peer.
+ * The pairs that a bank owns at its cut.
  *
- * @param ghostBank by slot, a ghost's bank, or else {@link Sparsifier#OWN}
+ * @param blockStarts each block's first own vertex, and then their number
+ * @param ghostBank by ghost, counted from the first, its bank's place as an unsigned byte
  */
-public record Share(Graph graph, Runs runs, byte[] ghostBank) {
-  public Share(Graph graph, Runs runs) {
-    this(graph, runs, runs.ghostBanks(graph));
-  }
-
-  public boolean isOwn(int slot) {
-    return ghostBank[slot] == Sparsifier.OWN;
-  }
-}
+@SuppressWarnings("ArrayRecordComponent")
+public record Share(Pairs pairs, int[] blockStarts, byte[] ghostBank) {}

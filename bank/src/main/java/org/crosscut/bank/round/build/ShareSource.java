@@ -1,26 +1,27 @@
 package org.crosscut.bank.round.build;
 
-import java.util.Optional;
-import org.crosscut.graph.EdgeList;
+import org.crosscut.ledger.Shards;
 
-/** What one rank builds its part of a share from. */
+/**
+ * What a share is built from, the same at every rank. Accounts go by their ids in the ledger.
+ * Mirrors shift those, so no result may depend on them.
+ */
 public interface ShareSource {
-  /** An earlier round's, at all ranks or none. */
-  Optional<KeptBlocks> keptBlocks();
+  /** The place of the bank whose share it is. */
+  int bank();
 
-  /** The {@link AccountHashes} by owned place. Collective. */
-  long[] hashes();
+  /** All ids are below this. */
+  int accounts();
 
-  /** Called once for each of this rank's shards, on other threads, beside the two above. */
-  EdgeList shard(int shard);
+  /** The place of an account's bank, or -1 if that takes no part in the round. */
+  int holder(int id);
 
-  /** The round that is being built for. */
-  long round();
+  /** Of the account's name, under its bank's key for this round. */
+  long hash(int id);
 
-  /**
-   * Hears each owned place's vertex, or -1, before the rows are sorted. Collective.
-   *
-   * @param spareBytes how much of this rank's room the round is expected to leave
-   */
-  void numbered(int[] vertexOfPlace, long spareBytes);
+  /** The ids that have a holder, in order of that and then of their hashes. */
+  int[] order();
+
+  /** Shows a shard's pairs. Several threads call it, once for each shard. */
+  void read(int shard, Shards.PairVisitor visitor);
 }
