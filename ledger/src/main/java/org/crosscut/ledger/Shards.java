@@ -132,11 +132,16 @@ public final class Shards {
 
   /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
   public static List<Total> paidBy(Shard shard, Wanted payers) {
-    return paidBy(shard, payers, _ -> true);
+    return paidBy(shard, payers, (_, _) -> true);
   }
 
-  /** Of those, the ones to some payees. */
-  public static List<Total> paidBy(Shard shard, Wanted payers, IntPredicate payees) {
+  /** Chooses among pairs. */
+  public interface PairTest {
+    boolean test(int payer, int payee);
+  }
+
+  /** Of those, the ones that pass. */
+  public static List<Total> paidBy(Shard shard, Wanted payers, PairTest pairs) {
     List<Total> totals = new ArrayList<>();
     for (Sums sums = shard.sums(); sums.next(); ) {
       int payer = shard.account(Run.major(sums.key()));
@@ -144,7 +149,7 @@ public final class Shards {
       if (wanted < 0) break;
       if (wanted > payer) {
         sums.skipTo(key(wanted, 0));
-      } else if (sums.amount().signum() > 0 && payees.test(Run.minor(sums.key()))) {
+      } else if (sums.amount().signum() > 0 && pairs.test(payer, Run.minor(sums.key()))) {
         totals.add(new Total(payer, Run.minor(sums.key()), Ring.Sum.of(sums), sums.count()));
       }
     }

@@ -273,7 +273,7 @@ class BooksModelTest {
 
   private static void readTotals(Snapshot cut, int shard, Map<Pair, Ring.Sum> into) {
     int[] accounts = {shard, shard + Snapshot.SHARDS * 8_000_000};
-    List<Shards.Total> paid = Shards.paidBy(cut.shard(shard), Shards.Wanted.ALL);
+    List<Shards.Total> paid = Shards.paidBy(cut.shard(shard), Shards.Wanted.among(accounts));
     EdgeList edges = Shards.decode(cut.shard(shard), Weighting.AMOUNT);
     assertEquals(paid.size(), edges.size());
     assertEquals(paid.size(), edges.from().length, "memory follows pairs, not their days");

@@ -1,189 +1,138 @@
 package org.crosscut.bank.round;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.crosscut.bank.align.Aligner;
-import org.crosscut.bank.align.Greeting;
-import org.crosscut.bank.align.Slice;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.build.KeptBlocks;
-import org.crosscut.bank.round.build.Places;
 import org.crosscut.bank.round.build.ShareSource;
-import org.crosscut.bank.round.names.AlignedShare;
-import org.crosscut.bank.round.names.Alignment;
-import org.crosscut.bank.round.names.HashedPages;
-import org.crosscut.bank.round.names.SlicedAccounts;
+import org.crosscut.bank.round.close.Gathering;
+import org.crosscut.bank.round.names.Directory;
+import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
-import org.crosscut.bsp.Kept;
-import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.Shards;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One rank's start of a round, from the cut to the aligned share. Its waits are filled: names and
- * pairs are each decoded while the voters send the other, and the rows are sorted while the peers
- * agree on the names.
+ * One rank's start of a round, from the cut to the aligned share. The peers agree on the names, and
+ * the voters store new blocks, while the pairs are sorted.
  */
 final class Opening implements AutoCloseable {
-  /** Of a rank's room, the part for bytes as the voters store them. */
-  private static final int ROOM_OVER_READ_BYTES = 12;
-
   private final RoundSpec spec;
   private final int bank;
   private final Team team;
   private final Courier courier;
   private final Brief brief;
   private final Voters voters;
-  private final long roomBytes;
   private final Progress progress;
-  private final Places places;
-  private List<Greeting> heard = List.of();
-  private @Nullable Aside<Alignment> alignment;
-  private @Nullable AlignedShare aligned;
+  private @Nullable Aside<List<String>> storingBlocks;
+  private @Nullable Aside<RowMap> aligning;
+  private @Nullable Post post;
 
   Opening(
-      RoundSpec spec,
-      int bank,
-      Team team,
-      Courier courier,
-      Brief brief,
-      Voters voters,
-      Progress progress,
-      long roomBytes) {
-    this.spec = spec;
-    this.bank = bank;
+      BankRound round, Team team, Courier courier, Brief brief, Voters voters, Progress progress) {
+    this.spec = round.spec();
+    this.bank = round.bank();
     this.team = team;
     this.courier = courier;
     this.brief = brief;
     this.voters = voters;
-    this.roomBytes = roomBytes;
     this.progress = progress;
-    this.places = new Places(team, brief.accounts());
   }
 
-  /** The share, which an earlier attempt may have kept. Its alignment has begun. Collective. */
-  BuiltShare build(Kept<BuiltShare> kept) {
+  /** The share, whose alignment has then begun. Collective. */
+  BuiltShare build() {
     progress.stage("names");
-    IntStream.range(0, spec.hub())
-        .filter(peer -> peer != bank && team.rank() == 0)
-        .forEach(peer -> brief.greetings().get(peer).send(courier, peer));
-    BuiltShare built = kept.get(team, brief.cut(), this::buildAnew);
-    if (alignment == null) {
-      try (Cut cut = new Cut(false)) {
-        cut.slice();
-        cut.align(built.vertexOfPlace());
-      }
-    }
-    return built;
+    Cut cut =
+        new Cut(
+            Directory.read(team, spec, bank, brief.greeting(), courier, voters, brief.accounts()));
+    KeptBlocks kept = new KeptBlocks(spec.round(), brief.blocks(), voters::file);
+    return BuiltShare.of(team, cut, kept, cut, progress);
   }
 
-  private BuiltShare buildAnew() {
-    try (Cut cut = new Cut(true)) {
-      return BuiltShare.of(team, spec.hub(), places, cut, roomBytes);
-    }
-  }
-
-  /** Each bank's, once the share is built. */
-  List<Long> cuts() {
-    return heard.stream().map(Greeting::cut).toList();
-  }
-
-  /** Waits for the peers. Collective, the first time. */
-  AlignedShare aligned(BuiltShare built) {
-    if (aligned == null) {
+  /** Waits for the peers, the first time. */
+  Post post() {
+    if (post == null) {
       progress.stage("align");
-      aligned = AlignedShare.of(built.share(), Objects.requireNonNull(alignment).await());
-      alignment = null;
+      post = new Post(spec, bank, team, courier, Objects.requireNonNull(aligning).await());
+      aligning = null;
     }
-    return aligned;
+    return post;
+  }
+
+  /** At rank 0, the files of {@link KeptBlocks} for the next round. Collective. */
+  List<String> blockFiles() {
+    return storingBlocks == null
+        ? brief.blocks()
+        : Gathering.fileNames(team, storingBlocks.await());
   }
 
   @Override
   public void close() {
-    if (alignment != null) alignment.close();
+    if (storingBlocks != null) storingBlocks.close();
+    if (aligning != null) aligning.close();
+    if (post != null) post.map().close();
   }
 
-  /** This rank's part of the cut. */
-  private final class Cut implements ShareSource, AutoCloseable {
-    private final List<ReadAhead> readings = new ArrayList<>();
-    private final IntFunction<byte[]> pages = readAhead(places.pages(), voters::namePage);
-    private final IntFunction<byte[]> mirrors = readAhead(places.readers(), voters::mirrors);
-    private final IntFunction<byte[]> shards;
-    private @Nullable SlicedAccounts accounts;
+  /** Lets the directory go once the vertices are numbered. */
+  private final class Cut implements ShareSource, BuiltShare.Listener {
+    private @Nullable Directory directory;
 
-    Cut(boolean withPairs) {
-      shards = withPairs ? readAhead(places.readers(), voters::shard) : voters::shard;
+    Cut(Directory directory) {
+      this.directory = directory;
     }
 
-    private IntFunction<byte[]> readAhead(Partition numbers, IntFunction<byte[]> read) {
-      int first = numbers.first(team.rank());
-      ReadAhead reading =
-          new ReadAhead(
-              numbers.count(team.rank()),
-              i -> read.apply(first + i),
-              roomBytes / ROOM_OVER_READ_BYTES);
-      readings.add(reading);
-      return number -> reading.take(number - first);
+    private Directory directory() {
+      return Objects.requireNonNull(directory);
     }
 
     @Override
-    public long round() {
-      return spec.round();
+    public int bank() {
+      return bank;
     }
 
     @Override
-    public Optional<KeptBlocks> keptBlocks() {
-      return KeptBlocks.read(team, places, spec.round(), brief.blocks(), voters::file);
+    public int accounts() {
+      return brief.accounts();
     }
 
     @Override
-    public long[] hashes() {
-      long[] hashes = places.fromIds(slice());
-      progress.stage("build");
-      return hashes;
-    }
-
-    /** Returns the badges by id. */
-    private long[] slice() {
-      heard = Greeting.receiveAll(courier, bank, brief.greetings());
-      HashedPages read = HashedPages.read(places, bank, heard, pages);
-      accounts = new SlicedAccounts(team, bank, places, heard, read);
-      return read.badge();
+    public int holder(int id) {
+      return directory().holder(id);
     }
 
     @Override
-    public EdgeList shard(int shard) {
-      return Shards.decode(shards.apply(shard), spec.weights());
+    public long hash(int id) {
+      return directory().hash(id);
     }
 
     @Override
-    public void numbered(int[] vertexOfPlace, long spareBytes) {
-
-      align(vertexOfPlace);
-      progress.stage("rows");
-    }
-
-    private void align(int[] vertexOfPlace) {
-      Supplier<List<Slice>> slices =
-          Objects.requireNonNull(accounts).toSlices(vertexOfPlace, mirrors);
-      accounts = null;
-      Aligner aligner = new Aligner(courier, bank, brief.greetings(), heard);
-      alignment = new Aside<>("align", () -> Alignment.of(aligner, slices.get()));
+    public int[] order() {
+      return directory().order();
     }
 
     @Override
-    public void close() {
-      readings.forEach(ReadAhead::close);
+    public void read(int shard, Shards.PairVisitor visitor) {
+      Shards.forEachPair(voters.shard(shard), spec.weights(), visitor);
+    }
+
+    @Override
+    public void foundBlocks(List<byte[]> files) {
+      storingBlocks =
+          new Aside<>(
+              "blocks",
+              () -> files.stream().map(file -> voters.store(team.rank(), file)).toList());
+    }
+
+    @Override
+    public void numbered(int[] vertexOfId, int[] blockStarts) {
+      aligning = directory().align(vertexOfId, blockStarts);
+      directory = null;
     }
   }
 }

@@ -37,7 +37,7 @@ public final class Bits {
   }
 
   /** The places of those of the first numbers that are in the set. */
-  static int[] placesOfMembers(long[] bits, int[] numbers, int count) {
+  public static int[] placesOfMembers(long[] bits, int[] numbers, int count) {
     return sift(bits, numbers, count, 0);
   }
 

@@ -10,7 +10,7 @@ import org.crosscut.ledger.Snapshot;
 
 /** A share, and what else its making has learnt from the ledger. */
 public record BuiltShare(Share share, Residue residue) implements AutoCloseable {
-  /** Hears of what others can go on with before the pairs are sorted. All ranks' hear at once. */
+  /** Hears of what others can go on with before the pairs are sorted. */
   public interface Listener {
     /** This rank's part of the files of new {@link KeptBlocks}, if the old ones did not do. */
     void foundBlocks(List<byte[]> files);
@@ -44,6 +44,11 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
             new Share(builder.build(), numbering.blockStarts(), numbering.ghostBank()), residue);
       }
     }
+  }
+
+  @Override
+  public void close() {
+    share.pairs().close();
   }
 
   private static Numbering number(

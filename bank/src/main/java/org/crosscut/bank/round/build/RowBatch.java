@@ -34,11 +34,11 @@ public final class RowBatch {
 
   /** Becomes some of the rows of a batch, which may be this one. Their numbers ascend. */
   public void select(RowBatch from, int[] chosen) {
-    reserve(chosen.length, from.pairs());
     int pairs = 0;
     for (int row = 0; row < chosen.length; row++) {
       int first = from.start[chosen[row]];
       int length = from.start[chosen[row] + 1] - first;
+      reserve(chosen.length, pairs + length);
       System.arraycopy(from.target, first, target, pairs, length);
       System.arraycopy(from.weight, first, weight, pairs, length);
       account[row] = from.account[chosen[row]];

@@ -1,9 +1,13 @@
 package org.crosscut.bank.round.close;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.BankResult;
@@ -11,118 +15,124 @@ import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.names.AuditPseudonyms;
-import org.crosscut.bank.round.names.OwnNames;
-import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Progress;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Team;
+import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelIndex;
-import org.crosscut.protocol.RoundSpec;
+import org.crosscut.ledger.LabelIndex.Member;
 import org.crosscut.protocol.outcome.Lineage;
+import org.crosscut.protocol.wire.ClusterIds;
+import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.RingOverlaps;
+import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
 /** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
-public record Closing(BuiltShare built, OwnNames names, Post post) {
+public record Closing(BuiltShare built, Post post, Voters voters, Progress progress) {
   /**
    * The labels are stored while the hub checks the sums. Collective.
    *
    * @return present at rank 0
    */
-  public Optional<BankResult> run(
-      Brief.@Nullable Earlier earlier, Voters voters, Progress progress) {
-    RoundSpec spec = post.spec();
-    RowMap map = post.map();
-    try (TableDraft table = new TableDraft(map, names, voters)) {
-      long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
-      int[] labels = earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table());
+  public Optional<BankResult> run(Brief.@Nullable Earlier earlier) {
+    progress.stage("label table");
+    try (TableDraft table = new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
       NonMembers nonMembers = new NonMembers(post, voters);
       post.tellHub(
           Watchlist.NON_MEMBERS_TOPIC, () -> Watchlist.encodeHasNonMembers(nonMembers.hasAny()));
+      byte[] checksums = earlier == null ? new byte[0] : earlier.checksums();
       Activity activity =
-          new Activity(
-              built, names, map, nonMembers, earlier == null ? new byte[0] : earlier.checksums());
-      boolean isQuiet = activity.isQuiet();
-
-      HubPost hub = new HubPost(post);
-      hub.sendEarlierLabels(since, labels);
-      if (earlier != null) {
-        EarlierRings told = isQuiet ? asSent(table.earlierRings()) : EarlierRings.UNTOLD;
-        post.tellHub(EarlierRings.TOPIC, told::encode);
-      }
-      List<String> audit = spec.audit() ? storePseudonyms(voters) : List.of();
+          new Activity(post, table.lastingKeys(), built.residue(), nonMembers, checksums);
+      tellEarlier(earlier, table, activity.isQuiet());
+      List<String> audit = post.spec().audit() ? storePseudonyms() : List.of();
       byte[] memory = earlier == null ? new byte[0] : earlier.rings();
-      LabelIndex.Rings rings =
-          refine(hub, table, activity, nonMembers, RingMemory.decode(memory), voters, progress);
+      LabelIndex.Rings rings = refine(table, activity, nonMembers, RingMemory.decode(memory));
+      progress.stage("score at hub");
       List<String> files = table.awaitFiles();
-      if (map.team().rank() > 0) {
+      if (post.team().rank() > 0) {
         return Optional.empty();
       }
       byte[] index =
           LabelIndex.encode(
-              spec.round(), map.seats().rows(), files, rings, activity.checksums(), memory);
+              post.spec().round(), post.map().rows(), files, rings, activity.checksums(), memory);
       return Optional.of(new BankResult(index, files, List.of(), audit));
     }
   }
 
-  /** At rank 0, all ranks' members. The rings are by seat. */
-  private EarlierRings asSent(int[] ring) {
-    int[] own =
-        Arrays.stream(Indices.where(ring.length, seat -> ring[seat] >= 0))
-            .flatMap(seat -> IntStream.of(post.map().seats().first() + seat, ring[seat]))
-            .toArray();
-    return new EarlierRings(true, Collectives.gather(post.map().team(), own));
+  private void tellEarlier(Brief.@Nullable Earlier earlier, TableDraft table, boolean isQuiet) {
+    long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
+    new HubPost(post).sendEarlierLabels(since, table.earlierLabels());
+    if (earlier == null) return;
+    Int2IntMap ring = table.earlierRings();
+    int[] members =
+        ring.keySet().intStream().sorted().flatMap(r -> IntStream.of(r, ring.get(r))).toArray();
+    EarlierRings told = isQuiet ? new EarlierRings(true, members) : EarlierRings.UNTOLD;
+    post.tellHub(EarlierRings.TOPIC, told::encode);
   }
 
   /** At rank 0, returns all ranks' files. */
-  private List<String> storePseudonyms(Voters voters) {
-    Team team = post.map().team();
-    byte[] part = AuditPseudonyms.encodePart(post.map(), names);
-    return Gathering.fileNames(team, List.of(voters.store(team.rank(), part)));
+  private List<String> storePseudonyms() {
+    return Gathering.fileNames(
+        post.team(), AuditPseudonyms.storeParts(post.team(), post.map(), voters::store));
   }
 
   /** From the hub's labels to the last sums. At rank 0, returns the bank's part of the rings. */
   private LabelIndex.Rings refine(
-      HubPost hub,
-      TableDraft table,
-      Activity activity,
-      NonMembers nonMembers,
-      RingMemory memory,
-      Voters voters,
-      Progress progress) {
-    RowMap map = post.map();
-    progress.stage("solve at hub");
-    try (RingEvidence evidence =
-        new RingEvidence(map.team(), post.bank(), post.spec().weights(), voters)) {
-      HubPost.Labels assigned = hub.receiveLabels();
-      progress.stage("refine");
-      Refining refining = new Refining(built.share(), post, hub, assigned);
-      if (nonMembers.hasAny()) {
-        nonMembers.screen(
-            Watchlist.decode(post.hearHub(Watchlist.SCREEN_TOPIC), map.seats().rows()), table);
-      }
-      refining.awaitIds();
-      if (activity.isQuiet()) {
-        int[] touched =
-            activity.touchedIn(hub.receiveWatchlist(Watchlist.PROBE_TOPIC), table, post.bank());
-        post.tellHub(Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(touched));
-      }
-      Watchlist list = hub.receiveWatchlist(Watchlist.TOPIC);
-      table.label(refining.labels(), RingScoring.candidateOfRow(list, map.seats().rows()));
-      Function<RingIncome.Judge, LabelIndex.Rings> rings = evidence.of(table.members());
-      RingIncome income = new RingIncome(built, post);
-      income.tell(list, evidence.pairs());
-      RingScoring.answer(built, post, list, nonMembers, table);
-      post.tellHub(RingOverlaps.TOPIC, table.ringOverlaps(memory)::encode);
-      RingIncome.Judge judge = income.hear();
-      refining.sendSums();
-      progress.stage("score at hub");
-      return rings.apply(judge);
+      TableDraft table, Activity activity, NonMembers nonMembers, RingMemory memory) {
+    HubPost hub = new HubPost(post);
+    Refining.Refined labels = Refining.run(built.share().pairs(), hub, progress);
+    progress.stage("sums");
+    if (nonMembers.hasAny()) nonMembers.screen();
+    int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
+    int[] idOfRow = Tables.select(ids, labels.byRow());
+    if (activity.isQuiet()) {
+      Watchlist probe = hub.receiveWatchlist(Watchlist.PROBE_TOPIC);
+      post.tellHub(Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(activity.touchedIn(probe)));
     }
+    hub.receiveChanges(labels.byVertex());
+    Watchlist list = hub.receiveWatchlist(Watchlist.TOPIC);
+    ShareSums sums =
+        new ShareSums(built.share().pairs(), labels.byVertex(), ids.length, tallyOfVertex(list));
+    post.tellHub(ClusterSums.TOPIC, () -> sums.ofClusters(ids, idOfRow).encode(ids.length));
+    double[] fields = new double[TallySums.FIELDS * list.tallies()];
+    double[] parts = new double[fields.length];
+    nonMembers.addTo(list, fields, parts);
+    post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
+    progress.stage("rings");
+    List<Member> members = table.label(idOfRow, candidateOfRow(list));
+    post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
+    RingEvidence evidence = new RingEvidence(post, members, list.seats());
+    evidence.search(voters, sums.payersOfWatchedGhosts(), built.residue());
+    return evidence.conclude();
+  }
+
+  private Int2IntMap tallyOfVertex(Watchlist list) {
+    Int2IntMap tallies = new Int2IntOpenHashMap();
+    for (int i = 0; i < list.seats().length; i++) {
+      int vertex = post.map().vertexOf(list.seats()[i]);
+      if (vertex >= 0) tallies.put(vertex, list.tally()[i]);
+    }
+    return tallies;
+  }
+
+  private Int2IntMap candidateOfRow(Watchlist list) {
+    Int2IntMap candidates = new Int2IntOpenHashMap();
+    for (int i = 0; i < list.seats().length && list.seats()[i] < post.map().rows(); i++) {
+      candidates.put(list.seats()[i], list.groups()[list.tally()[i]]);
+    }
+    return candidates;
+  }
+
+  /** Of tonight's ring candidates with the remembered rings, and with tonight's clusters. */
+  private static RingOverlaps overlaps(List<Member> members, RingMemory memory) {
+    Long2IntMap groupOfHash = new Long2IntOpenHashMap();
+    members.forEach(m -> groupOfHash.put(RingMemory.hash(new String(m.name(), UTF_8)), m.candidate()));
+    int[] labelled =
+        members.stream().flatMapToInt(m -> IntStream.of(m.candidate(), m.cluster())).toArray();
+    return RingOverlaps.count(
+        memory.round(), memory.forgotten(), memory.sightings(groupOfHash), labelled);
   }
 }

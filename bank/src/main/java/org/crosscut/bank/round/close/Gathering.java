@@ -11,11 +11,11 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 
 /** Brings the parts of a bank's result together. */
-final class Gathering {
+public final class Gathering {
   private Gathering() {}
 
   /** At rank 0, the names of all ranks' files, by rank. Collective. */
-  static List<String> fileNames(Team team, List<String> own) {
+  public static List<String> fileNames(Team team, List<String> own) {
     return atFirstRank(team, own, (name, out) -> out.writeString(name), ByteReader::readString);
   }
 

@@ -4,65 +4,52 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.build.BuiltShare;
+import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.Weighting;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
 import org.crosscut.ledger.Ring.Sum;
 import org.crosscut.ledger.Shards;
-import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
 
 /**
  * What the bank's accounts paid to and received from banks that are no members. That is no part of
  * the graph, but it leaves a group, and without it every household would look like a closed ring.
- * All non-members together weigh as one account. Each rank holds some of the ledger's shards.
+ * All non-members together weigh as one account.
  */
 final class NonMembers {
   private final Post post;
-  private final Team team;
-  private final Partition readers;
-  private final List<Shard> shards;
+  private final Voters voters;
+  private final AtomicIntegerArray checksums = new AtomicIntegerArray(Residue.BUCKETS);
   private final boolean hasAny;
 
-  /**
-   * The ledger's numbers of accounts, ascending, with each one's weight and its number of parts.
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Shard(int[] accounts, float[] weight, byte[] directions) {}
-
-  /** Collective. */
+  /** Reads this rank's shards through. Collective. */
   NonMembers(Post post, Voters voters) {
     this.post = post;
-    this.team = post.map().team();
-    this.readers = Partition.even(Snapshot.SHARDS, team.size());
-    int first = readers.first(team.rank());
-    this.shards = Parallel.map(readers.count(team.rank()), i -> read(voters.outside(first + i)));
-    this.hasAny =
-        Collectives.sum(team, shards.stream().mapToLong(s -> s.accounts.length).sum()) > 0;
+    this.voters = voters;
+    int[] shards = BuiltShare.shardsOf(post.team());
+    boolean here = Parallel.map(shards.length, i -> read(shards[i])).contains(true);
+    this.hasAny = Collectives.sum(post.team(), here ? 1L : 0L) > 0;
   }
 
-  private Shard read(byte[] bytes) {
-    List<Shards.Outside> totals = Shards.outside(bytes, _ -> true);
-    Shard shard =
-        new Shard(new int[totals.size()], new float[totals.size()], new byte[totals.size()]);
-    Weighting weights = post.spec().weights();
-    for (int i = 0; i < totals.size(); i++) {
-      shard.accounts[i] = totals.get(i).account();
-      for (Sum sum : List.of(totals.get(i).paid(), totals.get(i).received())) {
-        if (sum.amount().signum() > 0) {
-          shard.weight[i] += weights.of(sum.amount().doubleValue(), sum.transfers());
-          shard.directions[i]++;
-        }
-      }
-    }
-    return shard;
+  /** Returns whether the shard has any. */
+  private boolean read(int shard) {
+    boolean[] found = {false};
+    Shards.forEachOutside(
+        voters.outside(shard),
+        post.spec().weights(),
+        (id, received, weight) -> {
+          int checksum = (int) Hashing.mix(received ? ~id : id, Float.floatToRawIntBits(-weight));
+          checksums.addAndGet(Residue.keyOf(id) & Residue.BUCKETS - 1, checksum);
+          found[0] = true;
+        });
+    return found[0];
   }
 
   /** Whether any of the bank's accounts has such payments. The same at every rank. */
@@ -70,45 +57,54 @@ final class NonMembers {
     return hasAny;
   }
 
-  /** Adds this rank's totals to the buckets of {@link Activity}, whose number is a power of two. */
-  void addChecksums(long[] buckets) {
-    for (Shard shard : shards) {
-      for (int i = 0; i < shard.accounts.length; i++) {
-        int key = Activity.keyOf(shard.accounts[i]);
-        buckets[key & buckets.length - 1] +=
-            (short) Hashing.mix(~key, Float.floatToRawIntBits(shard.weight[i]));
-      }
-    }
+  /** As {@link Residue#checksum}, of this rank's totals. */
+  short checksum(int bucket) {
+    return (short) checksums.get(bucket);
   }
 
   /**
-   * Adds this rank's part of each tally's {@link TallySums#NON_MEMBERS}. Collective.
+   * Adds each tally's {@link TallySums#NON_MEMBERS}. Collective.
    *
    * @param parts counts the totals that are summed, as edges are for the other fields
    */
-  void addTo(Watchlist list, TableDraft table, double[] sums, double[] parts) {
+  void addTo(Watchlist list, double[] sums, double[] parts) {
     if (!hasAny) return;
-    Int2IntMap tallyOfSeat = new Int2IntOpenHashMap(list.seats(), list.tally());
-    int[] pairs = Collectives.allGather(team, table.inLedger(tallyOfSeat, post.bank()));
-    IntStream.range(0, pairs.length / 2)
-        .filter(i -> readers.owner(pairs[2 * i] % Snapshot.SHARDS) == team.rank())
-        .forEach(i -> {
-          Shard shard = shards.get(pairs[2 * i] % Snapshot.SHARDS - readers.first(team.rank()));
-          int place = Arrays.binarySearch(shard.accounts, pairs[2 * i]);
-          int field = TallySums.FIELDS * pairs[2 * i + 1] + TallySums.NON_MEMBERS;
-          if (place >= 0) {
-            sums[field] += shard.weight[place];
-            parts[field] += shard.directions[place];
-          }
-        });
+    double[] weights = weights(post.map().idsOf(list.seats()));
+    for (int i = 0; i < weights.length; i++) {
+      int field = TallySums.FIELDS * list.tally()[i / 2] + TallySums.NON_MEMBERS;
+      sums[field] += weights[i];
+      parts[field] += weights[i] > 0 ? 1 : 0;
+    }
+  }
+
+  /** For each id, the weight paid and then that received. Collective. */
+  private double[] weights(int[] ids) {
+    Int2IntMap place = new Int2IntOpenHashMap(ids, IntStream.range(0, ids.length).toArray());
+    double[] weights = new double[2 * ids.length];
+    List<Shards.Outside> totals =
+        Search.byShard(
+            post.team(),
+            Arrays.stream(ids),
+            (shard, wanted) -> Shards.outside(voters.outside(shard), wanted));
+    for (Shards.Outside total : totals) {
+      weights[2 * place.get(total.account())] = weightOf(total.paid());
+      weights[2 * place.get(total.account()) + 1] = weightOf(total.received());
+    }
+    return Collectives.sum(post.team(), weights);
+  }
+
+  private float weightOf(Sum sum) {
+    return sum.amount().signum() > 0
+        ? post.spec().weights().of(sum.amount().doubleValue(), sum.transfers())
+        : 0;
   }
 
   /** Answers the hub's {@linkplain Watchlist#SCREEN_TOPIC screen}. Collective. */
-  void screen(Watchlist list, TableDraft table) {
+  void screen() {
+    Watchlist list = Watchlist.decode(post.hearHub(Watchlist.SCREEN_TOPIC), post.map().rows());
     double[] sums = new double[TallySums.FIELDS * list.tallies()];
     double[] parts = new double[sums.length];
-    addTo(list, table, sums, parts);
-    byte[] answer = TallySums.encode(Collectives.sum(team, sums), Collectives.sum(team, parts), 0);
-    post.tellHub(Watchlist.SCREEN_TOPIC, () -> answer);
+    addTo(list, sums, parts);
+    post.tellHub(Watchlist.SCREEN_TOPIC, () -> TallySums.encode(sums, parts, 0));
   }
 }

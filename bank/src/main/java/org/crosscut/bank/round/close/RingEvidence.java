@@ -1,25 +1,17 @@
 package org.crosscut.bank.round.close;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.base.Aside;
-import org.crosscut.base.Parallel;
-import org.crosscut.base.Weighting;
-import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
+import org.crosscut.bank.round.build.Residue;
+import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.bank.round.upload.Post;
 import org.crosscut.ledger.LabelIndex.Member;
 import org.crosscut.ledger.LabelIndex.Rings;
 import org.crosscut.ledger.Ring.Flow;
@@ -28,165 +20,142 @@ import org.crosscut.ledger.Ring.Sum;
 import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Shards.Received;
 import org.crosscut.ledger.Shards.Total;
-import org.crosscut.ledger.Snapshot;
-import org.jspecify.annotations.Nullable;
+import org.crosscut.protocol.RoundSpec;
 
 /**
  * The exact amounts that the bank's own members of ring candidates paid and received. The share has
- * only rounded weights and no mirrors, so each rank indexes some of the ledger's shards while the
- * hub solves, and searches them beside the last sums.
+ * only rounded weights, no directions and no mirrors, so their rows are read from the ledger again.
+ * So are those of the accounts that pay a watched ghost, for {@link RingIncome}.
  *
- * <p>It never hears which accounts at other banks are members, so it cannot give that away.
+ * <p>What is stored does not say which accounts at other banks are watched. It numbers members by
+ * their rows, and banks as the ledger does.
  */
-final class RingEvidence implements AutoCloseable {
-  private final Team team;
-  private final int bank;
-  private final Weighting weights;
-  private final Voters voters;
-  private final Aside<List<Shard>> shards;
+final class RingEvidence {
+  private final Post post;
+  private final RoundSpec spec;
+  private final RowMap map;
+  private final List<Member> members;
+  private final IntSet memberRows;
+  private final int[] watched;
 
-  private @Nullable Aside<Evidence> search;
+  // What this rank has found.
+  private final List<Pair> pairs = new ArrayList<>();
+  private final Map<Long, Flow> flows = new TreeMap<>();
 
-  /** {@code mirrored} counts {@link Received#rows}. */
-  private record Evidence(List<Pair> pairs, List<Flow> flows, List<Flow> mirrored) {}
+  /** These count as {@link RingIncome} does. */
+  private final Map<Long, Flow> mirrored = new TreeMap<>();
 
-  private record Shard(int number, Shards.Index pairs, byte[] mirrors) {}
+  /** So do these, which have a watched ghost's seat for a member. */
+  private final Map<Long, Flow> credits = new TreeMap<>();
 
-  private record Found(List<Total> owned, List<Received> mirrored) {}
+  /** {@code watched} are seats, ascending, and include the members' rows. */
+  RingEvidence(Post post, List<Member> members, int[] watched) {
+    this.post = post;
+    this.spec = post.spec();
+    this.map = post.map();
+    this.members = members;
+    this.memberRows = IntOpenHashSet.toSet(members.stream().mapToInt(Member::number));
+    this.watched = watched;
+  }
 
-  /** A bank that pays the member in this row, which has this place among that bank's ghosts. */
-  record Payer(int row, int bank, int place) {
-    private Flow none() {
-      return new Flow(row, bank, Sum.ZERO, Sum.ZERO);
+  /** Reads this rank's part. {@code payers} are the rows that pay a watched ghost. */
+  void search(Voters voters, IntStream payers, Residue residue) {
+    int[] seats = IntStream.concat(Arrays.stream(watched), payers).toArray();
+    int[] ids = map.idsOf(seats);
+    Shards.PairTest matters =
+        (payer, payee) ->
+            memberRows.contains(map.seatOfId(payer)) || isWatchedGhost(map.seatOfId(payee));
+    Search.byShard(
+            post.team(),
+            IntStream.range(0, ids.length).filter(i -> seats[i] < map.rows()).map(i -> ids[i]),
+            (shard, wanted) -> Shards.paidBy(voters.shard(shard), wanted, matters))
+        .forEach(this::addPaid);
+    Search.byShard(
+            post.team(),
+            IntStream.range(0, ids.length).filter(i -> memberRows.contains(seats[i])).map(i -> ids[i]),
+            (shard, wanted) -> Shards.mirroredTo(voters.mirrors(shard), wanted))
+        .forEach(this::addReceived);
+    for (int i = 0; i < watched.length; i++) {
+      if (seats[i] >= map.rows()) {
+        credit(seats[i], new Sum(Sum.ZERO.amount(), residue.cancelledTo(ids[i])));
+      }
     }
+  }
 
-    private void write(ByteWriter out) {
-      out.writeVarInt(row).writeVarInt(bank).writeVarInt(place);
+  private boolean isWatchedGhost(int seat) {
+    return seat >= map.rows() && Arrays.binarySearch(watched, seat) >= 0;
+  }
+
+  private void addPaid(Total total) {
+    int payer = map.seatOfId(total.account());
+    int payee = map.seatOfId(total.other());
+    Sum sum = total.sum();
+    if (isWatchedGhost(payee)) credit(payee, new Sum(sum.amount(), total.count()));
+    if (!memberRows.contains(payer)) return;
+    if (payee >= map.rows()) {
+      add(flows, new Flow(payer, spec.numberOf(map.bankOfSeat(payee)), sum, Sum.ZERO));
+    } else if (memberRows.contains(payee)) {
+      float weight = spec.weights().of(sum.amount().doubleValue(), total.count());
+      pairs.add(new Pair(payer, payee, weight, sum));
     }
+  }
 
-    private static Payer read(ByteReader in) {
-      return new Payer(in.readVarInt(), in.readVarInt(), in.readVarInt());
+  private void credit(int seat, Sum sum) {
+    add(credits, new Flow(seat, 0, sum, Sum.ZERO));
+  }
+
+  private void addReceived(Received total) {
+    if (spec.placeOf(total.bank()) < 0) return;
+    int member = map.seatOfId(total.account());
+    Sum inRows = new Sum(total.sum().amount(), total.rows());
+    add(flows, new Flow(member, total.bank(), Sum.ZERO, total.sum()));
+    add(mirrored, new Flow(member, total.bank(), Sum.ZERO, inRows));
+  }
+
+  /** Swaps credits with the peers. At rank 0, returns all members with their payments. Collective. */
+  Rings conclude() {
+    List<Pair> allPairs =
+        Gathering.atFirstRank(post.team(), pairs, Pair::write, in -> Pair.read(in, true));
+    Map<Long, Flow> allFlows = gather(flows);
+    Map<Long, Flow> allMirrored = gather(mirrored);
+    TreeMap<Integer, Sum> bySeat = new TreeMap<>();
+    gather(credits).values().forEach(credit -> bySeat.put(credit.member(), credit.paid()));
+    if (post.team().rank() == 0) {
+      RingIncome income = new RingIncome(post);
+      income.tell(bySeat);
+      doubt(allFlows, income.hear(memberRows, (row, peer) -> of(allMirrored, row, peer).received()));
     }
+    return new Rings(members, allPairs, List.copyOf(allFlows.values()));
   }
 
-  /** One rank's part of each list. Members are numbered by row. */
-  record Members(List<Member> accounts, List<Payer> payers) {}
-
-  /** Starts to fetch. */
-  RingEvidence(Team team, int bank, Weighting weights, Voters voters) {
-    this.team = team;
-    this.bank = bank;
-    this.weights = weights;
-    this.voters = voters;
-    Partition readers = Partition.even(Snapshot.SHARDS, team.size());
-    int first = readers.first(team.rank());
-    int count = readers.count(team.rank());
-    this.shards = new Aside<>("ring-evidence", () -> Parallel.map(count, i -> fetch(first + i)));
-  }
-
-  private Shard fetch(int number) {
-    return new Shard(
-        number, new Shards.Index(voters.shard(number)), Shards.totals(voters.mirrors(number)));
-  }
-
-  /** This rank's shards of the bank's own pairs. */
-  List<Shards.Index> pairs() {
-    return shards.await().stream().map(Shard::pairs).toList();
-  }
-
-  /**
-   * Starts to search. The result is given the peers' credits, waits for the search, and has at rank
-   * 0 all ranks' members with their payments. Both are collective.
-   */
-  Function<RingIncome.Judge, Rings> of(Members own) {
-    List<Member> members = own.accounts;
-    Int2IntMap memberOfAccount = numbers(members);
-    Aside<Evidence> begun = new Aside<>("ring-evidence", () -> search(memberOfAccount));
-    search = begun;
-    return judge ->
-        new Rings(
-            Gathering.atFirstRank(team, members, RingEvidence::write, RingEvidence::read),
-            Gathering.atFirstRank(
-                team, begun.await().pairs, Pair::write, in -> Pair.read(in, true)),
-            flows(begun.await(), own.payers, judge));
-  }
-
-  /** At rank 0, all ranks' flows. Income whose mirrors do not fit is unknown. Collective. */
-  private List<Flow> flows(Evidence found, List<Payer> payers, RingIncome.Judge judge) {
-    Map<Long, Flow> flows = new TreeMap<>();
-    Gathering.atFirstRank(team, found.flows, Flow::write, Flow::read)
-        .forEach(flow -> add(flows, flow));
-    Map<Long, Flow> rows = new HashMap<>();
-    Gathering.atFirstRank(team, found.mirrored, Flow::write, Flow::read)
-        .forEach(flow -> add(rows, flow));
-    Map<Payer, Sum> mirrored = new HashMap<>();
-    for (Payer payer : Gathering.atFirstRank(team, payers, Payer::write, Payer::read)) {
-      flows.putIfAbsent(key(payer.none()), payer.none());
-      mirrored.put(payer, rows.getOrDefault(key(payer.none()), payer.none()).received());
+  /** Makes all income unknown that its payer's bank has not confirmed. */
+  private void doubt(Map<Long, Flow> all, List<RingIncome.Payer> payers) {
+    Map<Long, Boolean> fits = new TreeMap<>();
+    for (RingIncome.Payer payer : payers) {
+      Flow flow = of(all, payer.row(), payer.peer());
+      all.put(key(flow), flow);
+      fits.put(key(flow), payer.isConfirmed());
     }
-    Set<Payer> confirmed = judge.confirmed(mirrored);
-    Map<Long, Boolean> fits = new HashMap<>();
-    mirrored.keySet().forEach(payer -> fits.put(key(payer.none()), confirmed.contains(payer)));
-    flows.replaceAll((key, flow) ->
+    all.replaceAll((key, flow) ->
         fits.getOrDefault(key, flow.received().equals(Sum.ZERO))
             ? flow
             : new Flow(flow.member(), flow.bank(), flow.paid(), Sum.UNKNOWN));
-    return List.copyOf(flows.values());
+  }
+
+  private Flow of(Map<Long, Flow> all, int row, int peer) {
+    Flow none = new Flow(row, spec.numberOf(peer), Sum.ZERO, Sum.ZERO);
+    return all.getOrDefault(key(none), none);
+  }
+
+  private Map<Long, Flow> gather(Map<Long, Flow> own) {
+    Map<Long, Flow> all = new TreeMap<>();
+    Gathering.atFirstRank(post.team(), List.copyOf(own.values()), Flow::write, Flow::read)
+        .forEach(flow -> add(all, flow));
+    return all;
   }
 
   private static long key(Flow flow) {
     return (long) flow.member() << Integer.SIZE | flow.bank();
-  }
-
-  private Evidence search(Int2IntMap memberOfAccount) {
-    BitSet withMembers = new BitSet();
-    int[] accounts = memberOfAccount.keySet().toIntArray();
-    Arrays.stream(accounts).forEach(account -> withMembers.set(account % Snapshot.SHARDS));
-    List<Shard> own = shards.await().stream().filter(s -> withMembers.get(s.number)).toList();
-    List<Found> found =
-        Parallel.map(
-            own.size(),
-            i ->
-                new Found(
-                    own.get(i).pairs.paidBy(accounts),
-                    Shards.mirroredTo(own.get(i).mirrors, memberOfAccount::containsKey)));
-
-    List<Total> paid = found.stream().flatMap(shard -> shard.owned.stream()).toList();
-    byte[] holders = voters.holders(paid.stream().mapToInt(Total::other).toArray());
-    List<Pair> pairs = new ArrayList<>();
-    Map<Long, Flow> flows = new TreeMap<>();
-    for (int i = 0; i < holders.length; i++) {
-      Total total = paid.get(i);
-      int member = memberOfAccount.get(total.account());
-      Sum sum = total.sum();
-      if (holders[i] != bank) {
-        add(flows, new Flow(member, holders[i], sum, Sum.ZERO));
-      } else if (memberOfAccount.containsKey(total.other())) {
-        float weight = weights.of(sum.amount().doubleValue(), total.count());
-        pairs.add(new Pair(member, memberOfAccount.get(total.other()), weight, sum));
-      }
-    }
-    List<Flow> mirrored = new ArrayList<>();
-    for (Received total : found.stream().flatMap(shard -> shard.mirrored.stream()).toList()) {
-      int member = memberOfAccount.get(total.account());
-      add(flows, new Flow(member, total.bank(), Sum.ZERO, total.sum()));
-      mirrored.add(
-          new Flow(member, total.bank(), Sum.ZERO, new Sum(total.sum().amount(), total.rows())));
-    }
-    return new Evidence(pairs, List.copyOf(flows.values()), mirrored);
-  }
-
-  /** From the ledger's number to the member's, for all ranks' members that the ledger knows. */
-  private Int2IntMap numbers(List<Member> members) {
-    int[] accounts = voters.numbers(bank, members.stream().map(Member::name).toList());
-    int[] own = new int[2 * accounts.length];
-    Arrays.setAll(own, i -> i % 2 == 0 ? accounts[i / 2] : members.get(i / 2).number());
-    int[] all = Collectives.allGather(team, own);
-    Int2IntMap memberOfAccount = new Int2IntOpenHashMap();
-    for (int i = 0; i < all.length; i += 2) {
-      if (all[i] >= 0) memberOfAccount.put(all[i], all[i + 1]);
-    }
-    return memberOfAccount;
   }
 
   private static void add(Map<Long, Flow> flows, Flow flow) {
@@ -196,20 +165,5 @@ final class RingEvidence implements AutoCloseable {
         (a, b) ->
             new Flow(
                 a.member(), a.bank(), a.paid().plus(b.paid()), a.received().plus(b.received())));
-  }
-
-  private static void write(Member member, ByteWriter out) {
-    out.writeVarInt(member.number()).writeBytes(member.name());
-    out.writeVarInt(member.cluster()).writeVarInt(member.candidate());
-  }
-
-  private static Member read(ByteReader in) {
-    return new Member(in.readVarInt(), in.readBytes(), in.readVarInt(), in.readVarInt());
-  }
-
-  @Override
-  public void close() {
-    shards.close();
-    if (search != null) search.close();
   }
 }

@@ -1,0 +1,35 @@
+package org.crosscut.bank.round.close;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.bank.round.build.BuiltShare;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Team;
+import org.crosscut.ledger.Shards.Wanted;
+import org.crosscut.ledger.Snapshot;
+
+/** Looks a few own accounts up in the ledger. Each rank takes those in the shards that it read. */
+final class Search {
+  private Search() {}
+
+  /** What is found in each shard that has any of the ids, in order. Those below 0 are ignored. */
+  static <T> List<T> byShard(Team team, IntStream ids, BiFunction<Integer, Wanted, List<T>> find) {
+    List<IntArrayList> ofShard = Stream.generate(IntArrayList::new).limit(Snapshot.SHARDS).toList();
+    ids.filter(id -> id >= 0)
+        .sorted()
+        .distinct()
+        .forEach(id -> ofShard.get(id % Snapshot.SHARDS).add(id));
+    int[] shards =
+        Arrays.stream(BuiltShare.shardsOf(team)).filter(s -> !ofShard.get(s).isEmpty()).toArray();
+    return Parallel.map(
+            shards.length,
+            i -> find.apply(shards[i], Wanted.among(ofShard.get(shards[i]).toIntArray())))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+}

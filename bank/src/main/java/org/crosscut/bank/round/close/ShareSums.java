@@ -1,0 +1,157 @@
+package org.crosscut.bank.round.close;
+
+import static org.crosscut.protocol.wire.TallySums.FIELDS;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.stream.IntStream;
+import org.crosscut.bank.round.build.Spares;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.TallySums;
+
+/**
+ * The weight inside and leaving each cluster and each tally of a watchlist, from the last pass over
+ * a share. Every rank has all of it. No sum is a difference of others, so an empty one is exactly 0.
+ */
+final class ShareSums {
+  /** Added to a watched vertex's label, so that the pass learns both from one read. */
+  private static final int WATCHED = Integer.MIN_VALUE;
+
+  private final int own;
+  private final Int2IntMap tallyOfVertex;
+
+  /** At twice a label, its weight inside; and next to that, its cut. */
+  private final double[] sums;
+
+  /** The pairs with a watched end. The first end is an own account. */
+  private final EdgeList watched = new EdgeList();
+
+  private double unwatchedVolume;
+
+  /** Uses the labels up, which are by vertex and below {@code limit}. Collective. */
+  ShareSums(Pairs pairs, int[] label, int limit, Int2IntMap tallyOfVertex) {
+    this.own = pairs.own();
+    this.tallyOfVertex = tallyOfVertex;
+    this.sums = new double[2 * limit];
+    tallyOfVertex.keySet().forEach(vertex -> label[vertex] |= WATCHED);
+    Spares<double[]> scratch = new Spares<>(() -> new double[2 * limit]);
+    pairs.gather(tile -> scratch.lend(zeros -> sum(tile, label, zeros))).forEach(this::add);
+    for (int i = 0; i < sums.length; i += 2) {
+      unwatchedVolume += 2 * sums[i] + sums[i + 1];
+    }
+    for (int i = 0; i < watched.size(); i++) {
+      int one = label[watched.from()[i]];
+      int other = label[watched.to()[i]];
+      unwatchedVolume += (one & other) < 0 ? 0 : watched.weight()[i];
+      add(sums, one & ~WATCHED, other & ~WATCHED, watched.weight()[i]);
+    }
+  }
+
+  /** The tile's watched pairs, and then the sums of the others that are not zero. */
+  private static byte[] sum(Tile tile, int[] label, double[] sums) {
+    ByteWriter out = new ByteWriter();
+    int[] near = new int[Tile.CHUNK];
+    int[] far = new int[Tile.CHUNK];
+    while (tile.next(Tile.ONCE)) {
+      int size = tile.size();
+      if ((lookUp(size, tile.near, label, near) | lookUp(size, tile.far, label, far)) < 0) {
+        setWatchedAside(tile, near, far, out);
+      }
+      addAll(size, near, far, tile.weight, sums);
+    }
+    out.writeBoolean(false);
+    for (int i = 0; i < sums.length && !tile.isOfGhosts(); i++) {
+      if (sums[i] != 0) out.writeVarInt(i).writeDouble(sums[i]);
+      sums[i] = 0;
+    }
+    return out.toArray();
+  }
+
+  /** Returns the union of the labels' bits. */
+  private static int lookUp(int size, int[] vertex, int[] label, int[] into) {
+    int bits = 0;
+    for (int i = 0; i < size; i++) {
+      into[i] = label[vertex[i]];
+      bits |= into[i];
+    }
+    return bits;
+  }
+
+  private static void setWatchedAside(Tile tile, int[] near, int[] far, ByteWriter out) {
+    for (int i = 0; i < tile.size(); i++) {
+      if ((near[i] | far[i]) < 0) {
+        out.writeBoolean(true).writeInt(tile.near[i]).writeInt(tile.far[i]);
+        out.writeFloat(tile.weight[i]);
+        near[i] = 0;
+        far[i] = 0;
+        tile.weight[i] = 0;
+      }
+    }
+  }
+
+  private static void addAll(int size, int[] near, int[] far, float[] weight, double[] sums) {
+    for (int i = 0; i < size; i++) {
+      add(sums, near[i], far[i], weight[i]);
+    }
+  }
+
+  /** Whether the labels differ is a coin toss, so it takes no branch. */
+  private static void add(double[] sums, int one, int other, float weight) {
+    int differ = -(one ^ other) >>> 31;
+    sums[2 * one + differ] += weight;
+    sums[2 * other + 1] += Float.intBitsToFloat(Float.floatToRawIntBits(weight) & -differ);
+  }
+
+  private void add(byte[] ofTile) {
+    ByteReader in = new ByteReader(ofTile);
+    while (in.readBoolean()) {
+      watched.add(in.readInt(), in.readInt(), in.readFloat());
+    }
+    while (in.remaining() > 0) {
+      sums[in.readVarInt()] += in.readDouble();
+    }
+  }
+
+  /** {@code ids} gives each label's published id, and {@code idOfRow} each row's. */
+  ClusterSums ofClusters(int[] ids, int[] idOfRow) {
+    int[] accounts = new int[ids.length];
+    double[] inside = new double[ids.length];
+    double[] cut = new double[ids.length];
+    for (int id : idOfRow) {
+      accounts[id]++;
+    }
+    for (int label = 0; label < ids.length; label++) {
+      inside[ids[label]] = sums[2 * label];
+      cut[ids[label]] = sums[2 * label + 1];
+    }
+    return ClusterSums.ofAll(accounts, inside, cut);
+  }
+
+  /** The encoded {@link TallySums}. It adds to their fields, and to the counts of what those sum. */
+  byte[] ofTallies(double[] fields, double[] edges) {
+    for (int i = 0; i < watched.size(); i++) {
+      int one = tallyOfVertex.getOrDefault(watched.from()[i], -1);
+      int other = tallyOfVertex.getOrDefault(watched.to()[i], -1);
+      int inside = watched.to()[i] < own ? TallySums.WITHIN_BANK : TallySums.ACROSS_BANKS;
+      for (int tally : one == other ? new int[] {one} : new int[] {one, other}) {
+        if (tally < 0) continue;
+        int field = FIELDS * tally + (one == other ? inside : TallySums.CUT);
+        fields[field] += watched.weight()[i];
+        edges[field]++;
+      }
+    }
+    return TallySums.encode(fields, edges, unwatchedVolume);
+  }
+
+  /** The own accounts that pay a watched ghost, with repeats. */
+  IntStream payersOfWatchedGhosts() {
+    return IntStream.range(0, watched.size())
+        .filter(i -> watched.to()[i] >= own && tallyOfVertex.containsKey(watched.to()[i]))
+        .map(i -> watched.from()[i]);
+  }
+}
