@@ -20,7 +20,6 @@ import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Run;
-import org.crosscut.ledger.store.RunIndex;
 import org.crosscut.ledger.store.Sums;
 
 /**
