@@ -34,6 +34,17 @@ public final class Indices {
     return Arrays.copyOf(found, size);
   }
 
+  /** Those of some ascending numbers that are from {@code low} to below {@code high}. */
+  public static int[] between(int[] ascending, int low, int high) {
+    return Arrays.copyOfRange(ascending, countBelow(ascending, low), countBelow(ascending, high));
+  }
+
+  /** How many of some strictly ascending numbers are below the value. */
+  public static int countBelow(int[] ascending, int value) {
+    int found = Arrays.binarySearch(ascending, value);
+    return found < 0 ? -found - 1 : found;
+  }
+
   /** Exact up to 2^53. */
   public static long sum(int[] values) {
     Parallel.RangeSum range =

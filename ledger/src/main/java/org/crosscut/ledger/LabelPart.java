@@ -3,14 +3,15 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import org.crosscut.base.HashOrder;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.BlockFile;
 
 /**
  * Writes one part of a {@link LabelTable}: the accounts in one range of the hash that picks a
- * bucket. Arrays are by account, as the names were given; the bytes do not depend on that order.
+ * bucket. Arrays are by <em>place</em> in the table, which does not depend on the order in which
+ * the names were given.
  */
 public final class LabelPart {
   /** A look-up copies, checks and scans one bucket. */
@@ -29,47 +30,40 @@ public final class LabelPart {
   /** In the table's order, and so its blocks of names. */
   private final Names sorted;
 
-  /** The accounts in that order, and each one's place in it. */
   private final int[] order;
-
-  private final int[] place;
-
-  /** Where in {@link #order} each bucket ends. */
   private final int[] ends;
 
   /** {@code accounts} is the size of the whole table. */
   public LabelPart(int accounts, Names names) {
-    long[] hashes = names.hashes(LabelTable::hash);
+    long[] hashes = new long[names.size()];
     int parts = count(accounts);
-    this.order = names.order(hashes, parts);
-    this.sorted = names.copy(order);
-    this.place = new int[order.length];
     this.ends = new int[buckets(accounts) / parts];
-    for (int i = 0; i < order.length; i++) {
-      place[order[i]] = i;
-      ends[Names.rangeOf(hashes[i] * parts, ends.length)]++;
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = LabelTable.hash(names.bytes(), names.from()[i], names.to()[i]) * parts;
+      ends[Names.rangeOf(hashes[i], ends.length)]++;
     }
+    this.order = HashOrder.sort(hashes, names::compare);
+    this.sorted = names.copy(order);
     Arrays.setAll(ends, bucket -> ends[bucket] + (bucket == 0 ? 0 : ends[bucket - 1]));
   }
 
-  /** How many parts a table of this size has. */
+  /** How many parts a table of this size has. They are equal ranges of {@link LabelTable#hash}. */
   public static int count(int accounts) {
     return Math.clamp(Math.ceilDiv(accounts, ACCOUNTS_A_PART), 1, MOST_PARTS);
-  }
-
-  /** The part that has each account. */
-  public static int[] of(Names names, int parts) {
-    int[] part = new int[names.size()];
-    Arrays.setAll(part, account -> Names.rangeOf(names.hash(account, LabelTable::hash), parts));
-    return part;
   }
 
   static int buckets(int accounts) {
     return count(accounts) * (accounts / count(accounts) / ACCOUNTS_A_BUCKET + 1);
   }
 
-  public byte[] name(int account) {
-    return sorted.get(place[account]);
+  /** By place, which of the given names stands there. */
+  public int[] order() {
+    return order;
+  }
+
+  /** The place at which each bucket ends. */
+  public int[] bucketEnds() {
+    return ends;
   }
 
   /** Most of the part's bytes, and known long before the labels. */
@@ -78,14 +72,13 @@ public final class LabelPart {
     return file(LabelTable.NAMES_FORMAT, sorted.bytes(), blockEnds);
   }
 
-  /** {@code candidate} gives an account's ring candidate, or {@link LabelTable#NO_CANDIDATE}. */
-  public byte[] labelsFile(int[] cluster, IntUnaryOperator candidate) {
+  /** {@code candidate} has each ring candidate, or {@link LabelTable#NO_CANDIDATE}. */
+  public static byte[] labelsFile(int[] bucketEnds, int[] cluster, int[] candidate) {
     ByteWriter out = new ByteWriter(3 * cluster.length);
-    int[] blockEnds = new int[ends.length];
-    for (int bucket = 0, next = 0; bucket < ends.length; bucket++) {
-      for (; next < ends[bucket]; next++) {
-        Bucket.writeLabel(cluster[order[next]], candidate.applyAsInt(order[next]), out);
-      }
+    int[] blockEnds = new int[bucketEnds.length];
+    for (int bucket = 0, place = 0; bucket < bucketEnds.length; bucket++) {
+      for (; place < bucketEnds[bucket]; place++)
+        Bucket.writeLabel(cluster[place], candidate[place], out);
       blockEnds[bucket] = out.size();
     }
     return file(LabelTable.LABELS_FORMAT, out.toArray(), blockEnds);
@@ -97,17 +90,16 @@ public final class LabelPart {
   }
 
   /**
-   * Each account's cluster, or -1, in another table. The accounts that had a ring candidate there
-   * are put in {@code candidates}.
+   * Each place's cluster, or -1, in another table. The places that had a ring candidate there are
+   * put in {@code candidates}.
    */
   public int[] clustersIn(Excerpts table, Int2IntMap candidates) {
     BucketCursor cursor = Excerpt.cursor(table);
     int[] clusters = new int[order.length];
-    for (int i = 0; i < order.length; i++) {
-      int account = order[i];
-      clusters[account] = cursor.clusterOf(sorted.bytes(), sorted.from()[i], sorted.to()[i]);
-      if (clusters[account] >= 0 && cursor.candidate() != LabelTable.NO_CANDIDATE) {
-        candidates.put(account, cursor.candidate());
+    for (int place = 0; place < order.length; place++) {
+      clusters[place] = cursor.clusterOf(sorted.bytes(), sorted.from()[place], sorted.to()[place]);
+      if (clusters[place] >= 0 && cursor.candidate() != LabelTable.NO_CANDIDATE) {
+        candidates.put(place, cursor.candidate());
       }
     }
     return clusters;

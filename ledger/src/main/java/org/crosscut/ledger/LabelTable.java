@@ -128,7 +128,7 @@ public final class LabelTable {
   }
 
   /** Stored tables depend on this. */
-  static long hash(byte[] bytes, int from, int to) {
+  public static long hash(byte[] bytes, int from, int to) {
     return ByteHash.of(0, bytes, from, to);
   }
 

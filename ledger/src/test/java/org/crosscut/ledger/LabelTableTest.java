@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import de.siegmar.fastcsv.reader.CsvReader;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -14,6 +15,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelTable.Label;
 import org.crosscut.ledger.Ring.Pair;
 import org.junit.jupiter.api.Test;
@@ -42,9 +45,11 @@ class LabelTableTest {
     List<byte[]> files = new ArrayList<>();
     for (int[] accounts : parts(names(labels))) {
       LabelPart part = new LabelPart(labels.size(), names(labels).select(accounts));
-      int[] clusters = IntStream.of(accounts).map(n -> labels.get(n).cluster()).toArray();
+      int[] sorted = Tables.select(accounts, part.order());
+      int[] candidates = IntStream.of(sorted).map(n -> labels.get(n).candidate()).toArray();
+      int[] clusters = IntStream.of(sorted).map(n -> labels.get(n).cluster()).toArray();
       files.add(part.namesFile());
-      files.add(part.labelsFile(clusters, i -> labels.get(accounts[i]).candidate()));
+      files.add(LabelPart.labelsFile(part.bucketEnds(), clusters, candidates));
     }
     List<LabelIndex.Member> members = new ArrayList<>();
     for (int n = 0; n < labels.size(); n++) {
@@ -69,13 +74,22 @@ class LabelTableTest {
 
   private static Names names(List<Label> labels) {
     ByteWriter out = new ByteWriter();
-    labels.forEach(label -> out.writeString(label.account()));
-    return Names.read(out.toArray(), _ -> {});
+    int[] from = new int[labels.size()];
+    int[] to = new int[from.length];
+    for (int i = 0; i < from.length; i++) {
+      byte[] name = labels.get(i).account().getBytes(UTF_8);
+      from[i] = out.size();
+      to[i] = out.writeRaw(name, 0, name.length).size();
+    }
+    return new Names(out.toArray(), from, to);
   }
 
   private static List<int[]> parts(Names names) {
     int parts = LabelPart.count(names.size());
-    int[] partOf = LabelPart.of(names, parts);
+    int[] partOf = new int[names.size()];
+    Arrays.setAll(
+        partOf,
+        n -> Names.rangeOf(LabelTable.hash(names.bytes(), names.from()[n], names.to()[n]), parts));
     return IntStream.range(0, parts)
         .mapToObj(part -> Indices.where(names.size(), n -> partOf[n] == part))
         .toList();
@@ -93,10 +107,11 @@ class LabelTableTest {
     int[] clusters = new int[names.size()];
     for (int part = 0; part < parts.size(); part++) {
       int[] accounts = parts.get(part);
+      LabelPart sorted = new LabelPart(names.size(), names.select(accounts));
       int[] found =
-          new LabelPart(names.size(), names.select(accounts))
-              .clustersIn((at, of) -> small(table.excerpt(at, of)), new Int2IntOpenHashMap());
-      IntStream.range(0, found.length).forEach(i -> clusters[accounts[i]] = found[i]);
+          sorted.clustersIn((at, of) -> small(table.excerpt(at, of)), new Int2IntOpenHashMap());
+      IntStream.range(0, found.length)
+          .forEach(i -> clusters[accounts[sorted.order()[i]]] = found[i]);
     }
     return clusters;
   }
@@ -126,10 +141,12 @@ class LabelTableTest {
                 .toList());
     LabelTable table = LabelTable.of(encode(before, List.of()));
     Int2IntOpenHashMap candidates = new Int2IntOpenHashMap();
+    LabelPart part = new LabelPart(4, ids);
     assertArrayEquals(
-        new int[] {3, 4, 6, -1}, new LabelPart(4, ids).clustersIn(table::excerpt, candidates));
+        Tables.select(new int[] {3, 4, 6, -1}, part.order()),
+        part.clustersIn(table::excerpt, candidates));
     assertEquals(4, table.findAsTyped("NL91 ABNA 0417 1643 00").orElseThrow().cluster());
-    assertEquals(Map.of(0, 1), candidates);
+    assertEquals(Map.of(IntArrayList.wrap(part.order()).indexOf(0), 1), candidates);
   }
 
   /** Release 0.1.0 wrote this one, with each bucket in order of name. */

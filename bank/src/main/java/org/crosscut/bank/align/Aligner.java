@@ -1,74 +1,114 @@
 package org.crosscut.bank.align;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Courier;
 
 /**
- * Aligns one rank's slices with all peers at once. It needs no other rank, so it can wait for the
- * peers on a thread of its own.
+ * Aligns a bank with all its peers at once, on one thread and the pool's.
  *
  * <p>All slices take each step together: ask, answer the peers' questions, and hear their answers.
- * A rank sends all of a step's questions before it waits for anything of that step, so no two can
- * wait for each other, however the banks have dealt their slices.
+ * A bank sends all of a step's questions before it waits for anything of that step, so no two can
+ * wait for each other.
  *
- * @param sent this bank's greetings, by receiver
- * @param heard each bank's greeting to this one, and its own
+ * @param speaks whether this rank sends the bank's messages. The others hear the same replies, and
+ *     so come to the same result.
+ * @param rolls by bank, the ghosts there; for this bank, all its accounts in the dictionary
  */
-public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greeting> heard) {
+public record Aligner(
+    Courier courier,
+    boolean speaks,
+    int bank,
+    KeyedHash hasher,
+    List<Roll> rolls,
+    NameSource names) {
+  private static final String OFFER = "align/offer";
 
-  /** Returns the bank's own slices in the order given, with their vertices and true payers. */
-  public List<Slice> run(List<Slice> slices) {
-    List<PayerSide> payers =
-        slices.stream()
-            .filter(slice -> slice.bank() != bank)
-            .map(ghosts -> new PayerSide(ghosts, sent.get(ghosts.bank())))
-            .toList();
-    List<byte[]> offers = Parallel.map(payers.size(), i -> payers.get(i).offer().encode());
-    for (int i = 0; i < payers.size(); i++) {
-      Slice ghosts = payers.get(i).ghosts();
-      courier.send(ghosts.bank(), Tally.topic(ghosts.number()), offers.get(i));
-    }
-    List<Slice> own = slices.stream().filter(slice -> slice.bank() == bank).toList();
-    List<Census> counts = Parallel.map(own.size(), i -> new Census(own.get(i)));
-    Runnable vouch = () -> courier.vouch(counts.stream().mapToLong(Census::vertices).sum());
-    vouch.run();
-    List<List<PayeeSide>> payees =
-        IntStream.range(0, own.size()).mapToObj(i -> guess(own.get(i), counts.get(i))).toList();
-    vouch.run();
-    converse(payees.stream().flatMap(List::stream).toList(), payers, vouch);
-    return Parallel.map(own.size(), i -> combine(own.get(i), payees.get(i)));
+  static IntStream peers(int bank, int banks) {
+    return IntStream.range(0, banks).filter(peer -> peer != bank);
   }
 
-  private List<PayeeSide> guess(Slice slice, Census census) {
-    int[] peers = IntStream.range(0, heard.size()).filter(peer -> peer != bank).toArray();
-    List<Tally> offers =
-        Arrays.stream(peers)
-            .mapToObj(peer -> Tally.decode(courier.receive(peer, Tally.topic(slice.number()))))
-            .toList();
-    Unknown unknown = new Unknown(slice.size(), offers);
+  static List<byte[]> fromPeers(Courier courier, int bank, int banks, String topic) {
+    return courier.receiveAll(
+        peers(bank, banks).mapToObj(peer -> new Courier.From(peer, topic)).toList());
+  }
+
+  /**
+   * Waits for the peers.
+   *
+   * @param vertices the places in the bank's own roll that are in its share; it is added to
+   * @param mirrored gives, by peer, the places that its mirrors pay, ascending
+   */
+  public Alignment run(BitSet vertices, Supplier<List<int[]>> mirrored) {
+    int firstAdded = names.firstId(names.pages());
+    List<PayerSide> payers = speaks ? offer() : List.of();
+    if (speaks) courier.vouch(vertices.cardinality());
+    List<int[]> guesses = new ArrayList<>(mirrored.get());
+    List<Map<Slice, Tally>> offers = new ArrayList<>();
+    fromPeers(courier, bank, rolls.size(), OFFER).forEach(offer -> offers.add(Tally.decode(offer)));
+    offers.add(bank, Map.of());
+
+    Roll own = rolls.get(bank);
+    Unknown unknown =
+        new Unknown(
+            own, hasher, names, offers.stream().flatMapToLong(Aligner::sizes).summaryStatistics());
+    Census census =
+        new Census(
+            vertices, offers.stream().mapToLong(offer -> sizes(offer).sum()).max().orElseThrow());
+    List<List<PayeeSide>> payees =
+        Parallel.map(
+            offers.size(),
+            peer -> guess(peer, offers.get(peer), guesses.set(peer, new int[0]), unknown, census));
+    Runnable vouch = speaks ? () -> courier.vouch(census.vertices()) : () -> {};
+    vouch.run();
+    converse(payees.stream().flatMap(List::stream).toList(), payers, vouch);
+    return Alignment.of(own, vertices, unknown, payees, firstAdded);
+  }
+
+  private static LongStream sizes(Map<Slice, Tally> offer) {
+    return offer.values().stream().mapToLong(Tally::size);
+  }
+
+  private List<PayerSide> offer() {
+    List<PayerSide> all = new ArrayList<>();
+    peers(bank, rolls.size())
+        .forEach(peer -> {
+          Roll ghosts = rolls.get(peer);
+          List<PayerSide> sides =
+              Slice.of(ghosts.size()).stream()
+                  .map(slice -> new PayerSide(peer, ghosts, slice))
+                  .toList();
+          courier.send(
+              peer,
+              OFFER,
+              Tally.encode(ghosts.size(), Parallel.map(sides.size(), i -> sides.get(i).offer())));
+          all.addAll(sides);
+        });
+    return all;
+  }
+
+  private List<PayeeSide> guess(
+      int peer, Map<Slice, Tally> offer, int[] mirrored, Unknown unknown, Census census) {
+    Roll own = rolls.get(bank);
+    List<Map.Entry<Slice, Tally>> slices = List.copyOf(offer.entrySet());
     return Parallel.map(
-        peers.length,
-        i ->
-            new PayeeSide(
-                slice,
-                heard.get(bank),
-                peers[i],
-                heard.get(peers[i]),
-                offers.get(i),
-                unknown,
-                census));
+        slices.size(),
+        i -> {
+          Slice slice = slices.get(i).getKey();
+          int[] places = Indices.between(mirrored, slice.first(own), slice.end(own));
+          return new PayeeSide(own, peer, slice, slices.get(i).getValue(), places, unknown, census);
+        });
   }
 
   private void converse(List<PayeeSide> allPayees, List<PayerSide> allPayers, Runnable vouch) {
@@ -86,7 +126,7 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
 
   /** Returns those that expect a reply. */
   private List<PayeeSide> ask(int step, List<PayeeSide> payees) {
-    for (PayeeSide payee : payees) {
+    for (PayeeSide payee : speaks ? payees : List.<PayeeSide>of()) {
       courier.send(
           payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
     }
@@ -95,29 +135,59 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
 
   /** Returns those that will be asked again. */
   private List<PayerSide> answer(int step, List<PayerSide> payers) {
+    List<byte[]> arrived =
+        courier.receiveAll(
+            payers.stream()
+                .map(payer ->
+                    new Courier.From(payer.peer(), Request.topic(step, payer.slice().number())))
+                .toList());
     List<PayerSide> asked = new ArrayList<>();
     List<Request> requests = new ArrayList<>();
-    for (PayerSide payer : payers) {
-      Slice ghosts = payer.ghosts();
-      Request request =
-          Request.decode(courier.receive(ghosts.bank(), Request.topic(step, ghosts.number())));
+    for (int i = 0; i < payers.size(); i++) {
+      Request request = Request.decode(arrived.get(i));
       if (!(request instanceof Request.Done)) {
-        asked.add(payer);
+        asked.add(payers.get(i));
         requests.add(request);
       }
     }
-    List<byte[]> replies = Parallel.map(asked.size(), i -> asked.get(i).answer(requests.get(i)));
+    if (asked.isEmpty()) return asked;
+    List<byte[]> replies;
+    try (NameBins named = namesFor(asked, requests)) {
+      replies =
+          Parallel.map(
+              asked.size(), i -> asked.get(i).answer(requests.get(i), () -> named.read(i).names()));
+    }
     for (int i = 0; i < asked.size(); i++) {
-      Slice ghosts = asked.get(i).ghosts();
-      courier.send(ghosts.bank(), Request.replyTopic(step, ghosts.number()), replies.get(i));
+      PayerSide payer = asked.get(i);
+      courier.send(payer.peer(), Request.replyTopic(step, payer.slice().number()), replies.get(i));
     }
     return asked;
+  }
+
+  /** A bin for each answer. */
+  private NameBins namesFor(List<PayerSide> asked, List<Request> requests) {
+    List<int[]> ids =
+        Parallel.map(asked.size(), i -> asked.get(i).named(requests.get(i)).toArray());
+    // The names that a peer lacks are mostly the newest.
+    int first = ids.stream().flatMapToInt(Arrays::stream).min().orElse(Integer.MAX_VALUE);
+    int[] answerOfId = new int[Math.max(0, names.firstId(names.pages()) - first)];
+    Arrays.fill(answerOfId, -1);
+    for (int i = 0; i < ids.size(); i++) {
+      for (int id : ids.get(i)) answerOfId[id - first] = i;
+    }
+    return new NameBins(
+        names,
+        id -> id < first ? -1 : answerOfId[id - first],
+        asked.size(),
+        (answer, _, _, _) -> answer);
   }
 
   /** Peer by peer, since the next one's lists may fit the bound only once these have raised it. */
   private void hear(int step, List<PayeeSide> payees, Runnable vouch) {
     for (List<PayeeSide> sides :
-        payees.stream().collect(groupingBy(PayeeSide::peer, TreeMap::new, toList())).values()) {
+        payees.stream()
+            .collect(Collectors.groupingBy(PayeeSide::peer, TreeMap::new, Collectors.toList()))
+            .values()) {
       List<byte[]> replies =
           sides.stream()
               .map(side ->
@@ -126,15 +196,6 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
       Parallel.forEach(sides.size(), i -> sides.get(i).hear(replies.get(i)));
       vouch.run();
     }
-    List<List<PayeeSide>> bySlice =
-        List.copyOf(payees.stream().collect(groupingBy(payee -> payee.slice().number())).values());
-    Parallel.forEach(bySlice.size(), i -> bySlice.get(i).forEach(PayeeSide::settle));
-  }
-
-  private Slice combine(Slice slice, List<PayeeSide> payees) {
-    long[] payers = new long[slice.size()];
-    Map<ByteBuffer, Long> lacking = new LinkedHashMap<>();
-    payees.forEach(payee -> payee.mark(payers, lacking));
-    return slice.agreed(heard.get(bank), payers, lacking);
+    payees.forEach(PayeeSide::settle);
   }
 }

@@ -1,36 +1,41 @@
 package org.crosscut.bank.align;
 
 import org.crosscut.base.codec.Packed;
-import org.crosscut.ledger.Hasher;
 
 /**
- * SipHash-2-4 (Aumasson and Bernstein, 2012) of accounts' names. Without the key its values look
- * random. A round takes five for each account, and a library's streaming form takes three times as
- * long over so short an input.
+ * SipHash-2-4 (Aumasson and Bernstein, 2012) of accounts' names, in its form of 128 bits. Without
+ * the key its values look random. A library's streaming form takes three times as long over so
+ * short an input.
  */
-final class KeyedHash implements Hasher {
+public final class KeyedHash {
   static final int KEY_BYTES = 16;
 
   private final long key0;
   private final long key1;
 
-  /** Uses the first {@link #KEY_BYTES} bytes of the key. */
   KeyedHash(byte[] key) {
     key0 = (long) Packed.LONGS.get(key, 0);
     key1 = (long) Packed.LONGS.get(key, Long.BYTES);
   }
 
-  @Override
-  public long hash(byte[] bytes, int from, int to) {
+  /** Stores a name's first 64 bits in {@code hash[at]}, and the next 32 in {@code check[at]}. */
+  public void hash(byte[] bytes, int from, int to, long[] hash, int[] check, int at) {
     long v0 = key0 ^ 0x736f6d6570736575L;
-    long v1 = key1 ^ 0x646f72616e646f6dL;
+    long v1 = key1 ^ 0x646f72616e646f6dL ^ 0xee;
     long v2 = key0 ^ 0x6c7967656e657261L;
     long v3 = key1 ^ 0x7465646279746573L;
     int words = (to - from) / Long.BYTES + 1;
-    // The four closing rounds are two more steps, on words of zero.
-    for (int step = 0; step < words + 2; step++) {
-      long word = step < words ? word(bytes, from + step * Long.BYTES, from, to) : 0;
-      v2 ^= step == words ? 0xff : 0;
+    // Each half of the result takes four closing rounds, which are two steps on words of zero.
+    for (int step = 0; step < words + 4; step++) {
+      long word = 0;
+      if (step < words) {
+        word = word(bytes, from + step * Long.BYTES, from, to);
+      } else if (step == words) {
+        v2 ^= 0xee;
+      } else if (step == words + 2) {
+        hash[at] = v0 ^ v1 ^ v2 ^ v3;
+        v1 ^= 0xdd;
+      }
       v3 ^= word;
       for (int round = 0; round < 2; round++) {
         v0 += v1;
@@ -45,7 +50,7 @@ final class KeyedHash implements Hasher {
       }
       v0 ^= word;
     }
-    return v0 ^ v1 ^ v2 ^ v3;
+    check[at] = (int) (v0 ^ v1 ^ v2 ^ v3);
   }
 
   /** The next eight bytes or, if fewer are left, those below the input's length. */

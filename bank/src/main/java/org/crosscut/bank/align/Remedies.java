@@ -8,8 +8,8 @@ final class Remedies {
   /** What an account costs in a list, with a share of the further trip that a list may need. */
   private static final double LISTED_BYTES = 5;
 
-  /** Three standard errors of {@link Tally#distance}, since a table too small costs two trips. */
-  private static final double MARGIN = 1.4;
+  /** Over what is expected, since a table too small costs two trips. */
+  static final double MARGIN = 1.4;
 
   private final long ghosts;
   private Request best;
@@ -35,13 +35,13 @@ final class Remedies {
     remedies.consider(0, distance);
     for (int bits = 1; bits <= Request.PREFIX_BITS; bits++) {
       double falsePositives = Math.max(0, accounts - ghosts) * remedies.fill(bits);
-      remedies.consider(bits, falsePositives + Math.max(0, ghosts - accounts));
+      remedies.consider(bits, MARGIN * (falsePositives + Math.max(0, ghosts - accounts)));
     }
     return remedies.best;
   }
 
   private void consider(int filterBits, double distance) {
-    long cells = DifferenceTable.cellsFor(MARGIN * distance);
+    long cells = DifferenceTable.cellsFor(distance);
     double fill = fill(filterBits);
     double filterBytes = (1 << filterBits) * (entropyBits(fill) + entropyBits(1 - fill)) / 8;
     double bytes = filterBytes + (double) cells * Long.BYTES;

@@ -1,7 +1,6 @@
 package org.crosscut.bank.align;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -31,9 +30,13 @@ record Sketch(int[] prefixes, DifferenceTable table) {
     }
     DifferenceTable table = new DifferenceTable(new long[shape.cells()]);
     Arrays.stream(tokens).forEach(table::toggle);
-    BitSet prefixes = new BitSet(1 << shape.filterBits());
-    Arrays.stream(tokens).forEach(token -> prefixes.set(Tokens.prefix(token, shape.filterBits())));
-    return new Sketch(prefixes.stream().toArray(), table);
+    return new Sketch(
+        Arrays.stream(tokens)
+            .mapToInt(token -> Slice.prefix(token, shape.filterBits()))
+            .sorted()
+            .distinct()
+            .toArray(),
+        table);
   }
 
   byte[] encode(Request.ForSketch shape) {

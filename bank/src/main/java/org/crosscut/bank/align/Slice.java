@@ -1,107 +1,67 @@
 package org.crosscut.bank.align;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
 import java.util.stream.IntStream;
-import org.crosscut.base.Indices;
-import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.ledger.Names;
 
 /**
- * Accounts of one bank, whose hashes under its {@link OrderKey} lie in one of its equal ranges.
- * They stand in the order of pseudonyms.
- *
- * @param bank whose accounts they are. At any other bank they are ghosts.
- * @param vertex in this bank's share, or -1
- * @param payers a bit for each peer that pays the account; until alignment, the mirrors' guess
+ * The hashes whose first {@code bits} are {@code number}. A payer cuts each of its lists of ghosts
+ * into as many slices as that list needs, and each is agreed apart from the rest. Within a slice
+ * the banks speak of an account by its <em>token</em>: its hash without those bits.
  */
-public record Slice(int bank, int number, Names names, long[] hash, int[] vertex, long[] payers) {
-  /** No team is larger. */
-  static final int MOST = 256;
+record Slice(int bits, int number) {
+  /** So many, with the longest ids, still make a message of a few megabytes. */
+  static final int GHOSTS = 1 << 16;
 
-  /** A slice costs each pair of banks about 300 bytes, and this many names fit the cache. */
-  private static final int VERTICES = 1 << 16;
-
-  /** So many names fit any worker. */
-  private static final int NAMES = 1 << 21;
-
-  /**
-   * How many slices a bank needs. The bound on traffic follows the vertices, which may be far fewer
-   * than the names, since a dictionary outlasts transfers that expire or are reversed.
-   */
-  public static int count(int names, long vertices) {
-    return Math.clamp(
-        Math.max(Math.ceilDiv(vertices, VERTICES), Math.ceilDiv(names, NAMES)), 1, MOST);
+  /** The slices of a list with so many ghosts. An empty one has none. */
+  static List<Slice> of(int ghosts) {
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, ghosts - 1) / GHOSTS);
+    return IntStream.range(0, ghosts == 0 ? 0 : 1 << bits)
+        .mapToObj(number -> new Slice(bits, number))
+        .toList();
   }
 
-  public int size() {
-    return hash.length;
+  /** The leading 0 to 30 bits of a token. */
+  static int prefix(long token, int length) {
+    return (int) (token >>> Integer.SIZE >>> (Integer.SIZE - length));
   }
 
-  /** The places of the accounts that a peer pays, ascending. */
-  public int[] paidBy(int peer) {
-    int[] places = new int[size()];
-    int count = 0;
-    for (int account = 0; account < places.length; account++) {
-      places[count] = account;
-      count += (int) (payers[account] >>> peer) & 1;
-    }
-    return Arrays.copyOf(places, count);
+  long token(long hash) {
+    return hash << bits;
   }
 
-  /** The account's place, or -1. */
-  int find(byte[] name, long itsHash) {
-    int low = 0;
-    for (int high = size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (Long.compareUnsigned(hash[middle], itsHash) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
+  long hash(long token) {
+    return Long.rotateRight(number, bits) | token >>> bits;
+  }
+
+  boolean has(long hash) {
+    return hash(token(hash)) == hash;
+  }
+
+  int first(Roll roll) {
+    return roll.seek(0, hash(0));
+  }
+
+  int end(Roll roll) {
+    return number + 1 == 1 << bits ? roll.size() : new Slice(bits, number + 1).first(roll);
+  }
+
+  /** The places of the roll's accounts whose tokens begin with one of these, which ascend. */
+  int[] withPrefixes(Roll roll, long[] prefixes, int length) {
+    IntArrayList places = new IntArrayList(prefixes.length);
+    int place = first(roll);
+    int end = end(roll);
+    for (long prefix : prefixes) {
+      place = roll.seek(place, hash(prefix << (Long.SIZE - length)));
+      while (place < end && token(roll.hash()[place]) >>> (Long.SIZE - length) == prefix) {
+        places.add(place++);
       }
     }
-    for (; low < size() && hash[low] == itsHash; low++) {
-      if (names.is(low, name)) return low;
-    }
-    return -1;
+    return places.toIntArray();
   }
 
-  /**
-   * The bank's vertices: the accounts that are in its share, and those that some peer pays.
-   *
-   * @param paid the true payers of each account
-   * @param lacking the payers of each name that the dictionary lacks
-   */
-  Slice agreed(Greeting holder, long[] paid, Map<ByteBuffer, Long> lacking) {
-    Slice known =
-        new Slice(bank, number, names, hash, vertex, paid)
-            .select(Indices.where(size(), account -> vertex[account] >= 0 || paid[account] != 0));
-    if (lacking.isEmpty()) return known;
-    ByteWriter out = new ByteWriter(names.bytes().length);
-    IntStream.range(0, known.size()).forEach(i -> known.names.write(i, out));
-    int[] vertices = Arrays.copyOf(known.vertex, known.size() + lacking.size());
-    Arrays.fill(vertices, known.size(), vertices.length, -1);
-    LongArrayList allPayers = new LongArrayList(known.payers);
-    lacking.forEach((name, bits) -> {
-      out.writeBytes(name.array());
-      allPayers.add((long) bits);
-    });
-    return SortedNames.of(bank, number, holder, Names.read(out.toArray(), _ -> {}))
-        .toSlice(vertices, allPayers.toLongArray(), bank);
-  }
-
-  Slice select(int[] places) {
-    int count = places.length;
-    Slice some =
-        new Slice(
-            bank, number, names.select(places), new long[count], new int[count], new long[count]);
-    for (int i = 0; i < count; i++) {
-      some.hash[i] = hash[places[i]];
-      some.vertex[i] = vertex[places[i]];
-      some.payers[i] = payers[places[i]];
-    }
-    return some;
+  int[] withPrefixes(Roll roll, int[] prefixes, int length) {
+    return withPrefixes(roll, Arrays.stream(prefixes).asLongStream().toArray(), length);
   }
 }

@@ -1,68 +1,76 @@
 package org.crosscut.bank.align;
 
 import java.util.Arrays;
-import java.util.stream.LongStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 
 /**
- * A few hundred bytes that tell whether two sets of keyed hashes are equal and, if not, about how
- * far apart they are. A payer offers one for each slice of its ghosts.
+ * A few bytes that tell whether two sets of accounts are equal and, if not, about how far apart
+ * they are. A payer offers each peer one for each {@link Slice} of its ghosts there.
  *
  * <pre>
- * Offer = Envelope("offer", 3, size:varint [sum:u64 (bucket:u8{size} | count:varint{128})])
+ * Offer = Envelope("offer", 4, ghosts:varint Tally{slices})
+ * Tally = sum:u64 count:varint{buckets}
  * </pre>
- *
- * <p>An empty set has no sum, and one with fewer hashes than buckets names the bucket of each.
- *
- * @param sum of the hashes; different sets agree on it with probability 2^-64
- * @param counts how many hashes fall in each bucket
  */
-record Tally(long sum, int[] counts) {
-  /** The estimate's standard error is sqrt(2 / BUCKETS), an eighth. */
-  private static final int BUCKETS = 128;
-
+final class Tally {
   private static final String FORMAT = "offer";
+  private static final int MOST_BUCKETS = 128;
 
-  static Tally of(LongStream hashes) {
-    long[] sum = new long[1];
-    int[] counts = new int[BUCKETS];
-    hashes.forEach(hash -> {
-      sum[0] += hash;
-      counts[(int) hash & (BUCKETS - 1)]++;
-    });
-    return new Tally(sum[0], counts);
+  /** So the counts cost a ghost at most an eighth of a bit, however short its list is. */
+  private static final int GHOSTS_A_BUCKET = 64;
+
+  private final int[] counts;
+
+  /** Of all 96 bits of each, so different sets agree on it once in 2^64 even if their tokens do. */
+  private long sum;
+
+  private Tally(int buckets) {
+    counts = new int[buckets];
   }
 
-  static String topic(int slice) {
-    return "align/offer/" + slice;
+  /** An empty one, for a slice of a list with so many ghosts. */
+  static Tally forList(int ghosts) {
+    return new Tally(Integer.highestOneBit(Math.clamp(ghosts / GHOSTS_A_BUCKET, 1, MOST_BUCKETS)));
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter().writeVarLong(size());
-    if (size() > 0) out.writeLong(sum);
-    if (size() >= BUCKETS) {
-      Arrays.stream(counts).forEach(out::writeVarInt);
-    } else {
-      for (int bucket = 0; bucket < BUCKETS; bucket++) {
-        for (int left = counts[bucket]; left > 0; left--) out.writeByte(bucket);
-      }
+  /** An empty one that can be compared with this. */
+  Tally blank() {
+    return new Tally(counts.length);
+  }
+
+  void add(long hash, int check) {
+    sum += Hashing.mix(hash, check);
+    counts[check & (counts.length - 1)]++;
+  }
+
+  static byte[] encode(int ghosts, List<Tally> bySlice) {
+    ByteWriter out = new ByteWriter().writeVarInt(ghosts);
+    for (Tally tally : bySlice) {
+      out.writeLong(tally.sum);
+      Arrays.stream(tally.counts).forEach(out::writeVarInt);
     }
-    return Envelope.seal(FORMAT, 3, out.toArray());
+    return Envelope.seal(FORMAT, 4, out.toArray());
   }
 
-  static Tally decode(byte[] sealed) {
-    ByteReader in = Envelope.read(FORMAT, 3, sealed);
-    long size = in.readVarLong();
-    Tally tally = new Tally(size > 0 ? in.readLong() : 0, new int[BUCKETS]);
-    if (size >= BUCKETS) {
+  /** In the order of the slices. */
+  static Map<Slice, Tally> decode(byte[] sealed) {
+    ByteReader in = Envelope.read(FORMAT, 4, sealed);
+    int ghosts = in.readVarInt();
+    Map<Slice, Tally> offer = new LinkedHashMap<>();
+    for (Slice slice : Slice.of(ghosts)) {
+      Tally tally = forList(ghosts);
+      tally.sum = in.readLong();
       Arrays.setAll(tally.counts, _ -> in.readVarInt());
-    } else {
-      for (long left = size; left > 0; left--) tally.counts[in.readByte() & (BUCKETS - 1)]++;
+      offer.put(slice, tally);
     }
     in.expectEnd();
-    return tally;
+    return offer;
   }
 
   long size() {
@@ -74,16 +82,18 @@ record Tally(long sum, int[] counts) {
   }
 
   /**
-   * Estimates how many hashes are in one set alone. Each moves one random bucket's difference by
-   * one, so their number is the variance of the differences, summed over the buckets.
+   * How many accounts may be in one set alone. Each moves one random bucket's difference by one, so
+   * their number is the variance of the differences, summed over the buckets. Three standard errors
+   * are added, since a table too small costs two trips.
    */
   double distance(Tally other) {
-    double gap = size() - other.size();
+    double gap = (double) size() - other.size();
     double squares = 0;
-    for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      double deviation = counts[bucket] - other.counts[bucket] - gap / BUCKETS;
+    for (int bucket = 0; bucket < counts.length; bucket++) {
+      double deviation = counts[bucket] - other.counts[bucket] - gap / counts.length;
       squares += deviation * deviation;
     }
-    return Math.max(Math.abs(gap), squares * BUCKETS / (BUCKETS - 1));
+    double estimate = squares * counts.length / Math.max(1, counts.length - 1);
+    return Math.max(Math.abs(gap), estimate) * (1 + 3 * Math.sqrt(2.0 / counts.length));
   }
 }

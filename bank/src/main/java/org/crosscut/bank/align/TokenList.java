@@ -1,54 +1,51 @@
 package org.crosscut.bank.align;
 
-import java.util.Arrays;
-import org.crosscut.protocol.wire.SymbolReader;
-import org.crosscut.protocol.wire.SymbolWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.protocol.wire.BitReader;
+import org.crosscut.protocol.wire.BitWriter;
 
 /**
- * A whole set of ghosts by the leading bits of their tokens: three or four bytes each, however long
+ * A whole slice of ghosts by the leading bits of their tokens: about four bytes each, however long
  * the ids are.
  *
  * <pre>
- * TokenList = Envelope("tokens", 1, Symbols(count (gap rest){count}))
+ * TokenList = Envelope("tokens", 2, count:varint Bits(gap{count}))
  * </pre>
  *
- * <p>A {@code gap} is between two ascending {@linkplain Request#PREFIX_BITS prefixes}, and the
- * {@code rest} is the bits that follow.
+ * <p>A {@code gap} is between two ascending prefixes, in the Rice code that suits their mean.
  */
 final class TokenList {
   static final String FORMAT = "tokens";
 
-  private static final int COUNT = 0;
-  private static final int GAP = 1;
-  private static final int REST = 2;
-
   private TokenList() {}
 
+  /** The tokens ascend, unsigned. */
   static byte[] encode(long[] tokens, int bits) {
-    long[] keys = Arrays.stream(tokens).map(token -> Unknown.key(token, bits)).sorted().toArray();
-    int restBits = bits - Request.PREFIX_BITS;
-    SymbolWriter out = new SymbolWriter(2 * keys.length);
-    out.put(COUNT, keys.length);
+    BitWriter out = new BitWriter(new ByteWriter().writeVarInt(tokens.length));
+    int low = BitWriter.riceBits(1L << bits, tokens.length);
     long previous = 0;
-    for (long key : keys) {
-      out.put(GAP, (int) ((key >>> restBits) - previous));
-      out.put(REST, (int) (key & ((1 << restBits) - 1)));
-      previous = key >>> restBits;
+    for (long token : tokens) {
+      long prefix = token >>> (Long.SIZE - bits);
+      out.putRice(prefix - previous, low);
+      previous = prefix;
     }
-    return out.seal(FORMAT, 1);
+    return Envelope.seal(FORMAT, 2, out.finish().toArray());
   }
 
-  /** The tokens' {@linkplain Unknown#key keys}. */
+  /** The prefixes, ascending. */
   static long[] decode(byte[] sealed, int bits) {
-    SymbolReader in = SymbolReader.open(FORMAT, 1, sealed);
-    int restBits = bits - Request.PREFIX_BITS;
-    long[] keys = new long[in.getCount(COUNT)];
-    long prefix = 0;
-    for (int i = 0; i < keys.length; i++) {
-      prefix += in.getBelow(GAP, (1L << Request.PREFIX_BITS) - prefix);
-      keys[i] = prefix << restBits | in.getBelow(REST, 1L << restBits);
+    ByteReader fields = Envelope.read(FORMAT, 2, sealed);
+    int count = fields.readVarInt();
+    BitReader in = new BitReader(fields);
+    int low = BitWriter.riceBits(1L << bits, count);
+    LongArrayList prefixes = new LongArrayList();
+    for (long prefix = 0; prefixes.size() < count; prefixes.add(prefix)) {
+      prefix += in.getRice(low, (1L << bits) - prefix);
     }
-    in.expectEnd();
-    return keys;
+    fields.expectEnd();
+    return prefixes.toLongArray();
   }
 }

@@ -2,7 +2,6 @@ package org.crosscut.bank.round;
 
 import java.util.List;
 import org.crosscut.bank.align.Greeting;
-import org.crosscut.bank.align.Slice;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * secret.
  *
  * @param accounts the dictionary's size at the cut
- * @param greetings by receiver
  * @param earlier the bank's last label table, if it has one that can be read
  * @param blocks the files of its {@link KeptBlocks}, or none
  * @param isLarge whether the bank's policy calls the round large, whatever its share's size
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Brief(
     long cut,
     int accounts,
-    List<Greeting> greetings,
+    Greeting greeting,
     @Nullable Earlier earlier,
     List<String> blocks,
     boolean isLarge) {
@@ -54,11 +52,11 @@ public record Brief(
       @Nullable Earlier earlier,
       List<String> blocks) {
     int accounts = snapshot.accounts().size();
-    int slices = Slice.count(accounts, Math.min(accounts, 2 * snapshot.pairs()));
+
     return new Brief(
         snapshot.position(),
         accounts,
-        Greeting.toEachBank(spec, snapshot.position(), slices, secret),
+        Greeting.of(secret, spec.round(), snapshot.position()),
         earlier,
         blocks,
         false);
@@ -67,10 +65,10 @@ public record Brief(
   public Brief forRank(int rank) {
     if (rank == 0 || earlier == null) return this;
     Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0]);
-    return new Brief(cut, accounts, greetings, less, blocks, isLarge);
+    return new Brief(cut, accounts, greeting, less, blocks, isLarge);
   }
 
   public Brief calledLarge(boolean large) {
-    return new Brief(cut, accounts, greetings, earlier, blocks, large);
+    return new Brief(cut, accounts, greeting, earlier, blocks, large);
   }
 }

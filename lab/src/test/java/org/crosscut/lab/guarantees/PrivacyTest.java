@@ -72,6 +72,7 @@ class PrivacyTest {
           "tokens",
           "names",
           "ghost-classes",
+          "ghost-labels",
           "credits",
           "label-changes");
   private static final Set<String> TO_THE_HUB =

@@ -15,28 +15,28 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.Greeting;
-import org.crosscut.bank.round.build.Places;
-import org.crosscut.bank.round.names.Alignment;
-import org.crosscut.bank.round.names.HashedPages;
-import org.crosscut.bank.round.names.SlicedAccounts;
+import org.crosscut.bank.align.NameBins;
+import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.names.Directory;
+import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.LocalTeams;
-import org.crosscut.bsp.Team;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.LocalLedger;
-import org.crosscut.ledger.Names;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.node.inprocess.LocalVoters;
 import org.crosscut.node.inprocess.Switchboard;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -51,12 +51,15 @@ class AlignmentTest {
   @TempDir Path folder;
 
   /**
-   * Each bank has {@code accounts}, of which each peer pays about a third. A share are known to
-   * their bank only through mirrors, a share of mirrors is missing, and some are of no transfer.
+   * Each bank has {@code accounts}, of which each peer pays about a third; beyond 9000, only one
+   * peer of one bank. A share are known to their bank only through mirrors, a share of mirrors is
+   * missing, and some are of no transfer.
    */
   private record World(int accounts, double receiveOnly, double missing, int extra) {
     boolean pays(int payer, int bank, int account) {
-      return payer != bank && Hashing.mix(payer, bank, account) % 3 == 0;
+      return payer != bank
+          && (account < 9000 || (payer == 2 && bank == 0))
+          && Hashing.mix(payer, bank, account) % 3 == 0;
     }
 
     boolean isActive(int bank, int account) {
@@ -81,7 +84,7 @@ class AlignmentTest {
           World world = new World(accounts, receiveOnly, missing, missing < 0.5 ? 25 : 0);
           assertEquals(expected, align(world, round, new Switchboard()), world.toString());
           if (accounts > 1 && receiveOnly > 0) {
-            assertEquals(expected, align(world, round, new Switchboard(), 3), "sliced " + world);
+            assertEquals(expected, align(world, round, new Switchboard(), 3), "in teams " + world);
           }
         }
       }
@@ -93,7 +96,7 @@ class AlignmentTest {
     Switchboard board = new Switchboard();
     align(new World(9000, 0.1, 0, 0), 1, board);
     assertEquals(Set.of("align/greeting", "align/offer", "align/request0"), topics(board));
-    assertTrue(board.bytes() < 6 * 300, board.bytes() + " bytes");
+    assertTrue(board.bytes() < 6 * 120, board.bytes() + " bytes");
   }
 
   @Test
@@ -120,17 +123,24 @@ class AlignmentTest {
   }
 
   @Test
-  void aBankThatKnowsNoneOfItsAccountsGetsTheSlicesThatItsPayersNeed() throws IOException {
-    Switchboard board = new Switchboard();
-    World world = new World(9000, 1, 1, 0);
-    assertExact(world, align(world, 1, board, 3));
-    List<Integer> lists =
-        board.messages().stream()
-            .filter(m -> m.from() == 2 && m.to() == 0 && m.topic().startsWith("align/reply0"))
-            .map(m -> m.body().length)
-            .toList();
-    assertEquals(11, lists.size(), "as many as bank 2 asked for, and not bank 0's three");
-    assertTrue(Collections.min(lists) > 500, "each has its part of 3000 names: " + lists);
+  void eachListHasTheSlicesThatItNeeds() throws IOException {
+    for (World world :
+        List.of(
+            new World(210_000, 1, 1, 0),
+            new World(210_000, 0.1, 0.01, 25),
+            new World(210_000, 0, 1, 0))) {
+      Switchboard board = new Switchboard();
+      assertExact(world, align(world, 1, board));
+      assertEquals(
+          List.of("0>2"),
+          board.messages().stream()
+              .filter(m -> m.topic().equals("align/request0/1"))
+              .map(m -> m.from() + ">" + m.to())
+              .toList());
+      assertTrue(
+          board.bytes() < 80_000 * (world.missing() < 1 ? 1 : 4),
+          board.bytes() + " bytes for " + world);
+    }
   }
 
   @Test
@@ -146,7 +156,7 @@ class AlignmentTest {
     for (String topic :
         List.of(
             "align/greeting",
-            "align/offer/0",
+            "align/offer",
             "align/request0/0",
             "align/reply0/0",
             "align/reply1/0")) {
@@ -185,8 +195,8 @@ class AlignmentTest {
     return align(world, round, board, 1);
   }
 
-  /** With several, banks ask for unequal numbers of slices, and have teams of unequal sizes. */
-  private List<Named> align(World world, long round, Switchboard board, int slices)
+  /** With several ranks, the banks have teams of unequal sizes. */
+  private List<Named> align(World world, long round, Switchboard board, int mostRanks)
       throws IOException {
     RoundSpec spec =
         new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, BANKS, false, Weighting.AMOUNT);
@@ -200,26 +210,29 @@ class AlignmentTest {
             try (LocalLedger ledger = new LocalLedger(root.resolve("b" + bank), BANKS, bank)) {
               List<End> ends = fill(ledger, world, bank);
               Snapshot snapshot = ledger.cut();
-              List<Greeting> sent =
-                  Greeting.toEachBank(
-                      spec, 1, 1 + (slices - 1) * (1 + 2 * bank), new byte[] {(byte) bank});
-              Courier courier = board.courier(bank);
-              IntStream.range(0, BANKS.size())
-                  .filter(peer -> peer != bank)
-                  .forEach(peer -> sent.get(peer).send(courier, peer));
-              List<Greeting> heard = Greeting.receiveAll(courier, bank, sent);
               BitSet live = live(snapshot.accounts(), ends);
-              int ranks = slices == 1 ? 1 : new int[] {7, 1, 2}[bank];
-              long[] vouched = new long[ranks];
-              List<Alignment> aligned =
+              long[] vouched = new long[1 + bank % mostRanks];
+              List<Named> byRank =
                   LocalTeams.run(
-                      ranks,
+                      vouched.length,
                       rank -> {
-                        Courier counting = counting(courier, vouched, rank.rank());
-                        return align(
-                            rank, new Aligner(counting, bank, sent, heard), snapshot, live);
+                        Courier counting = counting(board.courier(bank), vouched, rank.rank());
+                        Greeting greeting = Greeting.of(new byte[] {(byte) bank}, round, 1);
+                        Voters voters = new LocalVoters(snapshot, null, Map.of());
+                        return named(
+                            Directory.read(
+                                rank,
+                                spec,
+                                bank,
+                                greeting,
+                                counting,
+                                voters,
+                                snapshot.accounts().size()),
+                            bank,
+                            live);
                       });
-              Named named = named(aligned, snapshot.accounts());
+              Named named = byRank.getFirst();
+              assertEquals(named, byRank.getLast(), "what two ranks have");
               assertEquals(
                   named.own().size(), Arrays.stream(vouched).sum(), "vertices vouched for");
               return named;
@@ -284,44 +297,30 @@ class AlignmentTest {
     return live;
   }
 
-  /** A live account's vertex is its id. */
-  private static Alignment align(Team team, Aligner aligner, Snapshot snapshot, BitSet live) {
-    Places places = new Places(team, snapshot.accounts().size());
-    int first = places.readers().first(team.rank());
-    int[] vertex =
-        IntStream.range(0, places.readers().count(team.rank()) * places.perShard())
-            .map(p -> p % places.perShard() * Snapshot.SHARDS + first + p / places.perShard())
-            .map(id -> live.get(id) ? id : -1)
-            .toArray();
-    HashedPages pages =
-        HashedPages.read(places, aligner.bank(), aligner.heard(), snapshot::namePage);
-    SlicedAccounts accounts =
-        new SlicedAccounts(team, aligner.bank(), places, aligner.heard(), pages);
-    return Alignment.of(aligner, accounts.toSlices(vertex, snapshot::mirrors).get());
-  }
-
-  private static Named named(List<Alignment> ranks, Accounts accounts) {
-    Named all = new Named(new ArrayList<>(), byBank(), byBank());
-    for (Alignment rank : ranks) {
-      int first = all.own().size();
-      for (Names slice : rank.names()) {
-        IntStream.range(0, slice.size())
-            .forEach(i -> all.own().add(new String(slice.get(i), UTF_8)));
-      }
-      for (int peer = 0; peer < BANKS.size(); peer++) {
-        for (int id : rank.ghosts()[peer]) {
-          all.ghosts().get(peer).add(new String(accounts.name(id), UTF_8));
-        }
-        for (int place : rank.paidBy()[peer]) {
-          all.paidBy().get(peer).add(all.own().get(first + place));
-        }
-      }
+  /** The share has one block, and its ghosts stand in the reverse of their order. */
+  private static Named named(Directory directory, int bank, BitSet live) {
+    int[] vertex = new int[directory.accounts()];
+    int own = 0;
+    int ghost = live.cardinality();
+    for (int id : directory.order()) {
+      vertex[id] = !live.get(id) ? -1 : directory.holder(id) == bank ? own++ : --ghost;
     }
-    return all;
+    try (RowMap map = directory.align(vertex, new int[] {0, own}).await();
+        NameBins bins = new NameBins(map.names(), map::seatOfId, 1, (_, _, _, _) -> 0)) {
+      NameBins.Bin all = bins.read(0);
+      String[] bySeat = new String[map.seats()];
+      for (int i = 0; i < bySeat.length; i++)
+        bySeat[all.tags()[i]] = new String(all.names().get(i), UTF_8);
+      List<String> names = List.of(bySeat);
+      return new Named(
+          names.subList(0, map.rows()),
+          byBank(peer -> names.subList(map.ghostStart(peer), map.ghostStart(peer + 1))),
+          byBank(peer -> Arrays.stream(map.paid(peer)).mapToObj(names::get).toList()));
+    }
   }
 
-  private static List<List<String>> byBank() {
-    return BANKS.stream().<List<String>>map(_ -> new ArrayList<>()).toList();
+  private static List<List<String>> byBank(IntFunction<List<String>> list) {
+    return IntStream.range(0, BANKS.size()).mapToObj(list).toList();
   }
 
   /** Of unequal lengths, some prefixes of others, and not all ASCII. */

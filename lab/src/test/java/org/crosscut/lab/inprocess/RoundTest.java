@@ -68,7 +68,7 @@ class RoundTest extends Rounds {
         new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, site -> 5 - site);
     assertTableIsTrue(data, result);
     List<String> topics = links.messages().stream().map(Message::topic).toList();
-    assertTrue(topics.containsAll(List.of("align/offer/2", "label-changes/1")));
+    assertTrue(topics.containsAll(List.of("align/request0/2", "label-changes/1")));
     assertTrue(topics.contains("ghost-classes/1"));
     assertEquals(5, result.banks().getFirst().labelTable().size());
   }

@@ -10,8 +10,8 @@ import org.crosscut.ledger.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** A bank's voters in memory. {@code stored} gets each file by its name. */
-record LocalVoters(Snapshot snapshot, @Nullable LabelTable earlier, Map<String, byte[]> stored)
-    implements Voters {
+public record LocalVoters(
+    Snapshot snapshot, @Nullable LabelTable earlier, Map<String, byte[]> stored) implements Voters {
   @Override
   public byte[] answer(int shard, byte[] request) {
     return snapshot.answer(shard, request);

@@ -8,6 +8,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 
 /**
  * Check sums of what a bank's accounts paid to a peer's accounts on the {@link Watchlist}: of how
@@ -16,7 +19,7 @@ import org.crosscut.base.Hashing;
  * of a bit.
  *
  * <pre>
- * Credits = Envelope("credits", 1, Symbols(count check{count}))
+ * Credits = Envelope("credits", 2, check:u24*)
  * </pre>
  */
 public final class Credits {
@@ -25,8 +28,6 @@ public final class Credits {
   private static final int LEAST_CHECKS = 16;
   private static final int GHOSTS_A_CHECK = 128;
   private static final int CHECK_BITS = 24;
-  private static final int COUNT = 0;
-  private static final int CHECKS = 1;
 
   private final int mostChecks;
   private final SortedMap<Integer, Integer> hashByPlace = new TreeMap<>();
@@ -44,25 +45,24 @@ public final class Credits {
   }
 
   public byte[] encode() {
-    SymbolWriter out = new SymbolWriter();
-    List<List<Map.Entry<Integer, Integer>>> groups = groups();
-    out.put(COUNT, groups.size());
-    groups.forEach(group -> out.put(CHECKS, check(group)));
-    return out.seal(TOPIC, 1);
+    BitWriter out = new BitWriter(new ByteWriter());
+    groups().forEach(group -> out.put(check(group), CHECK_BITS));
+    return Envelope.seal(TOPIC, 2, out.finish().toArray());
   }
 
   /** The places of the payees whose check sum is the same in the other bank's message. */
   public Set<Integer> confirmedBy(byte[] message) {
-    SymbolReader in = SymbolReader.open(TOPIC, 1, message);
+    ByteReader fields = Envelope.read(TOPIC, 2, message);
+    BitReader in = new BitReader(fields);
     List<List<Map.Entry<Integer, Integer>>> groups = groups();
     Set<Integer> confirmed = new HashSet<>();
-    for (int i = 0, count = in.getBelow(COUNT, mostChecks + 1L); i < count; i++) {
-      int check = in.get(CHECKS);
+    for (int i = 0; fields.remaining() > 0; i++) {
+      long check = in.get(CHECK_BITS);
       if (i < groups.size() && check == check(groups.get(i))) {
         groups.get(i).forEach(payee -> confirmed.add(payee.getKey()));
       }
     }
-    in.expectEnd();
+
     return confirmed;
   }
 

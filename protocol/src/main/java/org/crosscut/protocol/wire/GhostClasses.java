@@ -10,7 +10,7 @@ import org.crosscut.base.codec.Envelope;
  * pieces}.
  *
  * <pre>
- * Classes = Envelope("ghost-classes", 1, cut:varint Symbols(usual (class - usual){ghosts}))
+ * Classes = Envelope("ghost-classes", 2, cut:varint usual:u8 Symbols((class - usual){ghosts}))
  * </pre>
  *
  * @param cut the sender's log position, which the peer's upload repeats to the hub
@@ -26,19 +26,21 @@ public record GhostClasses(long cut, byte[] classes) {
       int value = signed & 0xff;
       usual = ++counts[value] > counts[usual] ? value : usual;
     }
-    SymbolWriter out = new SymbolWriter();
-    out.put(0, usual);
+    SymbolWriter out = new SymbolWriter(classes.length);
+
     for (byte value : classes) {
       out.putSigned(1, (value & 0xff) - usual);
     }
-    return Envelope.seal(TOPIC, 1, out.writeTo(new ByteWriter().writeVarLong(cut)).toArray());
+    return Envelope.seal(
+        TOPIC, 2, out.writeTo(new ByteWriter().writeVarLong(cut).writeByte(usual)).toArray());
   }
 
   public static GhostClasses decode(byte[] bytes, int ghosts) {
-    ByteReader fields = Envelope.read(TOPIC, 1, bytes);
+    ByteReader fields = Envelope.read(TOPIC, 2, bytes);
     long cut = fields.readVarLong();
+    int usual = fields.readByte();
     SymbolReader in = new SymbolReader(fields);
-    int usual = in.get(0);
+
     byte[] classes = new byte[ghosts];
     for (int i = 0; i < ghosts; i++) {
       classes[i] = (byte) (usual + in.getSigned(1));

@@ -1,6 +1,10 @@
 package org.crosscut.protocol.wire;
 
 import java.util.stream.IntStream;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
 
 /**
  * The accounts that a bank's refinement moved: to the hub for each {@link EdgePage} of rows, and to
@@ -9,7 +13,7 @@ import java.util.stream.IntStream;
  * gain accounts.
  *
  * <pre>
- * Changes = Envelope("label-changes", 1, Symbols(places:set labels:{@link LabelRuns Run}))
+ * Changes = Envelope("label-changes", 2, count:varint Bits((gap:rice label){count}))
  * </pre>
  *
  * @param places ascending
@@ -32,18 +36,29 @@ public record LabelChanges(int[] places, int[] labels) {
 
   /** All places are below {@code count}. */
   public byte[] encode(int k, int count) {
-    SymbolWriter out = new SymbolWriter();
-    out.putSet(LabelRuns.CONTEXTS, places, count);
-    new LabelRuns(k).put(out, labels, 0, labels.length);
-    return out.seal(TOPIC, 1);
+    BitWriter out = new BitWriter(new ByteWriter().writeVarInt(places.length));
+    int low = BitWriter.riceBits(count, places.length);
+    for (int i = 0, next = 0; i < places.length; next = places[i++] + 1) {
+      out.putRice((long) places[i] - next, low);
+      out.put(labels[i], BitWriter.widthBelow(k));
+    }
+    return Envelope.seal(TOPIC, 2, out.finish().toArray());
   }
 
   public static LabelChanges decode(byte[] bytes, int k, int count) {
-    SymbolReader in = SymbolReader.open(TOPIC, 1, bytes);
-    int[] places = in.getSet(LabelRuns.CONTEXTS, count);
-    int[] labels = new int[places.length];
-    LabelRuns.get(in, k, labels, 0, labels.length);
-    in.expectEnd();
+    ByteReader fields = Envelope.read(TOPIC, 2, bytes);
+    int changes = fields.readVarInt();
+    if (changes > count)
+      throw new FormatException(changes + " of " + count + " labels cannot change");
+    int[] places = new int[changes];
+    int[] labels = new int[changes];
+    BitReader in = new BitReader(fields);
+    int low = BitWriter.riceBits(count, changes);
+    for (int i = 0, next = 0; i < changes; next = places[i++] + 1) {
+      places[i] = next + (int) in.getRice(low, (long) count - next);
+      labels[i] = in.getBelow(k);
+    }
+    fields.expectEnd();
     return new LabelChanges(places, labels);
   }
 }

@@ -9,8 +9,9 @@
  *       in {@link org.crosscut.protocol.wire.EdgeLayers}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.EarlierLabels} and {@link
  *       org.crosscut.protocol.wire.EarlierRings}: bank to hub.
- *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link
- *       org.crosscut.protocol.wire.GhostLabels}: hub to bank; the latter may go bank to bank.
+ *   <li>{@link org.crosscut.protocol.wire.Assignment}: hub to bank.
+ *   <li>{@link org.crosscut.protocol.wire.GhostLabels}, or {@link
+ *       org.crosscut.protocol.wire.GuessedLabels} with its {@code ReedSolomon} code: bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.LabelChanges}: bank to bank and to hub.
  *   <li>{@link org.crosscut.protocol.wire.Credits}: bank to bank.
@@ -22,7 +23,8 @@
  * <p>Nearly all are numbers coded by {@link org.crosscut.protocol.wire.SymbolWriter}, rows through
  * {@code RowCoder} and labels through {@code LabelRuns}. In their grammars, {@code Symbols(...)}
  * encloses such numbers, a {@code set} is a count and ascending gaps, and an {@code amount} is a
- * step of a {@link org.crosscut.protocol.wire.LogScale}. Long lists go in pieces, under numbered
- * {@link org.crosscut.protocol.wire.Topics}.
+ * step of a {@link org.crosscut.protocol.wire.LogScale}. Short messages are plain {@code Bits(...)}
+ * of a {@link org.crosscut.protocol.wire.BitWriter}. Long lists go in pieces, under numbered {@link
+ * org.crosscut.protocol.wire.Topics}.
  */
 package org.crosscut.protocol.wire;

@@ -1,212 +1,196 @@
 package org.crosscut.bank.round.close;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import org.crosscut.bank.rings.RingMemory;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import org.crosscut.bank.align.NameBins;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.bank.round.names.NameShuffle;
-import org.crosscut.bank.round.names.OwnNames;
-import org.crosscut.bank.round.names.Pieces;
 import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Remote;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelPart;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Names;
-import org.crosscut.protocol.wire.RingOverlaps;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One rank's parts of the bank's {@link LabelTable}. Their names go to the voters while the hub
- * solves, so that only the labels are left for the end of the round.
+ * A bank's {@link LabelTable} in the making. The names are dealt into its parts on disk, and each
+ * rank then takes a range of those. They go to the voters while the hub solves, so that only the
+ * labels are left for the end of the round.
  */
 public final class TableDraft implements AutoCloseable {
-  private static final int NAMES_A_CALL = 1 << 15;
+  /** What is kept of a part: its rows in the table's order, and where each bucket ends. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Part(int number, int[] rows, int[] bucketEnds, String namesFile) {}
 
+  private final Team team;
   private final RowMap map;
   private final Voters voters;
-  private final Partition writers;
-  private final List<LabelPart> parts = new ArrayList<>();
+  private final int[] lastingKeys;
+  private final int[] earlierLabels;
+  private final Int2IntMap earlierRings = new Int2IntOpenHashMap();
+  private final NameBins names;
+  private final List<Part> parts;
+  private @Nullable Aside<List<String>> storingLabels;
 
-  /** The rows of the parts' accounts, end to end. */
-  private final int[] rows;
-
-  private final Partition accountsOfParts;
-  private final Remote atRows;
-  private final List<Aside<List<String>>> storing = new ArrayList<>();
-  private List<LabelIndex.Member> members = List.of();
-  private Int2IntMap candidates = new Int2IntOpenHashMap();
-
-  /** By row, for those of the parts' accounts that the earlier table had in a ring candidate. */
-  private final Int2IntMap earlierCandidates = new Int2IntOpenHashMap();
-
-  /** Sorts all ranks' names into the parts, and starts to store them. Collective. */
-  public TableDraft(RowMap map, OwnNames names, Voters voters) {
-    this.map = map;
+  /**
+   * Stores the names, and looks them up in an earlier table. Collective.
+   *
+   * @param earlier that table's name, if there is one
+   */
+  public TableDraft(Post post, Voters voters, @Nullable String earlier) {
+    this.team = post.team();
+    this.map = post.map();
     this.voters = voters;
-    int accounts = map.seats().rows();
-    this.writers = Partition.even(LabelPart.count(accounts), map.team().size());
-    List<int[]> partOf =
-        Parallel.map(
-            names.slices().size(), i -> LabelPart.of(names.slices().get(i), writers.total()));
-    NameShuffle shuffle = new NameShuffle(map.team(), writers, Tables.join(partOf));
-    List<Names> arrived = shuffle.names(names.slices());
-    parts.addAll(Parallel.map(arrived.size(), i -> new LabelPart(accounts, arrived.get(i))));
-    this.rows = Tables.join(shuffle.values(Tables.join(names.rows())));
-    this.accountsOfParts =
-        Partition.ofSizes(
-            IntStream.concat(arrived.stream().mapToInt(Names::size), IntStream.of(0)).toArray());
-    this.atRows = map.seats().at(rows);
-    store(i -> parts.get(i).namesFile());
+    this.lastingKeys = new int[map.rows()];
+    this.earlierLabels = new int[map.rows()];
+    Arrays.fill(earlierLabels, -1);
+    int count = LabelPart.count(map.rows());
+    Partition writers = Partition.even(count, team.size());
+    int first = writers.first(team.rank());
+    int end = writers.first(team.rank() + 1);
+    this.names =
+        new NameBins(
+            map.names(),
+            map::rowOfId,
+            count,
+            (row, name, from, to) -> {
+              long hash = LabelTable.hash(name, from, to);
+              lastingKeys[row] = (int) hash;
+              int part = Names.rangeOf(hash, count);
+              return part >= first && part < end ? part : -1;
+            });
+    try {
+      this.parts = Parallel.map(end - first, i -> begin(first + i, earlier));
+      if (earlier != null && team.size() > 1) shareEarlier(Math.ceilDiv(count, team.size()));
+    } catch (RuntimeException | Error e) {
+      names.close();
+      throw e;
+    }
   }
 
-  /** By seat, each row's cluster in a stored table, or -1. Collective. */
-  int[] labelsIn(String table) {
-    List<Int2IntOpenHashMap> inRings = parts.stream().map(_ -> new Int2IntOpenHashMap()).toList();
-    List<int[]> labels =
-        Parallel.map(
-            parts.size(),
-            i ->
-                parts
-                    .get(i)
-                    .clustersIn((part, of) -> voters.excerpt(table, part, of), inRings.get(i)));
-    for (int part = 0; part < parts.size(); part++) {
-      for (Int2IntMap.Entry entry : inRings.get(part).int2IntEntrySet()) {
-        earlierCandidates.put(
-            rows[accountsOfParts.first(part) + entry.getIntKey()], entry.getIntValue());
+  private Part begin(int number, @Nullable String earlier) {
+    NameBins.Bin bin = names.read(number);
+    LabelPart part = new LabelPart(map.rows(), bin.names());
+    int[] rows = Tables.select(bin.tags(), part.order());
+    if (earlier != null) {
+      Int2IntMap inRings = new Int2IntOpenHashMap();
+      int[] clusters = part.clustersIn((one, of) -> voters.excerpt(earlier, one, of), inRings);
+      for (int place = 0; place < rows.length; place++)
+        earlierLabels[rows[place]] = clusters[place];
+      synchronized (earlierRings) {
+        inRings
+            .int2IntEntrySet()
+            .forEach(member -> earlierRings.put(rows[member.getIntKey()], member.getIntValue()));
       }
     }
-    int[] bySeat = map.seats().table(-1);
-    atRows.combineInto(bySeat, Tables.join(labels), Math::max);
-    return bySeat;
+    return new Part(number, rows, part.bucketEnds(), voters.store(number, part.namesFile()));
   }
 
-  /** By seat, each row's ring in the table that {@link #labelsIn} has read, or -1. Collective. */
-  int[] earlierRings() {
-    int[] group = map.seats().table(-1);
-    atRows.combineInto(
-        group,
-        Arrays.stream(rows).map(row -> earlierCandidates.getOrDefault(row, -1)).toArray(),
-        Math::max);
-    return group;
+  /** A part from each rank at a time, which keeps the messages small. */
+  private void shareEarlier(int mostParts) {
+    for (int i = 0; i < mostParts; i++) {
+      int[] own = i < parts.size() ? parts.get(i).rows : new int[0];
+      int[] rows = Collectives.allGather(team, own);
+      int[] labels = Collectives.allGather(team, Tables.select(earlierLabels, own));
+      for (int at = 0; at < rows.length; at++) earlierLabels[rows[at]] = labels[at];
+    }
+    int[] members = earlierRings.keySet().intStream().sorted().toArray();
+    int[] rings = Arrays.stream(members).map(earlierRings).toArray();
+    earlierRings.putAll(
+        new Int2IntOpenHashMap(
+            Collectives.allGather(team, members), Collectives.allGather(team, rings)));
   }
 
-  /** Starts to store the labels, which are by seat. Collective. */
-  void label(int[] labels, Int2IntMap candidateOfRow) {
-    int[] cluster = atRows.fetch(labels);
-    candidates = candidateOfRow;
-    members =
-        Arrays.stream(Indices.where(rows.length, i -> candidateOfRow.containsKey(rows[i])))
-            .mapToObj(i ->
-                new LabelIndex.Member(rows[i], name(i), cluster[i], candidateOfRow.get(rows[i])))
-            .toList();
-    store(part -> {
-      int first = accountsOfParts.first(part);
-      return parts
-          .get(part)
-          .labelsFile(
-              Arrays.copyOfRange(cluster, first, accountsOfParts.first(part + 1)),
-              account ->
-                  candidateOfRow.getOrDefault(rows[first + account], LabelTable.NO_CANDIDATE));
-    });
+  /** By row, a hash of its name that is the same in every round. */
+  int[] lastingKeys() {
+    return lastingKeys;
   }
 
-  private byte[] name(int account) {
-    int part = accountsOfParts.owner(account);
-    return parts.get(part).name(account - accountsOfParts.first(part));
+  /** By row, its cluster in the earlier table, or -1. */
+  int[] earlierLabels() {
+    return earlierLabels;
+  }
+
+  /** By row, for those that the earlier table had in a ring candidate. Its order is arbitrary. */
+  Int2IntMap earlierRings() {
+    return earlierRings;
   }
 
   /**
-   * For this rank's part of the rows that have a value, pairs of the account's number in the ledger
-   * and that value. The ledger lacks an account that only other banks know of.
+   * Starts to store the labels, which are by row and must not change any more. Returns all members
+   * of ring candidates, numbered by row, in the table's order. Collective.
    */
-  int[] inLedger(Int2IntMap valueOfRow, int bank) {
-    int[] chosen = Indices.where(rows.length, i -> valueOfRow.containsKey(rows[i]));
-    IntArrayList pairs = new IntArrayList();
-    for (int from = 0; from < chosen.length; from += NAMES_A_CALL) {
-      int to = Math.min(chosen.length, from + NAMES_A_CALL);
-      int[] numbers =
-          voters.numbers(bank, Arrays.stream(chosen, from, to).mapToObj(this::name).toList());
-      for (int i = from; i < to; i++) {
-        if (numbers[i - from] >= 0)
-          pairs.addAll(IntArrayList.of(numbers[i - from], valueOfRow.get(rows[chosen[i]])));
-      }
-    }
-    return pairs.toIntArray();
-  }
-
-  private void store(IntFunction<byte[]> fileOfPart) {
-    int first = writers.first(map.team().rank());
-    storing.add(
+  List<LabelIndex.Member> label(int[] labels, Int2IntMap candidateOfRow) {
+    int[] rows = candidateOfRow.keySet().toIntArray();
+    BitSet isMember = new BitSet(map.rows());
+    Arrays.stream(rows).forEach(isMember::set);
+    IntUnaryOperator candidate =
+        row -> isMember.get(row) ? candidateOfRow.get(row) : LabelTable.NO_CANDIDATE;
+    storingLabels =
         new Aside<>(
             "label-table",
-            () -> Parallel.map(parts.size(), i -> voters.store(first + i, fileOfPart.apply(i)))));
+            () -> Parallel.map(parts.size(), i -> store(parts.get(i), labels, candidate)));
+    Int2IntMap idOfRow = new Int2IntOpenHashMap(rows, map.nameIdsOf(rows));
+    List<byte[]> found = Parallel.map(parts.size(), i -> namesOf(parts.get(i), isMember, idOfRow));
+    ByteReader in =
+        new ByteReader(
+            Packed.join(Collectives.allGather(team, Packed.join(found.toArray(byte[][]::new)))));
+    List<LabelIndex.Member> members = new ArrayList<>();
+    while (in.remaining() > 0) {
+      int row = in.readVarInt();
+      members.add(new LabelIndex.Member(row, in.readBytes(), labels[row], candidateOfRow.get(row)));
+    }
+    return members;
+  }
+
+  private String store(Part part, int[] labels, IntUnaryOperator candidateOfRow) {
+    int[] candidates = new int[part.rows.length];
+    for (int place = 0; place < candidates.length; place++)
+      candidates[place] = candidateOfRow.applyAsInt(part.rows[place]);
+    return voters.store(
+        part.number,
+        LabelPart.labelsFile(part.bucketEnds, Tables.select(labels, part.rows), candidates));
+  }
+
+  /** Each chosen row of the part, and then its name. */
+  private byte[] namesOf(Part part, BitSet chosen, Int2IntMap idOfRow) {
+    ByteWriter out = new ByteWriter();
+    for (int row : part.rows) {
+      if (chosen.get(row))
+        out.writeVarInt(row).writeBytes(names.name(part.number, idOfRow.get(row), row));
+    }
+    return out.toArray();
   }
 
   /** At rank 0, the files of all parts as a {@link LabelIndex} lists them. Collective. */
   List<String> awaitFiles() {
-    List<List<String>> byKind = storing.stream().map(Aside::await).toList();
+    List<String> labelFiles = Objects.requireNonNull(storingLabels).await();
     List<String> own = new ArrayList<>();
-    for (int part = 0; part < parts.size(); part++) {
-      for (List<String> files : byKind) {
-        own.add(files.get(part));
-      }
+    for (int i = 0; i < parts.size(); i++) {
+      own.add(parts.get(i).namesFile);
+      own.add(labelFiles.get(i));
     }
-    return Gathering.fileNames(map.team(), own);
-  }
-
-  /** This rank's part of the ring candidates' members. Collective. */
-  RingEvidence.Members members() {
-    int[] bySeat = map.seats().table(-1);
-    Arrays.setAll(bySeat, seat -> map.seats().first() + seat);
-    int[] rowAsPaid = map.toPaid(bySeat);
-    List<RingEvidence.Payer> payers = new ArrayList<>();
-    for (Pieces.Piece piece : map.paid().ofPeers()) {
-      int before = map.paid().first() - map.paid().start(piece.peer());
-      IntStream.range(piece.from(), piece.to())
-          .filter(i -> candidates.containsKey(rowAsPaid[i]))
-          .forEach(i -> payers.add(new RingEvidence.Payer(rowAsPaid[i], piece.peer(), before + i)));
-    }
-    return new RingEvidence.Members(members, payers);
-  }
-
-  /**
-   * At rank 0, how tonight's ring candidates overlap with the rings that it remembers, and with
-   * tonight's clusters. Collective.
-   */
-  RingOverlaps ringOverlaps(RingMemory memory) {
-    long[] hashes =
-        members.stream().mapToLong(m -> RingMemory.hash(new String(m.name(), UTF_8))).toArray();
-    int[] groups = members.stream().mapToInt(LabelIndex.Member::candidate).toArray();
-    Long2IntMap groupOfHash =
-        new Long2IntOpenHashMap(
-            Collectives.gather(map.team(), hashes), Collectives.gather(map.team(), groups));
-    int[] labelled =
-        members.stream().flatMapToInt(m -> IntStream.of(m.candidate(), m.cluster())).toArray();
-    return RingOverlaps.count(
-        memory.round(),
-        memory.forgotten(),
-        memory.sightings(groupOfHash),
-        Collectives.gather(map.team(), labelled));
+    return Gathering.fileNames(team, own);
   }
 
   @Override
   public void close() {
-    storing.forEach(Aside::close);
+    if (storingLabels != null) storingLabels.close();
+    names.close();
   }
 }

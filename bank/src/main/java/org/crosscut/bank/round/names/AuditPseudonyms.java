@@ -6,18 +6,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.crosscut.bank.align.NameBins;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
-import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.Tables;
-import org.crosscut.ledger.Names;
 import org.crosscut.ledger.rows.Cells;
 
 /**
@@ -25,7 +24,7 @@ import org.crosscut.ledger.rows.Cells;
  * made only in an audited round, and stays at the bank.
  *
  * <pre>
- * Index = Envelope("audit-pseudonyms", 3, part:string*)                 their content names, by rank
+ * Index = Envelope("audit-pseudonyms", 3, part:string*)                 their content names, in order
  * Part  = Envelope("audit-pseudonyms", 2, (row:varint name:bytes)*)     earlier releases stored one
  * </pre>
  *
@@ -35,25 +34,32 @@ public final class AuditPseudonyms {
   private static final String NAME = "audit-pseudonyms";
   private static final int PART = 2;
   private static final int INDEX = 3;
+  private static final int ROWS_A_PART = 1 << 18;
 
   private AuditPseudonyms() {}
 
-  /** This rank's part, with the accounts of its seats in the order of their rows. Collective. */
-  public static byte[] encodePart(RowMap map, OwnNames names) {
-    Team team = map.team();
-    int[] rows = Tables.join(names.rows());
-    int[] holder = Arrays.stream(rows).map(new Owners(map.seats().holders())::of).toArray();
-    NameShuffle shuffle = new NameShuffle(team, Partition.even(team.size(), team.size()), holder);
-    Names arrived = shuffle.names(names.slices()).getFirst();
-    int[] itsRows = shuffle.values(rows).getFirst();
-    int[] nameOfRow = new int[itsRows.length];
-    for (int name = 0; name < itsRows.length; name++) {
-      nameOfRow[itsRows[name] - map.seats().first()] = name;
+  /**
+   * Hands this rank's parts to {@code store} with their numbers, and returns what it names them.
+   */
+  public static List<String> storeParts(
+      Team team, RowMap map, BiFunction<Integer, byte[], String> store) {
+    int parts = Math.max(1, Math.ceilDiv(map.rows(), ROWS_A_PART));
+    Partition writers = Partition.even(parts, team.size());
+    int first = writers.first(team.rank());
+    int count = writers.count(team.rank());
+    NameBins.Dealer dealer =
+        (row, _, _, _) -> row / ROWS_A_PART < first + count ? row / ROWS_A_PART - first : -1;
+    try (NameBins bins = new NameBins(map.names(), map::rowOfId, count, dealer)) {
+      return Parallel.map(count, i -> store.apply(first + i, encodePart(bins.read(i))));
     }
-    ByteWriter out = new ByteWriter(arrived.bytes().length);
-    for (int row = 0; row < nameOfRow.length; row++) {
-      arrived.write(nameOfRow[row], out.writeVarInt(map.seats().first() + row));
-    }
+  }
+
+  private static byte[] encodePart(NameBins.Bin bin) {
+    int[] nameOfRow = new int[bin.tags().length];
+    for (int name = 0; name < nameOfRow.length; name++)
+      nameOfRow[bin.tags()[name] % ROWS_A_PART] = name;
+    ByteWriter out = new ByteWriter(bin.names().bytes().length);
+    for (int name : nameOfRow) bin.names().write(name, out.writeVarInt(bin.tags()[name]));
     return Envelope.seal(NAME, PART, out.toArray());
   }
 

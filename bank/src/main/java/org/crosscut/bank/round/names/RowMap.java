@@ -1,108 +1,237 @@
 package org.crosscut.bank.round.names;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import org.crosscut.bsp.Remote;
-import org.crosscut.bsp.Team;
-import org.crosscut.graph.Graph;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.crosscut.bank.align.Alignment;
+import org.crosscut.bank.align.NameSource;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Owners;
+import org.crosscut.bsp.Partition;
+import org.crosscut.graph.Tables;
+import org.crosscut.protocol.wire.Roster;
+import org.crosscut.protocol.wire.RosterPage;
+import org.crosscut.protocol.wire.UploadHeader;
 
 /**
- * Joins a share's private numbering to the one agreed with the peers. Every rank has a part of it.
+ * Joins a share's vertices to the numbering that the other sites know. Every rank has all of it.
  *
  * <p>A <em>seat</em> is a row of the bank's roster or, from the number of rows on, a place in its
- * lists of ghosts. Every vertex of the share has one. So has an account that is only paid by other
- * banks, although the share lacks it. Arrays "by seat" are tables of {@link #seats}, and those "as
- * paid" are tables of {@link #paid}. Methods that turn one kind into another are collective.
+ * lists of ghosts. An own account's row is its vertex. Accounts that only other banks pay are in no
+ * pair of the share, and have the last rows as a block of their own.
  */
-public final class RowMap {
-  private final Graph graph;
-  private final CodedRoster roster;
-  private final Pieces seats;
-  private final Pieces paid;
-  private final int[] seatOfVertex;
-  private final int[] rowsAsPaid;
+public final class RowMap implements AutoCloseable {
+  private static final int GRAIN = 1 << 16;
 
-  // Planned at their first use, since the first pairs can leave without them.
-  private @Nullable Remote vertexSeats;
-  private @Nullable Remote paidRows;
+  private final List<Long> cuts;
+  private final NameSource names;
+  private final int[] vertexOfId;
+  private final int own;
+  private final int rows;
+  private final int[] blockStarts;
 
-  /** {@code seatOfVertex} is by owned vertex. */
-  public RowMap(Graph graph, RowOrder order, Pieces seats, int[] seatOfVertex) {
-    this.graph = graph;
-    this.roster = order.roster();
-    this.seats = seats;
-    this.paid = order.paid();
-    this.seatOfVertex = seatOfVertex;
-    this.rowsAsPaid = order.paidRows();
+  /** Each peer's first seat, and then the number of seats. */
+  private final int[] ghostStarts;
+
+  // Of ghosts, counted from the first one's vertex and seat.
+  private final int[] seatOfGhost;
+  private final int[] vertexOfGhost;
+
+  // Of the rows with no vertex.
+  private final int[] idOfLateRow;
+  private final Int2IntMap lateRowOfId;
+
+  private final int[][] paid;
+  private final List<byte[]> rosterPages;
+
+  /** {@code ghosts} has each peer's list as ids. */
+  RowMap(
+      List<Long> cuts,
+      NameSource names,
+      int[] vertexOfId,
+      int[] ownBlocks,
+      Alignment agreed,
+      int[][] ghosts) {
+    this.cuts = cuts;
+    this.names = names;
+    this.vertexOfId = vertexOfId;
+    this.own = ownBlocks[ownBlocks.length - 1];
+    this.rows = agreed.id().length;
+    this.blockStarts = Arrays.copyOf(ownBlocks, ownBlocks.length + 1);
+    blockStarts[ownBlocks.length] = rows;
+
+    int[] rowOf = vertices(agreed.id());
+    int[] late = Indices.where(rows, pseudonym -> rowOf[pseudonym] < 0);
+    this.idOfLateRow = Tables.select(agreed.id(), late);
+    this.lateRowOfId = new Int2IntOpenHashMap(late.length);
+    lateRowOfId.defaultReturnValue(-1);
+    for (int i = 0; i < late.length; i++) {
+      rowOf[late[i]] = own + i;
+      lateRowOfId.put(idOfLateRow[i], own + i);
+    }
+    this.rosterPages = encodeRoster(rowOf, agreed.paidBy());
+    this.paid = agreed.paidBy();
+    Parallel.forEach(paid.length, peer -> paid[peer] = Tables.select(rowOf, paid[peer]));
+
+    this.ghostStarts = new int[ghosts.length + 1];
+    Arrays.setAll(
+        ghostStarts, i -> i == 0 ? rows : Math.addExact(ghostStarts[i - 1], ghosts[i - 1].length));
+    this.vertexOfGhost = vertices(Tables.join(List.of(ghosts)));
+    this.seatOfGhost = new int[vertexOfGhost.length];
+    Parallel.forRange(
+        seatOfGhost.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) seatOfGhost[vertexOfGhost[i] - own] = rows + i;
+        });
   }
 
-  public Graph graph() {
-    return graph;
+  private List<byte[]> encodeRoster(int[] rowOf, int[][] paidBy) {
+    Owners blocks = new Owners(new Partition(blockStarts));
+    Roster roster = new Roster(blockStarts.length - 1, new int[rows], paidBy);
+    return Parallel.map(
+        RosterPage.count(rows),
+        page -> {
+          int from = page * RosterPage.PSEUDONYMS;
+          int to = from + Math.min(rows - from, RosterPage.PSEUDONYMS);
+          for (int i = from; i < to; i++) roster.block()[i] = blocks.of(rowOf[i]);
+          return RosterPage.encode(roster, rowOf, rows, from, to);
+        });
   }
 
-  public Team team() {
-    return graph.team();
+  private int[] vertices(int[] ids) {
+    int[] vertices = new int[ids.length];
+    Parallel.forRange(
+        ids.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) vertices[i] = vertexOfId(ids[i]);
+        });
+    return vertices;
   }
 
-  public CodedRoster roster() {
-    return roster;
+  private int vertexOfId(int id) {
+    return id < vertexOfId.length ? vertexOfId[id] : -1;
   }
 
-  /** The rows, and the ghosts at each peer. */
-  public Pieces seats() {
-    return seats;
+  /** Each bank's log position, as it told this one. */
+  public List<Long> cuts() {
+    return cuts;
   }
 
-  /** Each peer's list of ghosts at this bank. */
-  public Pieces paid() {
-    return paid;
+  /** The bank's own accounts in its share, which are the first vertices and the first rows. */
+  public int own() {
+    return own;
   }
 
-  /** By owned vertex. */
-  public int[] seatOfVertex() {
-    return seatOfVertex;
+  public int rows() {
+    return rows;
   }
 
-  /** By owned vertex. */
-  public int[] toVertices(int[] bySeat) {
-    return vertexSeats().fetch(bySeat);
+  /** The share's, with its ghosts. */
+  public int vertices() {
+    return own + seatOfGhost.length;
   }
 
-  /** By slot. */
-  public int[] toSlots(int[] bySeat) {
-    return withHalo(toVertices(bySeat));
+  public int seats() {
+    return rows + seatOfGhost.length;
   }
 
-  /** By slot, the values that are given by owned vertex. */
-  public int[] withHalo(int[] byVertex) {
-    int[] bySlot = Arrays.copyOf(byVertex, graph.slots());
-    graph.refresh(bySlot);
-    return bySlot;
+  /** Each block's first row, and then the number of rows. */
+  public int[] blockStarts() {
+    return blockStarts;
   }
 
-  /** Overwrites the seats that have a vertex, and returns the table. */
-  public int[] fromVertices(int[] byVertex, int[] bySeat) {
-    vertexSeats().storeInto(bySeat, byVertex);
-    return bySeat;
+  /** The seat at which a peer's list begins; for the number of banks, where the last ends. */
+  public int ghostStart(int peer) {
+    return ghostStarts[peer];
   }
 
-  /** As paid, the values of the rows. */
-  public int[] toPaid(int[] bySeat) {
-    return paidRows().fetch(bySeat);
+  public int seatOf(int vertex) {
+    return vertex < own ? vertex : seatOfGhost[vertex - own];
   }
 
-  /** Adds to each row what its payers give it. */
-  public void addFromPaid(int[] asPaid, int[] bySeat) {
-    paidRows().combineInto(bySeat, asPaid, Integer::sum);
+  /** -1 for a row that only other banks pay. */
+  public int vertexOf(int seat) {
+    return seat >= rows ? vertexOfGhost[seat - rows] : seat < own ? seat : -1;
   }
 
-  private Remote vertexSeats() {
-    if (vertexSeats == null) vertexSeats = seats.at(seatOfVertex);
-    return vertexSeats;
+  /** The peer in whose list a ghost's seat is. */
+  public int bankOfSeat(int seat) {
+    int peer = 0;
+    for (int step = Integer.highestOneBit(paid.length); step > 0; step /= 2) {
+      if (peer + step < paid.length && ghostStarts[peer + step] <= seat) peer += step;
+    }
+    return peer;
   }
 
-  private Remote paidRows() {
-    if (paidRows == null) paidRows = seats.at(rowsAsPaid);
-    return paidRows;
+  /** -1 for an account with none. */
+  public int seatOfId(int id) {
+    int vertex = vertexOfId(id);
+    return vertex >= 0 ? seatOf(vertex) : lateRowOfId.get(id);
+  }
+
+  /** -1 for a ghost too. Beyond the ledger's ids it takes those of {@link #names}. */
+  public int rowOfId(int id) {
+    int vertex = vertexOfId(id);
+    return vertex < 0 ? lateRowOfId.get(id) : vertex < own ? vertex : -1;
+  }
+
+  /**
+   * The ledger's id for each of a few seats, or -1 where it lacks the account. It scans all ids.
+   */
+  public int[] idsOf(int[] seats) {
+    return Arrays.stream(nameIdsOf(seats)).map(id -> id < vertexOfId.length ? id : -1).toArray();
+  }
+
+  /** The same with the ids of {@link #names}, which has every account. */
+  public int[] nameIdsOf(int[] seats) {
+    long[] wanted = new long[vertices() / Long.SIZE + 1];
+    Arrays.stream(seats)
+        .map(this::vertexOf)
+        .filter(v -> v >= 0)
+        .forEach(v -> wanted[v >>> 6] |= 1L << v);
+    int[] ids =
+        Indices.where(
+            seats.length == 0 ? 0 : vertexOfId.length,
+            id ->
+                vertexOfId[id] >= 0 && (wanted[vertexOfId[id] >>> 6] >>> vertexOfId[id] & 1) != 0);
+    Int2IntMap idOfVertex = new Int2IntOpenHashMap(Tables.select(vertexOfId, ids), ids);
+    return Arrays.stream(seats)
+        .map(seat -> vertexOf(seat) < 0 ? idOfLateRow[seat - own] : idOfVertex.get(vertexOf(seat)))
+        .toArray();
+  }
+
+  public NameSource names() {
+    return names;
+  }
+
+  /** The rows that a peer pays, in the order of its list. */
+  public int[] paid(int peer) {
+    return paid[peer];
+  }
+
+  public UploadHeader header(Map<String, Double> errors) {
+    List<UploadHeader.Peer> peers =
+        IntStream.range(0, paid.length)
+            .mapToObj(peer ->
+                new UploadHeader.Peer(
+                    cuts.get(peer), ghostStarts[peer + 1] - ghostStarts[peer], paid[peer].length))
+            .toList();
+    return new UploadHeader(rows, peers, errors);
+  }
+
+  /** The coded {@link RosterPage}s. */
+  public List<byte[]> rosterPages() {
+    return rosterPages;
+  }
+
+  @Override
+  public void close() {
+    names.close();
   }
 }

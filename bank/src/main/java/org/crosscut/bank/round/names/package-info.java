@@ -1,17 +1,12 @@
 /**
- * Joins a bank's accounts' names to the numbers under which other sites know them. Each rank has a
- * part of every list.
+ * Joins a bank's accounts' names to the numbers under which other sites know them. Every rank works
+ * all of it out.
  *
  * <ol>
- *   <li>{@link org.crosscut.bank.round.names.HashedPages} reads and hashes the dictionary, and
- *       {@link org.crosscut.bank.round.names.SlicedAccounts} sorts it into slices. Names cross
- *       ranks in a {@link org.crosscut.bank.round.names.NameShuffle}, as {@code PackedNames}.
- *   <li>{@link org.crosscut.bank.round.names.Alignment} is what the peers then agree to.
- *   <li>{@code RowOrder} gives out the rows, and has the {@code CodedRoster} for the hub. {@code
- *       Stretches} says where each rank's part of a list begins.
- *   <li>{@code AlignedShare} makes the {@link org.crosscut.bank.round.names.RowMap}, which moves
- *       values between the share's vertices and the {@code Pieces} of messages. Only {@code
- *       OwnNames} stay, for the label table and for {@code AuditPseudonyms}.
+ *   <li>{@link org.crosscut.bank.round.names.Directory} reads, hashes and sorts the dictionary.
+ *   <li>It has the peers agree on the ghosts, starting from the {@code MirroredPayees}.
+ *   <li>The {@link org.crosscut.bank.round.names.RowMap} then joins the share's vertices to the
+ *       rows and lists of the messages. {@code AuditPseudonyms} records the rows' names.
  * </ol>
  */
 package org.crosscut.bank.round.names;

@@ -1,86 +1,115 @@
 package org.crosscut.bank.round.upload;
 
-import java.util.function.BiConsumer;
-import org.crosscut.bank.round.names.Pieces;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.base.Indices;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.EarlierLabels;
-import org.crosscut.protocol.wire.EdgePage;
-import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.LabelRuns;
 import org.crosscut.protocol.wire.Watchlist;
 
 /**
- * What a bank and the hub say to each other about the bank's accounts, once its upload has left.
- * Arrays are by seat, and all methods are collective.
+ * What a bank, the hub and its peers say about its accounts' labels. Every rank makes each call.
  */
 public record HubPost(Post post) {
   /**
    * The hub's clustering.
    *
-   * @param holds for a row, a class of the weight that other banks pay it from within its cluster
+   * @param limit the number of clusters and islands
+   * @param byVertex for the share's vertices, with its ghosts
+   * @param holds by row, a class of the weight that other banks pay it from within its cluster
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Labels(Assignment assignment, int[] labels, int[] holds) {}
+  public record Labels(int limit, int[] byRow, int[] byVertex, byte[] holds) {}
+
+  /** A guess at the ghosts' labels, which saves bytes as far as it is right. */
+  public interface Guess {
+    /** Gives each ghost the label of one of its payers, the same at every rank. Collective. */
+    void fill(int[] byVertex);
+  }
 
   /** Sends the labels of the given round, which may be {@link Lineage#NO_ROUND}. */
-  public void sendEarlierLabels(long round, int[] labels) {
+  public void sendEarlierLabels(long round, int[] byRow) {
     post.tellHub(EarlierLabels.TOPIC, () -> EarlierLabels.encodeRound(round));
     if (round != Lineage.NO_ROUND) {
-      post.sendRows(
-          EarlierLabels.TOPIC, page -> EarlierLabels.encodePage(page.of(labels), runs(page)));
+      post.send(
+          post.rowPages(),
+          EarlierLabels.TOPIC,
+          page -> EarlierLabels.encodePage(of(page, byRow), runs(page)));
     }
   }
 
-  public Labels receiveLabels() {
-    Pieces seats = post.map().seats();
-    Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
-    int[] labels = seats.table(0);
-    int[] holds = seats.table(0);
-    post.receiveFromHub(
-        seats.ofRows(),
-        _ -> Assignment.TOPIC,
-        (page, message) -> assignment.decodePage(message, runs(page), labels, holds, page.from()));
-    receiveGhostLabels(assignment, labels);
-    return new Labels(assignment, labels, holds);
-  }
-
-  /** {@code labels} has those of the rows, which the peers may need in turn. */
-  private void receiveGhostLabels(Assignment assignment, int[] labels) {
+  /** Waits for the hub's labels, and swaps the ghosts' with the peers. Collective. */
+  public Labels receiveLabels(Guess guess) {
     RowMap map = post.map();
-    int limit = assignment.limit();
-    BiConsumer<Pieces.Piece, byte[]> decode =
-        (piece, message) -> GhostLabels.decode(message, limit, labels, piece.from(), piece.to());
-    if (assignment.withGhosts()) {
-      post.receiveFromHub(map.seats().ofPeers(), piece -> GhostLabels.topic(piece.peer()), decode);
-      return;
-    }
-    int[] asPaid = map.toPaid(labels);
-    post.sendToPeers(
-        map.paid(),
-        GhostLabels.TOPIC,
-        piece -> GhostLabels.encode(limit, asPaid, piece.from(), piece.to()));
-    post.receiveFromPeers(map.seats(), GhostLabels.TOPIC, decode);
+    Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
+    Labels labels =
+        new Labels(
+            assignment.limit(), new int[map.rows()], new int[map.vertices()], new byte[map.rows()]);
+    post.receive(
+        post.rowPages(),
+        Assignment.TOPIC,
+        (page, message) -> {
+          int[] clusters = new int[page.size()];
+          int[] holds = new int[page.size()];
+          assignment.decodePage(message, runs(page), clusters, holds, 0);
+          System.arraycopy(clusters, 0, labels.byRow, page.from(), page.size());
+          for (int i = 0; i < holds.length; i++) labels.holds[page.from() + i] = (byte) holds[i];
+        });
+    System.arraycopy(labels.byRow, 0, labels.byVertex, 0, map.own());
+    new LabelSwap(post, labels.limit, labels.byRow, labels.byVertex).run(guess);
+    return labels;
   }
 
-  /** Tells the hub what refinement changed. */
-  public void sendChanges(Labels assigned, int[] labels) {
-    post.sendRows(
+  /** Tells the hub what refinement changed, and each peer of the accounts that it pays. */
+  public void sendChanges(int[] beforeByRow, int[] afterByRow) {
+    int k = post.spec().k();
+    BitSet moved = new BitSet();
+    Arrays.stream(Indices.where(post.map().rows(), row -> beforeByRow[row] != afterByRow[row]))
+        .forEach(moved::set);
+    post.send(
+        post.paidPieces(),
+        LabelChanges.TOPIC,
+        piece -> {
+          int[] rows = Arrays.copyOfRange(post.map().paid(piece.site()), piece.from(), piece.to());
+          int[] places = Indices.where(rows.length, i -> moved.get(rows[i]));
+          return new LabelChanges(places, Tables.select(afterByRow, Tables.select(rows, places)))
+              .encode(k, piece.size());
+        });
+    post.send(
+        post.rowPages(),
         LabelChanges.TOPIC,
         page ->
-            LabelChanges.between(page.of(assigned.labels()), page.of(labels), page.size())
-                .encode(post.spec().k(), page.size()));
+            LabelChanges.between(of(page, beforeByRow), of(page, afterByRow), page.size())
+                .encode(k, page.size()));
   }
 
-  /** The same at every rank. */
+  /** Waits for the peers' changes, and makes them to the ghosts' labels. */
+  public void receiveChanges(int[] byVertex) {
+    post.receive(
+        post.ghostPieces(),
+        LabelChanges.TOPIC,
+        (piece, message) -> {
+          LabelChanges changes = LabelChanges.decode(message, post.spec().k(), piece.size());
+          for (int i = 0; i < changes.places().length; i++) {
+            byVertex[post.ghost(piece, changes.places()[i])] = changes.labels()[i];
+          }
+        });
+  }
+
   public Watchlist receiveWatchlist(String topic) {
-    return Watchlist.decode(post.hearHub(topic), post.map().seats().total());
+    return Watchlist.decode(post.hearHub(topic), post.map().seats());
   }
 
-  private int[] runs(Pieces.Piece page) {
-    int first = page.number() * EdgePage.ROWS;
-    return LabelRuns.starts(post.map().roster().blockStarts(), first, first + page.size());
+  private static int[] of(Post.Piece page, int[] byRow) {
+    return Arrays.copyOfRange(byRow, page.from(), page.to());
+  }
+
+  private int[] runs(Post.Piece page) {
+    return LabelRuns.starts(post.map().blockStarts(), page.from(), page.to());
   }
 }

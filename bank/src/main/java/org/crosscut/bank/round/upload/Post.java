@@ -1,88 +1,158 @@
 package org.crosscut.bank.round.upload;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
-import org.crosscut.bank.round.names.Pieces;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.GhostClasses;
+import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.Topics;
 
 /**
- * One rank's way to the other sites after alignment. A list travels in {@link Pieces}, each from
- * the rank that holds it and to the rank that needs it. It speaks of seats, and never sees an
- * account's name or a raw edge.
- *
- * @param cuts each bank's log position, as it told this one
+ * One rank's way to the other sites after alignment. A list travels in pieces. The ranks take turns
+ * to send them, and each reads all that arrive, so no method waits for another rank. It speaks of
+ * seats, and never sees an account's name or a raw edge.
  */
-public record Post(RoundSpec spec, int bank, List<Long> cuts, Courier courier, RowMap map) {
+public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap map) {
+
+  /**
+   * One message's stretch of a list: of the rows, of a peer's ghosts here, or of the ghosts there.
+   *
+   * @param site at the other end
+   */
+  record Piece(int site, int number, int from, int to) {
+    int size() {
+      return to - from;
+    }
+  }
+
   public long cut() {
-    return cuts.get(bank);
+    return map.cuts().get(bank);
   }
 
   /** Sends a message that the whole team has, or only rank 0, once. */
   public void tellHub(String topic, Supplier<byte[]> message) {
-    if (map.team().rank() == 0) {
-      courier.send(spec.hub(), topic, message.get());
-    }
+    if (team.rank() == 0) courier.send(spec.hub(), topic, message.get());
   }
 
   public byte[] hearHub(String topic) {
     return courier.receive(spec.hub(), topic);
   }
 
-  /** Sends the hub each of this rank's pages of rows. They are coded on several threads. */
-  public void sendRows(String topic, Function<Pieces.Piece, byte[]> encode) {
-    send(map.seats().ofRows(), _ -> spec.hub(), topic, encode);
+  /**
+   * Tells each peer the classes of the accounts that it pays; {@code none} for one with no vertex.
+   */
+  public void sendClasses(byte[] byVertex, byte none) {
+    send(
+        paidPieces(),
+        GhostClasses.TOPIC,
+        piece -> {
+          int[] rows = map.paid(piece.site);
+          byte[] classes = new byte[piece.size()];
+          for (int i = 0; i < classes.length; i++) {
+            int row = rows[piece.from + i];
+            classes[i] = row < map.own() ? byVertex[row] : none;
+          }
+          return new GhostClasses(cut(), classes).encode();
+        });
   }
 
-  /** Sends each of this rank's pieces of these lists to the list's peer. */
-  public void sendToPeers(Pieces lists, String topic, Function<Pieces.Piece, byte[]> encode) {
-    send(lists.ofPeers(), Pieces.Piece::peer, topic, encode);
-  }
-
-  /** Decodes, on several threads, what the peers sent of this rank's pieces of these lists. */
-  public void receiveFromPeers(
-      Pieces lists, String topic, BiConsumer<Pieces.Piece, byte[]> decode) {
+  /** Fills in the ghosts' classes. */
+  public void receiveClasses(byte[] byVertex) {
     receive(
-        lists.ofPeers(),
-        piece -> new Courier.From(piece.peer(), Topics.piece(topic, piece.number())),
-        decode);
+        ghostPieces(),
+        GhostClasses.TOPIC,
+        (piece, message) -> {
+          GhostClasses answer = GhostClasses.decode(message, piece.size());
+          long cut = map.cuts().get(piece.site);
+          if (answer.cut() != cut) {
+            throw new FormatException(
+                "expected bank %d's classes at cut %d, found cut %d"
+                    .formatted(piece.site, cut, answer.cut()));
+          }
+          for (int i = 0; i < piece.size(); i++) byVertex[ghost(piece, i)] = answer.classes()[i];
+        });
   }
 
-  /** Decodes, on several threads, what the hub sent of these pieces. */
-  public void receiveFromHub(
-      List<Pieces.Piece> pieces,
-      Function<Pieces.Piece, String> topic,
-      BiConsumer<Pieces.Piece, byte[]> decode) {
-    receive(
-        pieces,
-        piece -> new Courier.From(spec.hub(), Topics.piece(topic.apply(piece), piece.number())),
-        decode);
+  /** The rows, cut as {@link EdgePage}s. */
+  List<Piece> rowPages() {
+    return cut(spec.hub(), map.rows(), EdgePage.ROWS).toList();
   }
 
-  private void send(
-      List<Pieces.Piece> pieces,
-      ToIntFunction<Pieces.Piece> site,
-      String topic,
-      Function<Pieces.Piece, byte[]> encode) {
-    List<byte[]> coded = Parallel.map(pieces.size(), i -> encode.apply(pieces.get(i)));
-    for (int i = 0; i < pieces.size(); i++) {
-      Pieces.Piece piece = pieces.get(i);
-      courier.send(site.applyAsInt(piece), Topics.piece(topic, piece.number()), coded.get(i));
+  /** Of each peer's list of ghosts at this bank. */
+  List<Piece> paidPieces() {
+    return ofPeers(peer -> map.paid(peer).length);
+  }
+
+  /** Of this bank's list of ghosts at each peer. */
+  List<Piece> ghostPieces() {
+    return ofPeers(peer -> map.ghostStart(peer + 1) - map.ghostStart(peer));
+  }
+
+  /** The vertex of a piece's i-th ghost. */
+  int ghost(Piece piece, int i) {
+    return map.vertexOf(map.ghostStart(piece.site) + piece.from + i);
+  }
+
+  /** The values of the rows in a piece of a peer's list. */
+  int[] asPaid(Piece piece, int[] byRow) {
+    int[] rows = map.paid(piece.site);
+    int[] values = new int[piece.size()];
+    for (int i = 0; i < values.length; i++) values[i] = byRow[rows[piece.from + i]];
+    return values;
+  }
+
+  private List<Piece> ofPeers(IntUnaryOperator length) {
+    return IntStream.range(0, spec.hub())
+        .boxed()
+        .flatMap(peer -> cut(peer, length.applyAsInt(peer), GhostLabels.SEGMENT))
+        .toList();
+  }
+
+  private static Stream<Piece> cut(int site, int length, int most) {
+    return IntStream.range(0, Math.ceilDiv(length, most))
+        .mapToObj(i -> new Piece(site, i, i * most, (int) Math.min(length, (i + 1L) * most)));
+  }
+
+  /** Sends this rank's turns of the pieces. They are coded on several threads. */
+  void send(List<Piece> pieces, String topic, Function<Piece, byte[]> encode) {
+    List<Piece> own =
+        pieces.stream()
+            .filter(piece -> (piece.site + piece.number) % team.size() == team.rank())
+            .toList();
+    List<byte[]> coded = Parallel.map(own.size(), i -> encode.apply(own.get(i)));
+    for (int i = 0; i < own.size(); i++) {
+      courier.send(own.get(i).site, Topics.piece(topic, own.get(i).number), coded.get(i));
     }
   }
 
-  /** Waits first, so that the pool's threads only ever compute. */
-  private void receive(
-      List<Pieces.Piece> pieces,
-      Function<Pieces.Piece, Courier.From> message,
-      BiConsumer<Pieces.Piece, byte[]> decode) {
-    List<byte[]> arrived = courier.receiveAll(pieces.stream().map(message).toList());
+  /** Waits for a message about each piece. The result is in their order. */
+  Map<Piece, byte[]> await(List<Piece> pieces, String topic) {
+    List<byte[]> bodies =
+        courier.receiveAll(
+            pieces.stream()
+                .map(piece -> new Courier.From(piece.site, Topics.piece(topic, piece.number)))
+                .toList());
+    Map<Piece, byte[]> arrived = new LinkedHashMap<>();
+    for (int i = 0; i < pieces.size(); i++) arrived.put(pieces.get(i), bodies.get(i));
+    return arrived;
+  }
+
+  /** Waits first and then decodes on several threads, so that the pool's only ever compute. */
+  void receive(List<Piece> pieces, String topic, BiConsumer<Piece, byte[]> decode) {
+    List<byte[]> arrived = List.copyOf(await(pieces, topic).values());
     Parallel.forEach(pieces.size(), i -> decode.accept(pieces.get(i), arrived.get(i)));
   }
 }

@@ -1,0 +1,92 @@
+package org.crosscut.bank.align;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Segments;
+import org.crosscut.base.files.Spill;
+import org.crosscut.ledger.NamePage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names of a bank's accounts and ghosts, which the heap holds only a page at a time. The
+ * dictionary's pages are read from the voters whenever they are needed. Names that only peers knew
+ * follow, with further ids, in pages of a temporary file. Any thread may call.
+ */
+public final class NameSource implements AutoCloseable {
+  /** Hears of a name. The bytes are only lent. */
+  interface Visitor {
+    void visit(int id, byte[] name, int from, int to);
+  }
+
+  private final IntFunction<byte[]> dictionary;
+  private final int dictionaryPages;
+
+  /** Each page's first id, and then the number of ids. */
+  private final IntArrayList firstId = new IntArrayList();
+
+  /** Where each added page begins in the file, and where the last ends. */
+  private final LongArrayList offsets = LongArrayList.of(0);
+
+  private @Nullable Spill added;
+
+  /** {@code dictionary} gives the {@link NamePage}s of so many accounts. */
+  public NameSource(int accounts, IntFunction<byte[]> dictionary) {
+    this.dictionary = dictionary;
+    this.dictionaryPages = NamePage.count(accounts);
+    for (int page = 0; page < dictionaryPages; page++) firstId.add(page * NamePage.ACCOUNTS);
+    firstId.add(accounts);
+  }
+
+  /** Gives these the next ids. */
+  synchronized void add(List<byte[]> names) {
+    if (names.isEmpty()) return;
+    if (added == null) added = new Spill();
+    added.append(ByteBuffer.wrap(Segments.write(new ByteWriter(), names).toArray()));
+    offsets.add(added.size());
+    firstId.add(firstId.topInt() + names.size());
+  }
+
+  synchronized int pages() {
+    return firstId.size() - 1;
+  }
+
+  synchronized int firstId(int page) {
+    return firstId.getInt(page);
+  }
+
+  synchronized int pageOf(int id) {
+    int found = Arrays.binarySearch(firstId.elements(), 0, firstId.size(), id);
+    return found < 0 ? -found - 2 : found;
+  }
+
+  void forEach(int page, Visitor visitor) {
+    int first = firstId(page);
+    if (page < dictionaryPages) {
+      new NamePage(dictionary.apply(page))
+          .forEach((place, _, name, from, to) -> visitor.visit(first + place, name, from, to));
+    } else {
+      List<byte[]> names = Segments.read(new ByteReader(addedPage(page - dictionaryPages)));
+      for (int i = 0; i < names.size(); i++) {
+        visitor.visit(first + i, names.get(i), 0, names.get(i).length);
+      }
+    }
+  }
+
+  private synchronized byte[] addedPage(int page) {
+    byte[] bytes = new byte[(int) (offsets.getLong(page + 1) - offsets.getLong(page))];
+    Objects.requireNonNull(added).read(offsets.getLong(page), ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (added != null) added.close();
+  }
+}
