@@ -88,8 +88,7 @@ public final class BankNode {
                 rank.courier(),
                 Json.read(rank.brief(), Brief.class),
                 new VoterCalls(rank.voters(), spec.round()),
-                rank.progress(),
-                rank.roomBytes())
+                rank.progress())
             .map(BankResult::encode)
             .orElse(new byte[0]);
   }

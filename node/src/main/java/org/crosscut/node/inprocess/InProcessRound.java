@@ -41,7 +41,6 @@ public final class InProcessRound {
   private final RoundSpec spec;
   private final List<Snapshot> snapshots;
   private final IntFunction<Progress> progress;
-  private final Map<Node, BankRound> bankNodes = new ConcurrentHashMap<>();
   private final Map<Node, HubRound> hubNodes = new ConcurrentHashMap<>();
 
   private final Map<String, byte[]> stored = new ConcurrentHashMap<>();
@@ -106,7 +105,6 @@ public final class InProcessRound {
 
   /** Forgets what one node has kept, as a restart would. */
   public void restart(int site, int rank) {
-    bankNodes.remove(new Node(site, rank));
     hubNodes.remove(new Node(site, rank));
   }
 
@@ -145,7 +143,7 @@ public final class InProcessRound {
   }
 
   /** Runs one site again from nothing, on one rank, with the messages of a finished attempt. */
-  void replay(int site, Switchboard finished) {
+  public void replay(int site, Switchboard finished) {
     restart(site, 0);
     Courier courier = finished.copyOfMessagesTo(site).courier(site);
     if (site == spec.hub()) {
@@ -163,8 +161,6 @@ public final class InProcessRound {
   }
 
   private void runBank(int bank, Team team, Courier courier, Map<Integer, BankFiles> results) {
-    BankRound node =
-        bankNodes.computeIfAbsent(new Node(bank, team.rank()), _ -> new BankRound(spec, bank));
     Snapshot snapshot = snapshots.get(bank);
     // Nothing here is private, and a fixed secret lets a failing round be run again.
     byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
@@ -184,13 +180,12 @@ public final class InProcessRound {
                     "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    node.run(
+    new BankRound(spec, bank).run(
             team,
             courier,
             brief.calledLarge(isLarge).forRank(team.rank()),
             voters,
-            stages,
-            Long.MAX_VALUE)
+            stages)
         .ifPresent(result -> results.put(bank, files(result, input)));
   }
 

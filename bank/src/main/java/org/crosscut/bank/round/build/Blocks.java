@@ -28,7 +28,8 @@ final class Blocks {
   /** The accounts of blocks 1 and on, as if those were ranks; null if the rest stays together. */
   private final @Nullable Partition hosts;
 
-  private Blocks(Int2IntOpenHashMap sizes) {
+  /** {@code sizes} counts the own accounts of each label. */
+  Blocks(Int2IntOpenHashMap sizes) {
     long[] large =
         sizes.int2IntEntrySet().stream()
             .filter(size -> size.getIntValue() >= SMALLEST_BLOCK)
@@ -80,7 +81,7 @@ final class Blocks {
     return sizes;
   }
 
-  private int of(int label) {
+  int of(int label) {
     int block = blockOfLabel.get(label);
     return block > 0 || hosts == null
         ? block

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.upload;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,35 +37,19 @@ final class Pages {
   /** Collective. */
   Pages(RowMap map) {
     this.map = map;
-    this.coders = coders(map);
-    this.seatOfSlot = map.withHalo(map.seatOfVertex());
-    this.early = new EdgePage[coders.count(map.team().rank())];
+    this.coders = Partition.even(EdgePage.count(map.rows()), 1);
+    this.seatOfSlot = IntStream.range(0, map.vertices()).map(map::seatOf).toArray();
+    this.early = new EdgePage[coders.count(0)];
     this.layersOfPage = Stream.<List<byte[]>>generate(ArrayList::new).limit(early.length).toList();
   }
 
   /** The number of this rank's first page. */
   int first() {
-    return coders.first(map.team().rank());
+    return coders.first(0);
   }
 
   List<List<byte[]>> layersOfPage() {
     return layersOfPage;
-  }
-
-  /**
-   * The pages of each rank. Rows and vertices both go block by block, so a rank gets the pages of
-   * about its own accounts, and most edges need not travel. Collective.
-   */
-  private static Partition coders(RowMap map) {
-    int rows = map.seats().rows();
-    int own = (int) Arrays.stream(map.seatOfVertex()).filter(seat -> seat < rows).count();
-    Partition accounts = Partition.ofCounts(map.team(), own);
-    int[] starts = new int[accounts.ranks() + 1];
-    for (int rank = 1; rank < starts.length; rank++) {
-      // The rows that are no vertex come first.
-      starts[rank] = EdgePage.count(rows - accounts.total() + accounts.first(rank));
-    }
-    return new Partition(starts);
   }
 
   /**
@@ -73,7 +58,7 @@ final class Pages {
    * @param edges between the share's slots; they are used up
    */
   long[][] route(List<EdgeList> edges) {
-    return Collectives.exchange(map.team(), deal(edges, seatOfSlot, coders));
+    return deal(edges, seatOfSlot, coders);
   }
 
   /**
@@ -81,9 +66,9 @@ final class Pages {
    * every pair of the earlier layers. Threads may code different pages at once.
    */
   byte[] addLayer(int i, long[][] routed, boolean isEarly) {
-    EdgePage page = collect(routed, i, first() + i, map.seats().rows());
-    EdgeLayers coder = new EdgeLayers(first() + i, map.seats().rows(), map.seats().total());
-    int[] blockStarts = map.roster().blockStarts();
+    EdgePage page = collect(routed, i, first() + i, map.rows());
+    EdgeLayers coder = new EdgeLayers(first() + i, map.rows(), map.seats());
+    int[] blockStarts = map.blockStarts();
     List<byte[]> layers = layersOfPage.get(i);
     EdgePage before = early[i];
     if (before == null) {

@@ -1,5 +1,11 @@
 package org.crosscut.bank.round.upload;
 
+import org.crosscut.base.codec.Packed;
+import org.crosscut.graph.pairs.Graphs;
+import org.crosscut.graph.Graph;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.crosscut.bank.round.build.Share;
@@ -27,7 +33,7 @@ public final class Sparsifying {
   private @Nullable Uploading uploading;
 
   /** {@code post} may wait for the alignment, and is first asked as late as can be. */
-  public Sparsifying(Share share, Supplier<Post> post, Progress progress) {
+  private Sparsifying(Share share, Supplier<Post> post, Progress progress) {
     this.share = share;
     this.post = post;
     this.progress = progress;
@@ -66,50 +72,6 @@ public final class Sparsifying {
       uploading = new Uploading(post.get());
     }
     return uploading;
-  }
-
-  /** Tells each peer the classes of the accounts that it pays. */
-  private static void sendClasses(Post post, byte[] classes) {
-    RowMap map = post.map();
-    int[] byVertex = new int[classes.length];
-    Arrays.setAll(byVertex, v -> classes[v] & 0xff);
-    int[] asPaid =
-        map.toPaid(map.fromVertices(byVertex, map.seats().table(Sparsifier.NO_CLASS & 0xff)));
-    post.sendToPeers(
-        map.paid(),
-        GhostClasses.TOPIC,
-        piece -> new GhostClasses(post.cut(), narrow(piece.of(asPaid))).encode());
-  }
-
-  /** By owned vertex, a ghost's class. */
-  private static byte[] receiveClasses(Post post) {
-    RowMap map = post.map();
-    int[] bySeat = map.seats().table(Sparsifier.NO_CLASS & 0xff);
-    post.receiveFromPeers(
-        map.seats(),
-        GhostClasses.TOPIC,
-        (piece, message) -> {
-          GhostClasses answer = GhostClasses.decode(message, piece.size());
-          long cut = post.cuts().get(piece.peer());
-          if (answer.cut() != cut) {
-            throw new FormatException(
-                "expected bank %d's classes at cut %d, found cut %d"
-                    .formatted(piece.peer(), cut, answer.cut()));
-          }
-          for (int i = 0; i < piece.size(); i++) {
-            bySeat[piece.from() + i] = answer.classes()[i] & 0xff;
-          }
-        });
-    return narrow(map.toVertices(bySeat));
-  }
-
-  /** The lowest byte of each number. */
-  public static byte[] narrow(int[] numbers) {
-    byte[] bytes = new byte[numbers.length];
-    for (int i = 0; i < bytes.length; i++) {
-      bytes[i] = (byte) numbers[i];
-    }
-    return bytes;
   }
 
   /**

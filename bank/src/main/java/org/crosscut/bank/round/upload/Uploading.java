@@ -3,7 +3,6 @@ package org.crosscut.bank.round.upload;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.crosscut.bank.round.names.CodedRoster;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Uploading implements AutoCloseable {
   private final Post post;
   private final Team team;
-  private final CodedRoster roster;
+  private final List<byte[]> roster;
   private final Pages pages;
 
   private int layers;
@@ -40,10 +39,10 @@ final class Uploading implements AutoCloseable {
   /** Sends what no sample changes. Collective. */
   Uploading(Post post) {
     this.post = post;
-    this.team = post.map().team();
-    this.roster = post.map().roster();
+    this.team = Team.SOLO;
+    this.roster = post.map().rosterPages();
     post.tellHub(UploadHeader.TOPIC, header(Map.of())::encode);
-    send(roster.firstPage(), 0, roster.pages(), false);
+    send(0, 0, roster, false);
     this.pages = new Pages(post.map());
   }
 
@@ -66,7 +65,7 @@ final class Uploading implements AutoCloseable {
     awaitSent();
     byte[] entries =
         Packed.join(
-            entries(roster.pages().stream().map(List::of).toList()), entries(pages.layersOfPage()));
+            entries(roster.stream().map(List::of).toList()), entries(pages.layersOfPage()));
     post.tellHub(
         Upload.TOPIC,
         () ->
@@ -104,20 +103,13 @@ final class Uploading implements AutoCloseable {
           Parallel.map(
               Math.min(Parallel.threads(), count - first),
               i -> pages.addLayer(first + i, routed, early));
-      send(roster.count() + pages.first() + first, layer, bodies, early);
+      send(roster.size() + pages.first() + first, layer, bodies, early);
     }
     return true;
   }
 
   private UploadHeader header(Map<String, Double> errors) {
-    RowMap map = post.map();
-    List<UploadHeader.Peer> peers =
-        IntStream.range(0, post.spec().hub())
-            .mapToObj(peer ->
-                new UploadHeader.Peer(
-                    post.cuts().get(peer), map.seats().length(peer), map.paid().length(peer)))
-            .toList();
-    return new UploadHeader(map.seats().rows(), peers, errors);
+    return post.map().header(errors);
   }
 
   private static Map<String, Double> errors(Sample sample) {
@@ -140,7 +132,7 @@ final class Uploading implements AutoCloseable {
   /** One layer of some consecutive parts. */
   private void send(int first, int layer, List<byte[]> bodies, boolean early) {
     RoundSpec spec = post.spec();
-    for (int i = 0; i < bodies.size(); i++) {
+    for (int i = 0; post.team().rank() == 0 && i < bodies.size(); i++) {
       byte[] part =
           Upload.part(spec.round(), post.bank(), post.cut(), first + i, bodies.get(i), early);
       post.courier().send(spec.hub(), Upload.partTopic(first + i, layer), part);

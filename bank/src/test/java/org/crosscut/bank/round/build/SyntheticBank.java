@@ -17,7 +17,7 @@ import org.crosscut.ledger.Snapshot;
  * bank, skewed degrees, and processors that are paid from all communities alike. Shards are made as
  * they are asked for.
  */
-final class SyntheticBank {
+final class SyntheticBank implements GivenSource {
   static final int BANKS = 9;
 
   private static final double AT_HOME = 0.93;
@@ -43,7 +43,8 @@ final class SyntheticBank {
   private final int[] accountOfId;
   private final int[] idOfAccount;
 
-  SyntheticBank(Shape shape, long seed) {
+  /** The same seed gives the same bank, and {@code shuffle} says how its ids are given out. */
+SyntheticBank(Shape shape, long seed, long shuffle) {
     this.shape = shape;
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
@@ -64,8 +65,9 @@ final class SyntheticBank {
     }
     this.accountOfId = named.stream().toArray();
     this.idOfAccount = new int[start[start.length - 1]];
+    SplittableRandom ids = new SplittableRandom(shuffle);
     for (int id = 0; id < accountOfId.length; id++) {
-      int other = random.nextInt(id, accountOfId.length);
+      int other = ids.nextInt(id, accountOfId.length);
       int account = accountOfId[other];
       accountOfId[other] = accountOfId[id];
       accountOfId[id] = account;
@@ -86,7 +88,8 @@ final class SyntheticBank {
     return first;
   }
 
-  int names() {
+  @Override
+  public int accounts() {
     return accountOfId.length;
   }
 
@@ -94,44 +97,20 @@ final class SyntheticBank {
     return IntStream.range(0, shape.communities).map(i -> start[i + 1] - start[i]).max().orElse(0);
   }
 
-  /** The hash of a name, above its side. */
-  long hash(int id) {
-    int bank = bankOf(accountOfId[id]);
-    return (Hashing.mix(seed, accountOfId[id], 2) & ~0xff) | (bank == 0 ? 0 : 1 + bank);
+  @Override
+  public long hash(int id) {
+    return Hashing.mix(seed, accountOfId[id], 2);
   }
 
-  /** By this rank's places. */
-  long[] hashes(Team team) {
-    Places places = new Places(team, names());
-    int first = places.partition().first(team.rank());
-    long[] hashes = new long[places.partition().count(team.rank())];
-    for (int id = 0; id < names(); id++) {
-      int place = places.of(id) - first;
-      if (place >= 0 && place < hashes.length) {
-        hashes[place] = hash(id);
-      }
-    }
-    return hashes;
+  @Override
+  public int holder(int id) {
+    return bankOf(accountOfId[id]);
   }
 
-  /** Collective. */
-  BuiltShare build(Team team, long roomBytes) {
-    return build(team, names(), this::shard, hashes(team), roomBytes);
-  }
-
-  static BuiltShare build(
-      Team team, int names, IntFunction<EdgeList> shards, long[] hashes, long roomBytes) {
-    return BuiltShare.of(
-        team,
-        BANKS,
-        new Places(team, names),
-        new GivenSource(1, shards, hashes, Optional.empty()),
-        roomBytes);
-  }
-
-  EdgeList shard(int shard) {
+  @Override
+  public EdgeList shard(int shard) {
     EdgeList pairs = new EdgeList();
-    for (int id = shard; id < names(); id += Snapshot.SHARDS) {
+    for (int id = shard; id < accounts(); id += Snapshot.SHARDS) {
       if (isOwn(accountOfId[id])) {
         addRow(id, pairs);
       }
@@ -142,8 +121,8 @@ final class SyntheticBank {
   private void addRow(int payer, EdgeList pairs) {
     IntStream.Builder payees = IntStream.builder();
     payees(accountOfId[payer], payee -> payees.add(idOfAccount[payee]));
-    SplittableRandom random = new SplittableRandom(Hashing.mix(seed, payer, 3));
     for (int payee : payees.build().sorted().distinct().toArray()) {
+    SplittableRandom random = new SplittableRandom(Hashing.mix(hash(payer), hash(payee)));
       pairs.add(payer, payee, (float) (50 * Math.exp(1.5 * random.nextGaussian())));
     }
   }
