@@ -93,12 +93,12 @@ public final class LastingIds {
     // The earlier holders of a tight cluster's id make way by taking today's labels too.
     Arrays.parallelSetAll(
         old, v -> fresh[v] < k && (tight[fresh[v]] || tight[old[v]]) ? fresh[v] : old[v]);
-    int[] refined = Refinement.refine(graph, old, k, SWEEPS, seed);
-    Standing kept = Standing.measure(graph, refined, k);
+    Refinement.refineInPlace(graph, old, k, SWEEPS, seed);
+    Standing kept = Standing.measure(graph, old, k);
     boolean passes =
         isNearlyAsGood(kept.ranks(), today.ranks())
             && kept.grain() >= TUNING.keptGrain() * today.grain();
-    return passes ? matched.relabelled(refined) : matched;
+    return passes ? matched.relabelled(old) : matched;
   }
 
   /** By fresh cluster, whether its mean account's earlier cluster has a far higher conductance. */

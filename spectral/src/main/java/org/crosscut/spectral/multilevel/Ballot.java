@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Neighbours;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
@@ -14,7 +15,6 @@ import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.refine.Neighbours;
 
 /**
  * A series of turns of voting in {@link Regions}. A turn first {@linkplain #poll polls} the
@@ -221,14 +221,8 @@ final class Ballot {
         return 0;
       }
       int first = word * Long.SIZE;
-      neighbours.clear();
-      // Adding a run's lowest bit carries into the bit after the run.
-      for (long bits = voters, after; bits != 0; bits &= after) {
-        after = bits + Long.lowestOneBit(bits);
-        neighbours.addRows(
-            first + Long.numberOfTrailingZeros(bits), first + Long.numberOfTrailingZeros(after));
-      }
-      int[] heard = neighbours.lookUp(label);
+      neighbours.read(word, voters);
+int[] heard = neighbours.lookUp(label);
       int from = 0;
       long moves = 0;
       long firm = 0;
@@ -259,7 +253,7 @@ final class Ballot {
      * just then, as each vote would wait for the sum before it to be stored.
      */
     private boolean staysFirm(int v, int[] heard, int from, int to) {
-      float[] weight = neighbours.weights();
+      float[] weight = neighbours.weight();
       Hoist.arrays(heard, weight);
       int region = label[v];
       float all = 0;
@@ -283,7 +277,7 @@ final class Ballot {
       if (++stamp == 0) {
         Arrays.fill(votes, 0);
       }
-      float[] weight = neighbours.weights();
+      float[] weight = neighbours.weight();
       long[] tally = votes;
       float[] factor = appeal;
       int own = stamp;

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
@@ -72,7 +73,7 @@ final class ChainHalves {
     if (Collectives.sum(graph.team(), links.length) < LEAST_SHARE * graph.partition().total()) {
       return;
     }
-    double[] others = Vertices.sizes(graph, v -> label[v], k, v -> inChain[v] ? 0 : 1);
+    double[] others = Vertices.sizes(graph, label, k, v -> inChain[v] ? 0 : 1);
     ChainHalves chains =
         new ChainHalves(graph, links, label, c -> others[c] < TUNING.fewestAccounts());
     chains.jumpToEnds();

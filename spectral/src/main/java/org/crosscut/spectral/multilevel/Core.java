@@ -1,5 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.bsp.Collectives;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.graph.Graph;
 
 /**
@@ -12,7 +14,7 @@ import org.crosscut.graph.Graph;
 record Core(DanglingTrees trees, int[] label, int rings, long free) {
   /** Collective. */
   static Core of(Graph graph, DanglingTrees trees, int[] label, int rings) {
-    long free = Vertices.sum(graph, v -> label[v] == Regions.FREE ? 1 : 0);
+    long free = Collectives.sum(graph.team(), Marks.count(Marks.where(graph.owned(), v -> label[v] == Regions.FREE)));
     return new Core(trees, label, rings, free);
   }
 }

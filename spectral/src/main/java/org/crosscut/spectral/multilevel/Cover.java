@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;

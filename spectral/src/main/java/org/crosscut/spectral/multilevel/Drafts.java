@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.search.Goal.Cut.PIECES;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
@@ -69,7 +70,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
 
   /** By label below k, its accounts, each with its owned vertex's weight. */
   double[] sizes(int[] label, IntToDoubleFunction weight) {
-    return Vertices.sizes(graph, v -> label[v], k, weight);
+    return Vertices.sizes(graph, label, k, weight);
   }
 
   /** Of at most k clusters, given by slot. */
@@ -238,8 +239,8 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
               ? Search.Found.ELSEWHERE
               : Search.run(byVotes.layer(), byMoney.layer(), rings, first.apply(byVotes), goal);
       int[] ofNode = Collectives.broadcast(team, found.label());
-      return new Draft(
-          Vertices.relabel(node, ofNode),
+      Vertices.relabel(node, ofNode, node);
+return new Draft(node,
           Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
     }
   }

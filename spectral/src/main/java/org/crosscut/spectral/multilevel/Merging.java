@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;

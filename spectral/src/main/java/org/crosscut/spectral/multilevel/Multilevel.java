@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
@@ -168,7 +169,7 @@ public final class Multilevel {
     int[] ring =
         core.trees().inherit(Vertices.map(label.length, v -> Math.max(-1, core.label()[v])));
     int[] open = Vertices.map(label.length, v -> ring[v] >= 0 ? -1 : label[v]);
-    int[] refined = Refinement.refine(graph, open, k, REFINING_SWEEPS, seed);
-    return Vertices.map(label.length, v -> ring[v] >= 0 ? label[v] : refined[v]);
+    Refinement.refineInPlace(graph, open, k, REFINING_SWEEPS, seed);
+    return Vertices.map(label.length, v -> ring[v] >= 0 ? label[v] : open[v]);
   }
 }

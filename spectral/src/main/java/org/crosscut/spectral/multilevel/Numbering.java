@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.components.DisjointSets;
 
 /**

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.refine.Pins;
+import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -200,9 +202,8 @@ final class TightPairs {
 
   /** The owned vertices that have the highest global id of their label. Collective. */
   private static int[] lastOfEach(Graph graph, int[] label, int k) {
-    byte[] hold = Holds.pins(graph, label, k, _ -> true);
-    return Indices.where(hold.length, v -> hold[v] == Holds.PINNED);
-  }
+    return Pins.of(graph, label, k, _ -> true);
+}
 
   private long key(int v, double score) {
     return (long) Float.floatToRawIntBits((float) score) << 32 | (graph.first() + v);

@@ -1,5 +1,9 @@
 package org.crosscut.spectral.refine;
 
+import org.crosscut.base.Hoist;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.graph.Rows;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
@@ -24,8 +28,7 @@ public final class ClusterTotals {
   static final int CUT = 2;
   static final int FIELDS = 3;
   private static final int VERSION = 1;
-  private static final int CHUNKS = 256;
-  private static final int ROWS_A_BATCH = 128;
+  
 
   /** {@link #FIELDS} numbers a cluster. */
   private final double[] values;
@@ -40,47 +43,44 @@ public final class ClusterTotals {
    * @param label by slot
    */
   public static ClusterTotals measure(Graph graph, int[] label, int k) {
-    return measure(graph, label, k, (_, _, _) -> {});
+    return measure(graph, label, k, Marks.none(graph.owned()), new double[k]);
   }
 
-  /** Hears of each vertex that is measured. Several threads call it. */
-  interface Listener {
-    void measured(int v, double degree, double cut);
+  /**
+   * The same pass also tells more.
+   *
+   * @param loose gets a mark for each measured vertex that is not {@linkplain Refinement#isFirm firm}
+   * @param staying gets for each cluster the sum of the shares of their money that its accounts keep in it
+   */
+  static ClusterTotals measure(Graph graph, int[] label, int k, long[] loose, double[] staying) {
+    double[] own = graph.sumRows((FIELDS + 1) * k, (rows, from, to, sums) -> add(rows, from, to, label, loose, sums));
+    double[] all = Collectives.sum(graph.team(), own);
+    System.arraycopy(all, FIELDS * k, staying, 0, k);
+    return new ClusterTotals(Arrays.copyOf(all, FIELDS * k));
   }
 
-  static ClusterTotals measure(Graph graph, int[] label, int k, Listener listener) {
-    int[] start = graph.start();
-    Parallel.RangeSums rows =
-        (from, to, into) -> {
-          Neighbours neighbours = new Neighbours(graph);
-          for (int first = from; first < to; first += ROWS_A_BATCH) {
-            int end = Math.min(first + ROWS_A_BATCH, to);
-            neighbours.clear();
-            neighbours.addRows(first, end);
-            int[] other = neighbours.lookUp(label);
-            float[] weight = neighbours.weights();
-            for (int v = first; v < end; v++) {
-              int own = label[v];
-              if (own >= 0 && own < k) {
-                double volume = 0;
-                double cut = 0;
-                for (int e = start[v] - start[first], last = start[v + 1] - start[first];
-                    e < last;
-                    e++) {
-                  volume += weight[e];
-                  cut += weight[e] - ifSame(own, other[e], weight[e]);
-                }
-                into[FIELDS * own + ACCOUNTS]++;
-                into[FIELDS * own + VOLUME] += volume;
-                into[FIELDS * own + CUT] += cut;
-                listener.measured(v, volume, cut);
-              }
-            }
-          }
-        };
-    int grain = Math.max(graph.owned() / CHUNKS, FIELDS * k);
-    return new ClusterTotals(
-        Collectives.sum(graph.team(), Parallel.sums(graph.owned(), grain, FIELDS * k, rows)));
+  private static void add(Rows rows, int from, int to, int[] label, long[] loose, double[] sums) {
+    int k = sums.length / (FIELDS + 1);
+    int[] start = rows.start();
+    int[] other = Neighbours.lookUpInPlace(rows.target(), rows.size(), label);
+    float[] weight = rows.weight();
+    Hoist.arrays(start, other, weight);
+    for (int v = from; v < to; v++) {
+      int own = label[v];
+      if (own >= 0 && own < k) {
+        double volume = 0;
+        double cut = 0;
+        for (int e = start[v - from], last = start[v - from + 1]; e < last; e++) {
+          volume += weight[e];
+          cut += weight[e] - ifSame(own, other[e], weight[e]);
+        }
+        sums[FIELDS * own + ACCOUNTS]++;
+        sums[FIELDS * own + VOLUME] += volume;
+        sums[FIELDS * own + CUT] += cut;
+        sums[FIELDS * k + own] += volume > 0 ? 1 - cut / volume : 0;
+        loose[v >>> 6] |= (Refinement.isFirm(volume - cut, volume) ? 0L : 1L) << v;
+      }
+    }
   }
 
   /** The weight if the labels are equal and else zero, without a branch that would be a guess. */

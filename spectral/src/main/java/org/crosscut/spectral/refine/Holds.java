@@ -30,11 +30,6 @@ public final class Holds {
   /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
   static final int PAYERS_OF_PROCESSOR = 32;
 
-  /** Stands above an id. */
-  private static final long PREFERRED = 1L << Integer.SIZE;
-
-  private static final int GRAIN = 1 << 16;
-
   private Holds() {}
 
   /**
@@ -45,7 +40,8 @@ public final class Holds {
    *     the payee's; each payee's edges stand together in one list
    */
   public static byte[] measure(Graph merged, int[] label, int k, List<EdgeList> paid) {
-    byte[] hold = pins(merged, label, k, _ -> true);
+    byte[] hold = new byte[merged.owned()];
+Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
     Parallel.forEach(paid.size(), i -> classify(merged, label, paid.get(i), hold));
     return hold;
   }
@@ -90,36 +86,4 @@ public final class Holds {
     return hold == 0 ? 0 : Math.scalb(1.0, hold - CLASS_OF_EQUAL_WEIGHT);
   }
 
-  /**
-   * Pins the last vertex of each cluster that is preferred, or else its last, and holds no other.
-   * Collective.
-   */
-  public static byte[] pins(Graph graph, int[] label, int k, IntPredicate preferred) {
-    long[] last = new long[k];
-    Arrays.fill(last, -1);
-    Parallel.RangeMap<long[]> lastAmong =
-        (from, to) -> {
-          long[] keys = last.clone();
-          // From the back, so that a cluster's first preferred vertex settles it.
-          for (int v = to - 1; v >= from; v--) {
-            if (label[v] >= 0 && label[v] < k && keys[label[v]] < PREFERRED) {
-              long key = (preferred.test(v) ? PREFERRED : 0) | (graph.first() + v);
-              keys[label[v]] = Math.max(keys[label[v]], key);
-            }
-          }
-          return keys;
-        };
-    int grain = (int) Math.clamp(16L * k, GRAIN, Integer.MAX_VALUE);
-    for (long[] keys : Parallel.mapRanges(graph.owned(), grain, lastAmong)) {
-      Arrays.setAll(last, cluster -> Math.max(last[cluster], keys[cluster]));
-    }
-    byte[] hold = new byte[graph.owned()];
-    for (long id : Collectives.reduce(graph.team(), last, Math::max)) {
-      int v = (int) id - graph.first();
-      if (v >= 0 && v < hold.length) {
-        hold[v] = PINNED;
-      }
-    }
-    return hold;
   }
-}

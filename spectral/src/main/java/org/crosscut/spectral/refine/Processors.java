@@ -1,5 +1,8 @@
 package org.crosscut.spectral.refine;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.crosscut.base.Parallel;
+import org.crosscut.graph.Tables;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import org.crosscut.base.Indices;
@@ -14,7 +17,8 @@ import org.crosscut.graph.Graph;
  * their number alone. A pair has none, or its other account would be let go.
  */
 final class Processors {
-  private static final int BUSY_IN_MEAN_DEGREES = 4;
+  /** A smaller cluster has no processor. */
+private static final int FEWEST_ACCOUNTS = 5;
 
   /** Other clusters have this share of the neighbours that chance would give them. */
   private static final double NEIGHBOURS_AWAY = 0.75;
@@ -24,36 +28,32 @@ final class Processors {
 
   private Processors() {}
 
-  /** The owned vertices that are processors. The labels are by slot. Collective. */
-  static int[] of(Graph graph, int[] label, ClusterTotals totals) {
-    int[] start = graph.start();
-    double meanDegree =
-        (double) Collectives.sum(graph.team(), graph.entries()) / graph.partition().total();
-    double busy = Math.max(Holds.PAYERS_OF_PROCESSOR, BUSY_IN_MEAN_DEGREES * meanDegree);
+  /** Those of this rank's busy vertices that are processors. */
+  static int[] of(RowSource source, long[] busy, int[] label, ClusterTotals totals) {
     double all = totals.allAccounts();
-    return Indices.where(
-        graph.owned(),
-        v -> {
-          int own = label[v];
-          if (start[v + 1] - start[v] <= busy
-              || own < 0
-              || own >= totals.k()
-              || totals.accounts(own) < TUNING.fewestInRing()) {
-            return false;
+    return Tables.join(Parallel.map(source.parts(), part -> {
+      IntArrayList found = new IntArrayList();
+      source.read(part, busy, (vertex, count, start, target, weight) -> {
+        for (int i = 0; i < count; i++) {
+          int own = label[vertex[i]];
+          if (own < 0 || own >= totals.k() || totals.accounts(own) < FEWEST_ACCOUNTS) {
+            continue;
           }
           double degree = 0;
           double moneyAway = 0;
           int away = 0;
-          for (int e = start[v]; e < start[v + 1]; e++) {
-            degree += graph.weight()[e];
-            if (label[graph.target()[e]] != own) {
-              moneyAway += graph.weight()[e];
-              away++;
-            }
+          for (int e = start[i]; e < start[i + 1]; e++) {
+            degree += weight[e];
+            moneyAway += weight[e] - ClusterTotals.ifSame(own, label[target[e]], weight[e]);
+            away += label[target[e]] == own ? 0 : 1;
           }
           double byChance = 1 - totals.accounts(own) / all;
-          return away > NEIGHBOURS_AWAY * byChance * (start[v + 1] - start[v])
-              && moneyAway > MONEY_AWAY * byChance * degree;
-        });
+          if (away > NEIGHBOURS_AWAY * byChance * (start[i + 1] - start[i]) && moneyAway > MONEY_AWAY * byChance * degree) {
+            found.add(vertex[i]);
+          }
+        }
+      });
+      return found.toIntArray();
+    }));
   }
 }

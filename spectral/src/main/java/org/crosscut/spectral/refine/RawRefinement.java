@@ -1,5 +1,7 @@
 package org.crosscut.spectral.refine;
 
+import java.util.Arrays;
+import org.crosscut.spectral.pass.Marks;
 import java.util.function.IntPredicate;
 import org.crosscut.graph.Graph;
 
@@ -23,16 +25,30 @@ public final class RawRefinement {
    */
   public static int[] refine(
       Graph share, IntPredicate isOwn, int[] label, byte[] hold, ClusterTotals totals, long seed) {
-    byte[] held = new byte[share.owned()];
-    for (int v = 0; v < held.length; v++) {
-      held[v] = isOwn.test(v) ? hold[v] : Holds.PINNED;
-    }
-    return new Refinement(share, label, held, new boolean[held.length], totals, FEWEST_TO_JOIN)
-        .run(SWEEPS, seed);
+    long[] own = Marks.where(share.owned(), isOwn);
+    int[] refined = label.clone();
+    refineInPlace(RowSource.of(share), refined, hold, own, Refinement.busy(share), totals, seed);
+    return refined;
+  }
+
+  /**
+   * The same on rows from anywhere. Collective.
+   *
+   * @param label of own accounts, which come first, and of ghosts
+   * @param hold each own account's class from {@link Holds}
+   * @param open a bit for each own account that is not {@linkplain Refinement#isFirm firm}; changed here
+   * @param busy a bit for each with more than {@link Refinement#busyFrom} neighbours
+   */
+  public static void refineInPlace(RowSource rows, int[] label, byte[] hold, long[] open, long[] busy, ClusterTotals totals, long seed) {
+    long[] movable = Marks.where(hold.length, v -> hold[v] != Holds.PINNED && label[v] >= 0 && label[v] < totals.k());
+    Arrays.setAll(open, word -> word < movable.length ? open[word] & movable[word] : 0);
+    new Refinement(rows, label, hold, open, totals, FEWEST_TO_JOIN).run(busy, SWEEPS, seed);
   }
 
   /** The same step with every edge in view. Takes and returns labels by slot. Collective. */
   public static int[] refineWhole(Graph graph, int[] label, int k, long seed) {
-    return Refinement.refine(graph, label, k, SWEEPS, seed);
+    int[] refined = label.clone();
+Refinement.refineInPlace(graph, refined, k, SWEEPS, seed);
+return refined;
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.refine;
 
+import org.crosscut.spectral.pass.Marks;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.bsp.Collectives;
@@ -20,21 +21,9 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
    * @param label by slot
    */
   public static Standing measure(Graph graph, int[] label, int k) {
-    float[] stays = new float[graph.owned()];
-    ClusterTotals totals =
-        ClusterTotals.measure(
-            graph,
-            label,
-            k,
-            (v, degree, cut) -> stays[v] = degree > 0 ? (float) (1 - cut / degree) : 0);
-    double[] own = new double[k];
-    for (int v = 0; v < stays.length; v++) {
-      if (stays[v] > 0) {
-        own[label[v]] += stays[v];
-      }
-    }
-    double[] staying = Collectives.sum(graph.team(), own);
-    double all = totals.allAccounts();
+    double[] staying = new double[k];
+ClusterTotals totals = ClusterTotals.measure(graph, label, k, Marks.none(graph.owned()), staying);
+double all = totals.allAccounts();
     double nats =
         IntStream.range(0, k)
             .filter(c -> staying[c] > 0)

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sketch;
 
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.graph.Rows;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
@@ -8,7 +10,6 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.SymmetricEigen;
-import org.crosscut.spectral.refine.Neighbours;
 
 /**
  * Sixteen random mixtures of a graph's leading eigenvectors, by a power method that sends two bits
@@ -134,22 +135,20 @@ public final class Sketch {
 
   /** Sets each row to its neighbours' sum less its echo, over its noise. Sums their Gram matrix. */
   private void multiply(int from, int to, double[] gram) {
-    Neighbours neighbours = new Neighbours(graph);
+    Rows neighbours = graph.rows();
     float[] row = new float[COLUMNS];
     float[] own = new float[COLUMNS];
     int[] start = graph.start();
     for (int first = from; first < to; first += ROWS_A_BATCH) {
       int end = Math.min(first + ROWS_A_BATCH, to);
-      neighbours.clear();
-      neighbours.addRows(first, end);
-      int[] heard = neighbours.lookUp(code);
+      neighbours.read(first, end); int[] heard = Neighbours.lookUpInPlace(neighbours.target(), neighbours.size(), code);
       for (int v = first; v < end; v++) {
         if (noise[v] > 0) {
           Arrays.fill(own, 0);
           addInPlace(own, earlier[v], -gain * echo[v]);
           transform(own, 0, row);
           for (int e = start[v] - start[first]; e < start[v + 1] - start[first]; e++) {
-            addInPlace(row, heard[e], neighbours.weights()[e]);
+            addInPlace(row, heard[e], neighbours.weight()[e]);
           }
           for (int column = 0; column < COLUMNS; column++) {
             row[column] = (row[column] - degree[v] * mean[column]) / noise[v];

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Vertices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 

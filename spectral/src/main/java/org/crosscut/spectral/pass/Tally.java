@@ -1,4 +1,4 @@
-package org.crosscut.spectral.refine;
+package org.crosscut.spectral.pass;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -1,0 +1,84 @@
+package org.crosscut.spectral.pass;
+
+import org.crosscut.base.Hashing;
+import java.util.function.IntPredicate;
+import org.crosscut.base.Parallel;
+/** Sets of vertices as bits, 64 to a word, lowest first. */
+public final class Marks {
+  private static final int GRAIN = 1 << 15;
+
+  private Marks() {}
+
+  public static long[] none(int count) {
+    return new long[Math.ceilDiv(count, Long.SIZE)];
+  }
+
+  /** The numbers below {@code count} that pass. Several threads call the test. */
+  public static long[] where(int count, IntPredicate test) {
+    long[] marks = none(count);
+    Parallel.forRange(count, GRAIN, (from, to) -> {
+      for (int first = from; first < to; first += Long.SIZE) {
+        long word = 0;
+        for (int v = first, end = Math.min(to, first + Long.SIZE); v < end; v++) {
+          word |= (test.test(v) ? 1L : 0L) << v;
+        }
+        marks[first >>> 6] = word;
+      }
+    });
+    return marks;
+  }
+
+  public static long[] of(int count, int[] vertices) {
+    long[] marks = none(count);
+    for (int v : vertices) {
+      set(marks, v);
+    }
+    return marks;
+  }
+
+  public static boolean has(long[] marks, int v) {
+    return (marks[v >>> 6] >>> v & 1) != 0;
+  }
+
+  /** No two threads may change one word. */
+  public static void set(long[] marks, int v) {
+    marks[v >>> 6] |= 1L << v;
+  }
+
+  public static void clear(long[] marks, int v) {
+    marks[v >>> 6] &= ~(1L << v);
+  }
+
+  /**
+   * One of two random halves of a set, on side 0 or 1. A vertex's side depends only on the salt and
+   * on its number plus {@code first}.
+   */
+  public static long[] half(long[] marks, int first, long salt, int side) {
+    long[] half = new long[marks.length];
+    for (int word = 0; word < half.length; word++) {
+      long low = Hashing.mix(salt, word + (first >>> 6));
+      long high = Hashing.mix(salt, word + (first >>> 6) + 1);
+      half[word] = marks[word] & ((low >>> first | high << 1 << ~first) ^ -side);
+    }
+    return half;
+  }
+
+  public static int count(long[] marks) {
+    int count = 0;
+    for (long word : marks) {
+      count += Long.bitCount(word);
+    }
+    return count;
+  }
+
+  /** Ascending. */
+  public static int[] list(long[] marks) {
+    int[] vertices = new int[count(marks)];
+    for (int word = 0, at = 0; word < marks.length; word++) {
+      for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
+        vertices[at++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return vertices;
+  }
+}

@@ -1,0 +1,90 @@
+package org.crosscut.spectral.pass;
+
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.base.Hoist;
+import org.crosscut.graph.Rows;
+/**
+ * Each vertex's degree and heaviest edge, rounded to two bytes, and how many entries are how heavy.
+ * Steps that look for heavy edges read only the few rows that can have one.
+ */
+public final class Survey {
+  /** A weight's bin is its exponent and the first two bits of its mantissa. */
+  public static final int BIN_SHIFT = 21;
+
+  public static final int BINS = 1 << Float.SIZE - 1 - BIN_SHIFT;
+
+  /** A rounded number keeps eight bits of its mantissa, and is within 0.2%. */
+  private static final int SHIFT = Float.SIZE - 1 - Character.SIZE;
+
+  private final char[] degree;
+
+  /** Rounded down, so that it stays in its bin. */
+  private final char[] top;
+
+  private final double[] entriesInBin;
+
+  private Survey(Graph graph, int slots) {
+    this.degree = new char[slots];
+    this.top = new char[graph.owned()];
+    this.entriesInBin = Collectives.sum(graph.team(), graph.sumRows(BINS, this::measure));
+  }
+
+  /** Of the owned vertices. Collective. */
+  public static Survey ofOwned(Graph graph) {
+    return new Survey(graph, graph.owned());
+  }
+
+  /** With the halo's degrees too. Collective. */
+  public static Survey of(Graph graph) {
+    Survey survey = new Survey(graph, graph.slots());
+    graph.refresh(survey.degree);
+    return survey;
+  }
+
+  private void measure(Rows rows, int from, int to, double[] bins) {
+    int[] start = rows.start();
+    float[] weight = rows.weight();
+    Hoist.arrays(start, weight, bins);
+    for (int v = from; v < to; v++) {
+      double sum = 0;
+      int most = 0;
+      for (int e = start[v - from], end = start[v - from + 1]; e < end; e++) {
+        int bits = Float.floatToRawIntBits(weight[e]);
+        sum += weight[e];
+        most = Math.max(most, bits);
+        bins[bits >>> BIN_SHIFT]++;
+      }
+      degree[v] = (char) ((Float.floatToRawIntBits((float) sum) + (1 << (SHIFT - 1))) >>> SHIFT);
+      top[v] = (char) (most >>> SHIFT);
+    }
+  }
+
+  public float degree(int slot) {
+    return Float.intBitsToFloat(degree[slot] << SHIFT);
+  }
+
+  /** The degrees of so many slots, in a flat loop for the reason given in {@link Neighbours}. */
+  public void degrees(int[] slots, int size, float[] into) {
+    char[] rounded = degree;
+    Hoist.arrays(slots, rounded, into);
+    for (int e = 0; e < size; e++) {
+      into[e] = Float.intBitsToFloat(rounded[slots[e]] << SHIFT);
+    }
+  }
+
+  /** The weight of an owned vertex's heaviest edge. */
+  public float top(int v) {
+    return Float.intBitsToFloat(top[v] << SHIFT);
+  }
+
+  /** False only if no edge has this share of the owned vertex's degree. */
+  public boolean mayHaveShare(int v, double share) {
+    return Float.intBitsToFloat((top[v] + 1) << SHIFT) >= share * degree(v);
+  }
+
+  /** On all ranks. */
+  public double[] entriesInBin() {
+    return entriesInBin;
+  }
+}
