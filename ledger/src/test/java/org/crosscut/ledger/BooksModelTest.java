@@ -254,7 +254,7 @@ class BooksModelTest {
     assertEquals(positiveTotals(expected), totals);
   }
 
-  private static void readDays(byte[] owned, byte[] mirrors, Map<OnDay, Ring.Sum> into) {
+  private static void readDays(Shard owned, Shard mirrors, Map<OnDay, Ring.Sum> into) {
     DaySums.ofOwned(
         owned,
         (payer, payee, day, amount, payments) ->

@@ -169,6 +169,8 @@ public final class Run {
     /** From this place among the bytes held, there is more to do than to read on. */
     private int limit;
 
+    private boolean hasJumped;
+
     Reader(byte[] run, BinMap map) {
       this(run, null, map);
       limit = run.length;
@@ -199,6 +201,7 @@ public final class Run {
     private void jump(RunPieces run, RunPieces.Mark mark) {
       int ahead = mark.position() - base - in.position();
       if (ahead <= 0) return;
+      hasJumped = true;
       if (ahead <= in.remaining()) in.skip(ahead);
       else fetch(run, mark.position(), BYTES_AFTER_A_JUMP);
       key = mark.key();
@@ -219,7 +222,8 @@ public final class Run {
       int position = base + in.position();
       if (position == pieces.length()) return false;
       if (in.remaining() <= LONGEST_SUM_BYTES && in.remaining() < pieces.length() - position) {
-        fetch(pieces, position, pieces.pieceBytes());
+        fetch(pieces, position, hasJumped ? BYTES_AFTER_A_JUMP : pieces.pieceBytes());
+        hasJumped = false;
       }
       int end = position + in.remaining();
       int safe = end == pieces.length() ? end : end - LONGEST_SUM_BYTES;

@@ -39,32 +39,53 @@ public final class Sparsifying {
     this.progress = progress;
   }
 
-  public void upload(RoundSpec spec, int bank, boolean isLarge) {
+  public static void upload(
+      Share share, Supplier<Post> post, Progress progress, RoundSpec spec, int bank) {
+    Sparsifying run = new Sparsifying(share, post, progress);
     try {
-      sample(spec, bank);
-
+      run.sample(spec, bank);
     } finally {
-      if (uploading != null) uploading.close();
+      if (run.uploading != null) run.uploading.close();
     }
+  }
+
+  /** Until the sampler reads the file, every rank samples the whole share in its heap. */
+  private Graph wholeGraph() {
+    Team team = share.pairs().team();
+    EdgeList mine = new EdgeList();
+    for (EdgeList some : Graphs.edgesOf(share.pairs())) {
+      for (int i = 0; i < some.size(); i++) mine.add(some.from()[i], some.to()[i], some.weight()[i]);
+    }
+    EdgeList own = mine.trimmed();
+    int[] from = Collectives.allGather(team, own.from());
+    int[] to = Collectives.allGather(team, own.to());
+    byte[] weights = Packed.join(Collectives.allGather(team, Packed.of(own.weight())));
+    EdgeList all = new EdgeList(from, to, Packed.floats(weights), from.length);
+    return Graph.build(Team.SOLO, Partition.even(share.pairs().vertices(), 1), List.of(all));
   }
 
   /** The inner edges are drawn while the classes travel. */
   private void sample(RoundSpec spec, int bank) {
     progress.stage("resistances");
+    byte[] ghostBank = new byte[share.pairs().vertices()];
+    Arrays.fill(ghostBank, Sparsifier.OWN);
+    System.arraycopy(share.ghostBank(), 0, ghostBank, share.pairs().own(), share.ghostBank().length);
     Prepared prepared =
         Sparsifier.prepare(
-            share.graph(),
-            share.ghostBank(),
+            wholeGraph(), ghostBank,
             spec.hub(),
-            aim(spec, share.runs().ownAccounts()),
+            aim(spec, share.pairs().own()),
             Hashing.mix(spec.seed(), bank));
     Post aligned = post.get();
     progress.stage("sample");
-    sendClasses(aligned, prepared.classes());
+    aligned.sendClasses(prepared.classes(), Sparsifier.NO_CLASS);
     Uploading uploads = uploading();
     Sampling sampling = prepared.begin();
+    byte[] classes = new byte[ghostBank.length];
+    Arrays.fill(classes, Sparsifier.NO_CLASS);
+    aligned.receiveClasses(classes);
     uploads.conclude(
-        sampling.finish(receiveClasses(aligned), _ -> {}, _ -> progress.stage("measure")));
+        sampling.finish(classes, _ -> {}, _ -> progress.stage("measure")));
   }
 
   private Uploading uploading() {
