@@ -28,10 +28,6 @@ import org.crosscut.spectral.refine.Holds;
 /**
  * Sends the hub's labels to the banks, and takes their changes back. Each rank sends the pages that
  * begin in its strips. All methods are collective.
- *
- * <p>The ghosts' labels are most of the bytes. A hub of one rank has them at hand, and saves a trip
- * by sending them itself. A team would have to look them up, and to push those of all banks through
- * one gateway, so it leaves them to the ghosts' own banks, which have a link for each list.
  */
 final class LabelPost {
   private final Merged merged;
@@ -49,11 +45,7 @@ final class LabelPost {
 
   /** In the order in which the banks need them. */
   void send(Courier courier, int k) {
-    boolean withGhosts = team.size() == 1;
-    tellBanks(courier, Assignment.TOPIC, new Assignment(limit, withGhosts)::encode);
-    if (withGhosts) {
-      sendGhostLabels(courier);
-    }
+    tellBanks(courier, Assignment.TOPIC, new Assignment(limit, false)::encode);
     sendPages(courier, Holds.measure(merged.graph(), label, k, merged.paid()));
     byte[] totals = ClusterTotals.measure(merged.graph(), label, k).encode();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));
@@ -68,26 +60,6 @@ final class LabelPost {
     if (team.rank() == 0) {
       byte[] body = message.get();
       IntStream.range(0, merged.layout().banks()).forEach(bank -> courier.send(bank, topic, body));
-    }
-  }
-
-  private void sendGhostLabels(Courier courier) {
-    GhostVertices tickets = merged.tickets();
-    int[] labels = Tables.select(label, tickets.vertices());
-    List<Stretch> own = tickets.own();
-    List<byte[]> coded =
-        Parallel.map(
-            own.size(),
-            i -> {
-              int from = tickets.offset(own.get(i));
-              return GhostLabels.encode(limit, labels, from, from + own.get(i).ghosts());
-            });
-    for (int i = 0; i < own.size(); i++) {
-      Stretch stretch = own.get(i);
-      int place =
-          stretch.firstTicket() - merged.layout().firstTicket(stretch.payee(), stretch.payer());
-      String topic = Topics.piece(GhostLabels.topic(stretch.payee()), place / GhostLabels.SEGMENT);
-      courier.send(stretch.payer(), topic, coded.get(i));
     }
   }
 
