@@ -1,10 +1,9 @@
 package org.crosscut.ledger;
 
-import java.security.SecureRandom;
 import java.math.BigDecimal;
+import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.BinMap;

@@ -40,7 +40,8 @@ class MirrorsTest {
               received(1, 1, 9, 1),
               received(2, 1, 40, 1),
               received(0, 255, 5, 1)),
-          Shards.mirroredTo(Objects.requireNonNull(books.snapshot(1)).mirrors(0), Shards.Wanted.ALL));
+          Shards.mirroredTo(
+              Objects.requireNonNull(books.snapshot(1)).mirrors(0), Shards.Wanted.ALL));
     }
   }
 

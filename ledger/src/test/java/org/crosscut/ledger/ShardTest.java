@@ -90,7 +90,8 @@ class ShardTest {
     List<String> read = new ArrayList<>();
     shard
         .sums()
-        .forEachPart((key, bin, amount, _) -> read.add(key + " " + bin + " " + amount.doubleValue()));
+        .forEachPart(
+            (key, bin, amount, _) -> read.add(key + " " + bin + " " + amount.doubleValue()));
     return read;
   }
 

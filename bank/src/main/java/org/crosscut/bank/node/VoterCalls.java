@@ -2,11 +2,8 @@ package org.crosscut.bank.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Segments;
 import org.crosscut.site.engine.Rank;
 
 /** One rank's calls to the {@link VoterService}. */

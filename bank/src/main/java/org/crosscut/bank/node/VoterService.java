@@ -7,8 +7,6 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.net.rpc.BulkCall;

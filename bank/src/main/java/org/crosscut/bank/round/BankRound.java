@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import java.util.List;
 import java.util.Optional;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.close.Closing;
@@ -8,7 +9,6 @@ import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
-import java.util.List;
 
 /**
  * A bank's round, as each of its ranks runs it: build the share, align, sparsify, upload, refine

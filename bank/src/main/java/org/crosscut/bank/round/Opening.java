@@ -10,7 +10,6 @@ import org.crosscut.bank.round.names.Directory;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.Shards;
@@ -125,8 +124,7 @@ final class Opening implements AutoCloseable {
     public void foundBlocks(List<byte[]> files) {
       storingBlocks =
           new Aside<>(
-              "blocks",
-              () -> files.stream().map(file -> voters.store(team.rank(), file)).toList());
+              "blocks", () -> files.stream().map(file -> voters.store(team.rank(), file)).toList());
     }
 
     @Override

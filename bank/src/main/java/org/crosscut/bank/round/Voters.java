@@ -1,12 +1,10 @@
 package org.crosscut.bank.round;
 
 import org.crosscut.ledger.ShardSource;
-import java.util.List;
 
 /**
  * All that a rank asks of its bank's voters in one round. They copy what they have stored, and do
- * no work for each account. Any thread may call, and every call may be
- * repeated.
+ * no work for each account. Any thread may call, and every call may be repeated.
  */
 public interface Voters extends ShardSource {
   /** As {@link Snapshot#namePage}. */

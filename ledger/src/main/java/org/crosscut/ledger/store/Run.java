@@ -1,10 +1,10 @@
 package org.crosscut.ledger.store;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums in ascending order of key and then of bin. A key is not negative, and below 2^63 − 1. The

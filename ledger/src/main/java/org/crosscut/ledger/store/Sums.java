@@ -1,9 +1,9 @@
 package org.crosscut.ledger.store;
 
-import org.crosscut.base.Aborted;
-import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import org.crosscut.base.Aborted;
 
 /**
  * A cursor over several runs as if they were one: each key once, ascending, with its total in the
@@ -55,7 +55,9 @@ public final class Sums {
   }
 
   private static Run.Reader[] readersOf(Runs runs) {
-    return runs.pieces.stream().map(run -> new Run.Reader(run, runs.map)).toArray(Run.Reader[]::new);
+    return runs.pieces.stream()
+        .map(run -> new Run.Reader(run, runs.map))
+        .toArray(Run.Reader[]::new);
   }
 
   private void openAt(long least) {

@@ -180,12 +180,8 @@ public final class InProcessRound {
                     "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    new BankRound(spec, bank).run(
-            team,
-            courier,
-            brief.calledLarge(isLarge).forRank(team.rank()),
-            voters,
-            stages)
+    new BankRound(spec, bank)
+        .run(team, courier, brief.calledLarge(isLarge).forRank(team.rank()), voters, stages)
         .ifPresent(result -> results.put(bank, files(result, input)));
   }
 

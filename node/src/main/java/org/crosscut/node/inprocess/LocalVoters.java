@@ -1,6 +1,5 @@
 package org.crosscut.node.inprocess;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.crosscut.bank.round.Voters;

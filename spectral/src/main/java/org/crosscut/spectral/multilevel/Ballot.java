@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Neighbours;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Neighbours;
 
 /**
  * A series of turns of voting in {@link Regions}. A turn first {@linkplain #poll polls} the
@@ -222,7 +222,7 @@ final class Ballot {
       }
       int first = word * Long.SIZE;
       neighbours.read(word, voters);
-int[] heard = neighbours.lookUp(label);
+      int[] heard = neighbours.lookUp(label);
       int from = 0;
       long moves = 0;
       long firm = 0;

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * Moves the cut of a chain between two clusters to its middle, so that each account is with its

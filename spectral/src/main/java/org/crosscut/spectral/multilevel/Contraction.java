@@ -1,7 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Tally;
-import org.crosscut.spectral.pass.Vertices;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -12,6 +10,8 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Tally;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * Sums a graph's vertices into {@link Aggregates} at rank 0.

@@ -1,8 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
 import org.crosscut.bsp.Collectives;
-import org.crosscut.spectral.pass.Marks;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
 
 /**
  * What is set aside before aggregation.
@@ -14,7 +14,9 @@ import org.crosscut.graph.Graph;
 record Core(DanglingTrees trees, int[] label, int rings, long free) {
   /** Collective. */
   static Core of(Graph graph, DanglingTrees trees, int[] label, int rings) {
-    long free = Collectives.sum(graph.team(), Marks.count(Marks.where(graph.owned(), v -> label[v] == Regions.FREE)));
+    long free =
+        Collectives.sum(
+            graph.team(), Marks.count(Marks.where(graph.owned(), v -> label[v] == Regions.FREE)));
     return new Core(trees, label, rings, free);
   }
 }

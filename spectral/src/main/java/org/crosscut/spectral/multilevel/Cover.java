@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 
@@ -13,6 +12,7 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * The labels of {@link Regions}, with the regions' sizes, and the steps that change both together.

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
@@ -9,6 +8,7 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
+import org.crosscut.spectral.pass.Vertices;
 import org.jspecify.annotations.Nullable;
 
 /**

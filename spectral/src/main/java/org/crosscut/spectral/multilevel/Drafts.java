@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.search.Goal.Cut.PIECES;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
@@ -16,6 +15,7 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.eigen.SpectralClustering;
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.search.Goal;
 import org.crosscut.spectral.search.Merit;
@@ -240,8 +240,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
               : Search.run(byVotes.layer(), byMoney.layer(), rings, first.apply(byVotes), goal);
       int[] ofNode = Collectives.broadcast(team, found.label());
       Vertices.relabel(node, ofNode, node);
-return new Draft(node,
-          Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
+      return new Draft(node, Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
     }
   }
 }

@@ -1,12 +1,12 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.DisjointSets;
+import org.crosscut.spectral.pass.Vertices;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
@@ -15,6 +14,7 @@ import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.multilevel.Contest.Entry;
 import org.crosscut.spectral.multilevel.Contest.Start;
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.search.Merit;
 import org.crosscut.spectral.tuning.Effort;

@@ -1,8 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Tally;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.crosscut.spectral.pass.Tally;
 
 /**
  * One thread's running sums for one of the {@link Aggregates}, and their form as a row of longs:

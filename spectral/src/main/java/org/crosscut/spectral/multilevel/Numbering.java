@@ -1,7 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.components.DisjointSets;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * A way to join nodes.

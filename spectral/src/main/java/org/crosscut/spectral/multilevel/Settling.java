@@ -1,13 +1,13 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Tally;
-import org.crosscut.spectral.pass.Vertices;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Tally;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * Lets single accounts find their communities, by votes in which each counts as far as it is sure.
@@ -69,7 +69,8 @@ final class Settling {
   }
 
   private void run(long seed) {
-    double[] first = Vertices.sizes(couplings, Vertices.map(state.length, v -> state[v] >> BELIEF_BITS), count);
+    double[] first =
+        Vertices.sizes(couplings, Vertices.map(state.length, v -> state[v] >> BELIEF_BITS), count);
     double[] size = first.clone();
     double[] evidence = evidence(first);
     double calm = CALM_SHARE * couplings.partition().total();

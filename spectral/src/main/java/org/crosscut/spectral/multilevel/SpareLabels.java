@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 
 /**

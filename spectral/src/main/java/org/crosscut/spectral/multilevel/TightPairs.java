@@ -1,7 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.refine.Pins;
-import org.crosscut.spectral.pass.Vertices;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,8 +18,9 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
-import org.crosscut.spectral.refine.Holds;
+import org.crosscut.spectral.refine.Pins;
 
 /**
  * Gives the labels that no community needs to the pairs of lowest conductance.
@@ -203,7 +202,7 @@ final class TightPairs {
   /** The owned vertices that have the highest global id of their label. Collective. */
   private static int[] lastOfEach(Graph graph, int[] label, int k) {
     return Pins.of(graph, label, k, _ -> true);
-}
+  }
 
   private long key(int v, double score) {
     return (long) Float.floatToRawIntBits((float) score) << 32 | (graph.first() + v);

@@ -1,8 +1,9 @@
 package org.crosscut.spectral.pass;
 
-import org.crosscut.base.Hashing;
 import java.util.function.IntPredicate;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+
 /** Sets of vertices as bits, 64 to a word, lowest first. */
 public final class Marks {
   private static final int GRAIN = 1 << 15;
@@ -16,15 +17,18 @@ public final class Marks {
   /** The numbers below {@code count} that pass. Several threads call the test. */
   public static long[] where(int count, IntPredicate test) {
     long[] marks = none(count);
-    Parallel.forRange(count, GRAIN, (from, to) -> {
-      for (int first = from; first < to; first += Long.SIZE) {
-        long word = 0;
-        for (int v = first, end = Math.min(to, first + Long.SIZE); v < end; v++) {
-          word |= (test.test(v) ? 1L : 0L) << v;
-        }
-        marks[first >>> 6] = word;
-      }
-    });
+    Parallel.forRange(
+        count,
+        GRAIN,
+        (from, to) -> {
+          for (int first = from; first < to; first += Long.SIZE) {
+            long word = 0;
+            for (int v = first, end = Math.min(to, first + Long.SIZE); v < end; v++) {
+              word |= (test.test(v) ? 1L : 0L) << v;
+            }
+            marks[first >>> 6] = word;
+          }
+        });
     return marks;
   }
 

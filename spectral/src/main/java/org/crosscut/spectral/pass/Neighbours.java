@@ -1,15 +1,16 @@
 package org.crosscut.spectral.pass;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.crosscut.graph.Graph;
 import org.crosscut.base.Hoist;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
+import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
 import org.crosscut.graph.Tables;
+
 /**
  * One thread's copy of the rows of a few chosen vertices. The arrays may be longer than is needed,
  * and last until other rows are read.
@@ -53,18 +54,21 @@ public final class Neighbours {
   /** The same with so many sums, which are this rank's alone. */
   public static double[] sums(Graph graph, long[] marks, int width, Summand body) {
     Pool<Neighbours> readers = new Pool<>(() -> new Neighbours(graph));
-    Parallel.RangeSums range = (from, to, sums) -> readers.use(rows -> rows.visit(marks, from, to, () -> body.add(rows, sums)));
-return Parallel.sums(graph.owned(), Vertices.grain(graph.owned(), width), width, range);
+    Parallel.RangeSums range =
+        (from, to, sums) ->
+            readers.use(rows -> rows.visit(marks, from, to, () -> body.add(rows, sums)));
+    return Parallel.sums(graph.owned(), Vertices.grain(graph.owned(), width), width, range);
   }
 
   /** The same, with the numbers that the batches list, in order. */
   public static int[] collect(Graph graph, long[] marks, BiConsumer<Neighbours, IntList> body) {
-    Parallel.RangeMap<int[]> range = (from, to) -> {
-      IntArrayList list = new IntArrayList();
-      Neighbours rows = new Neighbours(graph);
-      rows.visit(marks, from, to, () -> body.accept(rows, list));
-      return list.toIntArray();
-    };
+    Parallel.RangeMap<int[]> range =
+        (from, to) -> {
+          IntArrayList list = new IntArrayList();
+          Neighbours rows = new Neighbours(graph);
+          rows.visit(marks, from, to, () -> body.accept(rows, list));
+          return list.toIntArray();
+        };
     return Tables.join(Parallel.mapRanges(graph.owned(), Vertices.grain(graph.owned(), 0), range));
   }
 
@@ -74,7 +78,7 @@ return Parallel.sums(graph.owned(), Vertices.grain(graph.owned(), width), width,
       int size = 0;
       for (; word < end && size + Long.SIZE <= BATCH; word++) {
         size = list(word, marks[word], size);
-}
+      }
       if (size > 0) {
         read(vertex, 0, size);
         body.run();

@@ -1,9 +1,10 @@
 package org.crosscut.spectral.pass;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.base.Hoist;
 import org.crosscut.graph.Rows;
+
 /**
  * Each vertex's degree and heaviest edge, rounded to two bytes, and how many entries are how heavy.
  * Steps that look for heavy edges read only the few rows that can have one.

@@ -1,11 +1,12 @@
 package org.crosscut.spectral.pass;
 
-import org.crosscut.bsp.Collectives;
-import org.crosscut.graph.Graph;
-import org.crosscut.base.Hoist;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
+
 /** Parallel loops over vertices that read no rows. */
 public final class Vertices {
   private static final int GRAIN = 1 << 15;
@@ -23,11 +24,14 @@ public final class Vertices {
 
   /** Sets the first n values. */
   public static void setAll(int[] values, int n, IntUnaryOperator function) {
-    Parallel.forRange(n, GRAIN, (from, to) -> {
-      for (int v = from; v < to; v++) {
-        values[v] = function.applyAsInt(v);
-      }
-    });
+    Parallel.forRange(
+        n,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            values[v] = function.applyAsInt(v);
+          }
+        });
   }
 
   /**
@@ -54,38 +58,47 @@ public final class Vertices {
 
   /** By label from 0 to {@code count - 1}, the vertices on all ranks. Collective. */
   public static double[] sizes(Graph graph, int[] label, int count) {
-    return sums(graph, count, (from, to, sums) -> {
-      // Labels come in runs, and a sum in memory would wait for the one before it.
-      for (int v = from, end; v < to; v = end) {
-        end = v + 1;
-        while (end < to && label[end] == label[v]) {
-          end++;
-        }
-        if (label[v] >= 0 && label[v] < count) {
-          sums[label[v]] += end - v;
-        }
-      }
-    });
+    return sums(
+        graph,
+        count,
+        (from, to, sums) -> {
+          // Labels come in runs, and a sum in memory would wait for the one before it.
+          for (int v = from, end; v < to; v = end) {
+            end = v + 1;
+            while (end < to && label[end] == label[v]) {
+              end++;
+            }
+            if (label[v] >= 0 && label[v] < count) {
+              sums[label[v]] += end - v;
+            }
+          }
+        });
   }
 
   /** The same, with a weight for each. */
   public static double[] sizes(Graph graph, int[] label, int count, IntToDoubleFunction weight) {
-    return sums(graph, count, (from, to, sums) -> {
-      for (int v = from; v < to; v++) {
-        if (label[v] >= 0 && label[v] < count) {
-          sums[label[v]] += weight.applyAsDouble(v);
-        }
-      }
-    });
+    return sums(
+        graph,
+        count,
+        (from, to, sums) -> {
+          for (int v = from; v < to; v++) {
+            if (label[v] >= 0 && label[v] < count) {
+              sums[label[v]] += weight.applyAsDouble(v);
+            }
+          }
+        });
   }
 
   /** Fills {@code into}, which may be the labels, with their new numbers. Negative ones stay. */
   public static void relabel(int[] label, int[] newOfOld, int[] into) {
-    Parallel.forRange(into.length, GRAIN, (from, to) -> {
-      Hoist.arrays(label, newOfOld, into);
-      for (int v = from; v < to; v++) {
-        into[v] = label[v] < 0 ? label[v] : newOfOld[label[v]];
-      }
-    });
+    Parallel.forRange(
+        into.length,
+        GRAIN,
+        (from, to) -> {
+          Hoist.arrays(label, newOfOld, into);
+          for (int v = from; v < to; v++) {
+            into[v] = label[v] < 0 ? label[v] : newOfOld[label[v]];
+          }
+        });
   }
 }

@@ -1,17 +1,16 @@
 package org.crosscut.spectral.refine;
 
-import org.crosscut.base.Hoist;
-import org.crosscut.spectral.pass.Marks;
-import org.crosscut.spectral.pass.Neighbours;
-import org.crosscut.graph.Rows;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.base.Parallel;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
 
 /**
  * The accounts, volume and cut of each of the k clusters. Version 1 on the wire:
@@ -28,7 +27,6 @@ public final class ClusterTotals {
   static final int CUT = 2;
   static final int FIELDS = 3;
   private static final int VERSION = 1;
-  
 
   /** {@link #FIELDS} numbers a cluster. */
   private final double[] values;
@@ -49,11 +47,15 @@ public final class ClusterTotals {
   /**
    * The same pass also tells more.
    *
-   * @param loose gets a mark for each measured vertex that is not {@linkplain Refinement#isFirm firm}
-   * @param staying gets for each cluster the sum of the shares of their money that its accounts keep in it
+   * @param loose gets a mark for each measured vertex that is not {@linkplain Refinement#isFirm
+   *     firm}
+   * @param staying gets for each cluster the sum of the shares of their money that its accounts
+   *     keep in it
    */
   static ClusterTotals measure(Graph graph, int[] label, int k, long[] loose, double[] staying) {
-    double[] own = graph.sumRows((FIELDS + 1) * k, (rows, from, to, sums) -> add(rows, from, to, label, loose, sums));
+    double[] own =
+        graph.sumRows(
+            (FIELDS + 1) * k, (rows, from, to, sums) -> add(rows, from, to, label, loose, sums));
     double[] all = Collectives.sum(graph.team(), own);
     System.arraycopy(all, FIELDS * k, staying, 0, k);
     return new ClusterTotals(Arrays.copyOf(all, FIELDS * k));

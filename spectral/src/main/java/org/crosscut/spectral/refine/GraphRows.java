@@ -1,10 +1,11 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
-import org.crosscut.graph.Graph;
-import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Neighbours;
+
 /** A graph's owned rows, in parts of one length. */
 record GraphRows(Graph graph, Pool<Neighbours> readers) implements RowSource {
   private static final int ROWS_A_PART = 1 << 14;
@@ -24,8 +25,13 @@ record GraphRows(Graph graph, Pool<Neighbours> readers) implements RowSource {
     int from = part * ROWS_A_PART;
     int to = from + Math.min(ROWS_A_PART, graph.owned() - from);
     readers.use(rows ->
-      rows.visit(wanted, from, to,
-          () -> sink.rows(rows.vertices(), rows.count(), rows.start(), rows.target(), rows.weight())));
+        rows.visit(
+            wanted,
+            from,
+            to,
+            () ->
+                sink.rows(
+                    rows.vertices(), rows.count(), rows.start(), rows.target(), rows.weight())));
   }
 
   @Override

@@ -2,9 +2,7 @@ package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.crosscut.base.Parallel;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 
@@ -41,7 +39,7 @@ public final class Holds {
    */
   public static byte[] measure(Graph merged, int[] label, int k, List<EdgeList> paid) {
     byte[] hold = new byte[merged.owned()];
-Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
+    Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
     Parallel.forEach(paid.size(), i -> classify(merged, label, paid.get(i), hold));
     return hold;
   }
@@ -85,5 +83,4 @@ Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNE
   static double ratio(byte hold) {
     return hold == 0 ? 0 : Math.scalb(1.0, hold - CLASS_OF_EQUAL_WEIGHT);
   }
-
-  }
+}

@@ -1,19 +1,20 @@
 package org.crosscut.spectral.refine;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import org.crosscut.base.Hoist;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import org.crosscut.base.Hoist;
 import org.crosscut.spectral.pass.Tally;
+
 /**
  * The rule by which {@link Refinement} moves a vertex, with one thread's scratch space.
  *
- * <p>The sum of cut / volume alone would send an account after its one largest payment, out of the community in
- * which it makes all the others, and would pad small rings with such accounts. So a move is also
- * judged by <em>evidence</em>, the sum of the square roots of the weights, which counts
- * counterparties more than amounts. A move against the evidence must gain more than a price, and
- * the move back may lose as much.
+ * <p>The sum of cut / volume alone would send an account after its one largest payment, out of the
+ * community in which it makes all the others, and would pad small rings with such accounts. So a
+ * move is also judged by <em>evidence</em>, the sum of the square roots of the weights, which
+ * counts counterparties more than amounts. A move against the evidence must gain more than a price,
+ * and the move back may lose as much.
  *
  * <p>{@link Processors} are hardly heard, but a shop that serves several pieces of one community
  * passes for one too, and its customers would all follow their lesser payments into a few large
@@ -50,7 +51,6 @@ final class Judge implements RowSource.Sink, AutoCloseable {
   /** As evidence, a one-off large payment is cut down as a vote is, but by no more than this. */
   private static final float MOST_DAMPING = 4;
 
-
   /** It is cut down to this share of the other weight. */
   private static final float DAMPED_SHARE = 0.25f;
 
@@ -82,7 +82,8 @@ final class Judge implements RowSource.Sink, AutoCloseable {
    * @param fewestToJoin no vertex joins a cluster of fewer accounts
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Case(byte[] hold, int[] heldIn, int fewestToJoin, double meanAccounts, Tally.Pool tallies) {}
+  record Case(
+      byte[] hold, int[] heldIn, int fewestToJoin, double meanAccounts, Tally.Pool tallies) {}
 
   /** A vertex's move, with its degree and its weight to the cluster left and the one joined. */
   record Move(int vertex, int to, float degree, float weightLeft, float weightJoined) {}
@@ -155,105 +156,107 @@ final class Judge implements RowSource.Sink, AutoCloseable {
         && 2 * totals.accounts(cluster) < meanAccounts;
   }
 
-    private void examine(int v) {
-if (given.hold.length > 0) { double unseen = Holds.ratio(given.hold[v]);
- add(given.heldIn[v], unseen * degree, unseen * allEvidence); }
-      int own = label[v];
-      if (degree == 0 || degree > MOST_SHARE_OF_CLUSTER * totals.volume(own) || isDwindling(own)) {
-        return;
-      }
-      double leaving = gainOf(own, 2 * weights.sum(own) - degree, -degree);
-      double bestScore = 0;
-      int best = own;
-      boolean hasRival = false;
-      for (int place = 0; place < weights.size(); place++) {
-        int other = weights.label(place);
-        double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
-        double score = leaving + joining + worthOfEvidence(own, other);
-        hasRival |= other != own && isRival(other, own);
-        if (other != own
-            && score > bestScore
-            && totals.accounts(other) >= given.fewestToJoin
-            && !drains(own, other)) {
-          bestScore = score;
-          best = other;
-        }
-      }
-      if (best != own) {
-        moves.add(new Move(v, best, (float) degree, (float) weights.sum(own), (float) weights.sum(best))); } else if (!hasRival) { firm.add(v); }
+  private void examine(int v) {
+    if (given.hold.length > 0) {
+      double unseen = Holds.ratio(given.hold[v]);
+      add(given.heldIn[v], unseen * degree, unseen * allEvidence);
     }
-
-    /**
-     * The way home from a true processor's cluster, which its followers have swollen, stays open.
-     */
-    private boolean drains(int own, int other) {
-      return allUnheard > 0
-          && totals.accounts(other) > totals.accounts(own)
-          && grainIn(other) <= grainIn(own);
+    int own = label[v];
+    if (degree == 0 || degree > MOST_SHARE_OF_CLUSTER * totals.volume(own) || isDwindling(own)) {
+      return;
     }
-
-    /**
-     * What an account adds to a cluster's grain, in nats: its own, less what its size costs the
-     * rest.
-     */
-    private double grainIn(int cluster) {
-      double stays = (weights.sum(cluster) + unheard.sum(cluster)) / (degree + allUnheard);
-      double retention = 1 - totals.cut(cluster) / totals.volume(cluster);
-      return stays * StrictMath.log(k * meanAccounts / totals.accounts(cluster)) - retention;
-    }
-
-    private boolean isRival(int other, int own) {
-      return weights.sum(other) > RIVAL_SHARE * weights.sum(own)
-          || evidence.sum(other) > RIVAL_SHARE * evidence.sum(own);
-    }
-
-    private void count(int[] heard, float[] raw, int from, int to, float cap) {
-      weights.clear();
-      evidence.clear();
-      unheard.clear();
-      degree = 0;
-      allEvidence = 0;
-      allUnheard = 0;
-      for (int e = from; e < to; e++) {
-        boolean quiet = heard[e] < QUIET + k;
-        float weight = raw[e] * (quiet ? QUIET_SHARE : 1);
-        add(quiet ? heard[e] - QUIET : heard[e], weight, Math.sqrt(Math.min(weight, cap)));
-        if (quiet) {
-          unheard.add(heard[e] - QUIET, raw[e] - weight);
-          allUnheard += raw[e] - weight;
-        }
-      }
-      
-    }
-
-    private void add(int cluster, double weight, double itsEvidence) {
-      degree += weight;
-      allEvidence += itsEvidence;
-      if (isCluster(cluster)) {
-        weights.add(cluster, weight);
-        evidence.add(cluster, itsEvidence);
+    double leaving = gainOf(own, 2 * weights.sum(own) - degree, -degree);
+    double bestScore = 0;
+    int best = own;
+    boolean hasRival = false;
+    for (int place = 0; place < weights.size(); place++) {
+      int other = weights.label(place);
+      double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
+      double score = leaving + joining + worthOfEvidence(own, other);
+      hasRival |= other != own && isRival(other, own);
+      if (other != own
+          && score > bestScore
+          && totals.accounts(other) >= given.fewestToJoin
+          && !drains(own, other)) {
+        bestScore = score;
+        best = other;
       }
     }
-
-    /** How far a cluster's cut / volume falls when both change. */
-private double gainOf(int cluster, double moreCut, double moreVolume) {
-      double volume = totals.volume(cluster);
-return (totals.cut(cluster) / volume * moreVolume - moreCut) / (volume + moreVolume);
-    }
-
-    /** On the scale of the smaller cluster, whose conductance one vertex changes most. */
-    private double worthOfEvidence(int own, int other) {
-      // A ring is no home for an account that makes most of its payments elsewhere, wherever that
-      // is.
-      boolean ringSized = totals.accounts(other) < RING_SHARE * meanAccounts;
-      double against = ringSized ? allEvidence - evidence.sum(other) : evidence.sum(own);
-      double support = 2 * PRICE * (evidence.sum(other) - against) / allEvidence;
-      double smaller = Math.min(totals.accounts(own), totals.accounts(other));
-      if (support < 0) {
-        return support / Math.max(smaller, 1);
-      }
-      // Where the weights agree, a reward would only drain small clusters into large ones.
-      boolean weightsDisagree = weights.sum(other) < weights.sum(own);
-      return weightsDisagree ? support / Math.max(smaller, SMALL_CLUSTER_ACCOUNTS) : 0;
+    if (best != own) {
+      moves.add(
+          new Move(v, best, (float) degree, (float) weights.sum(own), (float) weights.sum(best)));
+    } else if (!hasRival) {
+      firm.add(v);
     }
   }
+
+  /** The way home from a true processor's cluster, which its followers have swollen, stays open. */
+  private boolean drains(int own, int other) {
+    return allUnheard > 0
+        && totals.accounts(other) > totals.accounts(own)
+        && grainIn(other) <= grainIn(own);
+  }
+
+  /**
+   * What an account adds to a cluster's grain, in nats: its own, less what its size costs the rest.
+   */
+  private double grainIn(int cluster) {
+    double stays = (weights.sum(cluster) + unheard.sum(cluster)) / (degree + allUnheard);
+    double retention = 1 - totals.cut(cluster) / totals.volume(cluster);
+    return stays * StrictMath.log(k * meanAccounts / totals.accounts(cluster)) - retention;
+  }
+
+  private boolean isRival(int other, int own) {
+    return weights.sum(other) > RIVAL_SHARE * weights.sum(own)
+        || evidence.sum(other) > RIVAL_SHARE * evidence.sum(own);
+  }
+
+  private void count(int[] heard, float[] raw, int from, int to, float cap) {
+    weights.clear();
+    evidence.clear();
+    unheard.clear();
+    degree = 0;
+    allEvidence = 0;
+    allUnheard = 0;
+    for (int e = from; e < to; e++) {
+      boolean quiet = heard[e] < QUIET + k;
+      float weight = raw[e] * (quiet ? QUIET_SHARE : 1);
+      add(quiet ? heard[e] - QUIET : heard[e], weight, Math.sqrt(Math.min(weight, cap)));
+      if (quiet) {
+        unheard.add(heard[e] - QUIET, raw[e] - weight);
+        allUnheard += raw[e] - weight;
+      }
+    }
+  }
+
+  private void add(int cluster, double weight, double itsEvidence) {
+    degree += weight;
+    allEvidence += itsEvidence;
+    if (isCluster(cluster)) {
+      weights.add(cluster, weight);
+      evidence.add(cluster, itsEvidence);
+    }
+  }
+
+  /** How far a cluster's cut / volume falls when both change. */
+  private double gainOf(int cluster, double moreCut, double moreVolume) {
+    double volume = totals.volume(cluster);
+    return (totals.cut(cluster) / volume * moreVolume - moreCut) / (volume + moreVolume);
+  }
+
+  /** On the scale of the smaller cluster, whose conductance one vertex changes most. */
+  private double worthOfEvidence(int own, int other) {
+    // A ring is no home for an account that makes most of its payments elsewhere, wherever that
+    // is.
+    boolean ringSized = totals.accounts(other) < RING_SHARE * meanAccounts;
+    double against = ringSized ? allEvidence - evidence.sum(other) : evidence.sum(own);
+    double support = 2 * PRICE * (evidence.sum(other) - against) / allEvidence;
+    double smaller = Math.min(totals.accounts(own), totals.accounts(other));
+    if (support < 0) {
+      return support / Math.max(smaller, 1);
+    }
+    // Where the weights agree, a reward would only drain small clusters into large ones.
+    boolean weightsDisagree = weights.sum(other) < weights.sum(own);
+    return weightsDisagree ? support / Math.max(smaller, SMALL_CLUSTER_ACCOUNTS) : 0;
+  }
+}

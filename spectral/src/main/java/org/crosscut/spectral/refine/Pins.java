@@ -1,10 +1,11 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.graph.Graph;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
+
 /** One vertex of each cluster, which stays so that the cluster is never emptied. */
 public final class Pins {
   /** Stands above an id. */
@@ -15,7 +16,8 @@ public final class Pins {
   private Pins() {}
 
   /**
-   * The owned ones among each cluster's last vertex that is preferred, or else its last. Collective.
+   * The owned ones among each cluster's last vertex that is preferred, or else its last.
+   * Collective.
    */
   public static int[] of(Graph graph, int[] label, int k, IntPredicate preferred) {
     long[] last = new long[k];

@@ -3,11 +3,6 @@ package org.crosscut.spectral.refine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Tables;
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
-import org.crosscut.base.Indices;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.graph.Graph;
 
 /**
  * Finds the accounts that serve all clusters alike. Conductance would gain if their best customers
@@ -18,7 +13,7 @@ import org.crosscut.graph.Graph;
  */
 final class Processors {
   /** A smaller cluster has no processor. */
-private static final int FEWEST_ACCOUNTS = 5;
+  private static final int FEWEST_ACCOUNTS = 5;
 
   /** Other clusters have this share of the neighbours that chance would give them. */
   private static final double NEIGHBOURS_AWAY = 0.75;
@@ -31,29 +26,37 @@ private static final int FEWEST_ACCOUNTS = 5;
   /** Those of this rank's busy vertices that are processors. */
   static int[] of(RowSource source, long[] busy, int[] label, ClusterTotals totals) {
     double all = totals.allAccounts();
-    return Tables.join(Parallel.map(source.parts(), part -> {
-      IntArrayList found = new IntArrayList();
-      source.read(part, busy, (vertex, count, start, target, weight) -> {
-        for (int i = 0; i < count; i++) {
-          int own = label[vertex[i]];
-          if (own < 0 || own >= totals.k() || totals.accounts(own) < FEWEST_ACCOUNTS) {
-            continue;
-          }
-          double degree = 0;
-          double moneyAway = 0;
-          int away = 0;
-          for (int e = start[i]; e < start[i + 1]; e++) {
-            degree += weight[e];
-            moneyAway += weight[e] - ClusterTotals.ifSame(own, label[target[e]], weight[e]);
-            away += label[target[e]] == own ? 0 : 1;
-          }
-          double byChance = 1 - totals.accounts(own) / all;
-          if (away > NEIGHBOURS_AWAY * byChance * (start[i + 1] - start[i]) && moneyAway > MONEY_AWAY * byChance * degree) {
-            found.add(vertex[i]);
-          }
-        }
-      });
-      return found.toIntArray();
-    }));
+    return Tables.join(
+        Parallel.map(
+            source.parts(),
+            part -> {
+              IntArrayList found = new IntArrayList();
+              source.read(
+                  part,
+                  busy,
+                  (vertex, count, start, target, weight) -> {
+                    for (int i = 0; i < count; i++) {
+                      int own = label[vertex[i]];
+                      if (own < 0 || own >= totals.k() || totals.accounts(own) < FEWEST_ACCOUNTS) {
+                        continue;
+                      }
+                      double degree = 0;
+                      double moneyAway = 0;
+                      int away = 0;
+                      for (int e = start[i]; e < start[i + 1]; e++) {
+                        degree += weight[e];
+                        moneyAway +=
+                            weight[e] - ClusterTotals.ifSame(own, label[target[e]], weight[e]);
+                        away += label[target[e]] == own ? 0 : 1;
+                      }
+                      double byChance = 1 - totals.accounts(own) / all;
+                      if (away > NEIGHBOURS_AWAY * byChance * (start[i + 1] - start[i])
+                          && moneyAway > MONEY_AWAY * byChance * degree) {
+                        found.add(vertex[i]);
+                      }
+                    }
+                  });
+              return found.toIntArray();
+            }));
   }
 }

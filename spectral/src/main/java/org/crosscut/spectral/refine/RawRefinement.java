@@ -1,9 +1,9 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
-import org.crosscut.spectral.pass.Marks;
 import java.util.function.IntPredicate;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
 
 /** The last step of both methods: {@link Refinement} on edges that were never sparsified. */
 public final class RawRefinement {
@@ -36,11 +36,21 @@ public final class RawRefinement {
    *
    * @param label of own accounts, which come first, and of ghosts
    * @param hold each own account's class from {@link Holds}
-   * @param open a bit for each own account that is not {@linkplain Refinement#isFirm firm}; changed here
+   * @param open a bit for each own account that is not {@linkplain Refinement#isFirm firm}; changed
+   *     here
    * @param busy a bit for each with more than {@link Refinement#busyFrom} neighbours
    */
-  public static void refineInPlace(RowSource rows, int[] label, byte[] hold, long[] open, long[] busy, ClusterTotals totals, long seed) {
-    long[] movable = Marks.where(hold.length, v -> hold[v] != Holds.PINNED && label[v] >= 0 && label[v] < totals.k());
+  public static void refineInPlace(
+      RowSource rows,
+      int[] label,
+      byte[] hold,
+      long[] open,
+      long[] busy,
+      ClusterTotals totals,
+      long seed) {
+    long[] movable =
+        Marks.where(
+            hold.length, v -> hold[v] != Holds.PINNED && label[v] >= 0 && label[v] < totals.k());
     Arrays.setAll(open, word -> word < movable.length ? open[word] & movable[word] : 0);
     new Refinement(rows, label, hold, open, totals, FEWEST_TO_JOIN).run(busy, SWEEPS, seed);
   }
@@ -48,7 +58,7 @@ public final class RawRefinement {
   /** The same step with every edge in view. Takes and returns labels by slot. Collective. */
   public static int[] refineWhole(Graph graph, int[] label, int k, long seed) {
     int[] refined = label.clone();
-Refinement.refineInPlace(graph, refined, k, SWEEPS, seed);
-return refined;
+    Refinement.refineInPlace(graph, refined, k, SWEEPS, seed);
+    return refined;
   }
 }

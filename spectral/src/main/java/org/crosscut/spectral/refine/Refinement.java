@@ -1,18 +1,19 @@
 package org.crosscut.spectral.refine;
 
-import java.util.Arrays;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.graph.Graph;
-import org.crosscut.base.Hashing;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
-import org.crosscut.spectral.pass.Marks;
-import org.crosscut.base.Parallel;
-import org.crosscut.spectral.pass.Tally;
 import static org.crosscut.spectral.refine.ClusterTotals.ACCOUNTS;
 import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Tally;
 
 /**
  * Moves single vertices between clusters to lower the sum of cut / volume, by the {@link Judge}'s
@@ -46,12 +47,24 @@ public final class Refinement {
   private ClusterTotals totals;
 
   /** Only the vertices with a bit in {@code open} may move. */
-  Refinement(RowSource source, int[] label, byte[] hold, long[] open, ClusterTotals totals, int fewestToJoin) {
+  Refinement(
+      RowSource source,
+      int[] label,
+      byte[] hold,
+      long[] open,
+      ClusterTotals totals,
+      int fewestToJoin) {
     this.source = source;
     this.label = label;
     this.open = open;
     this.totals = totals;
-    this.given = new Judge.Case(hold, Arrays.copyOf(label, hold.length), fewestToJoin, totals.allAccounts() / totals.k(), new Tally.Pool(totals.k()));
+    this.given =
+        new Judge.Case(
+            hold,
+            Arrays.copyOf(label, hold.length),
+            fewestToJoin,
+            totals.allAccounts() / totals.k(),
+            new Tally.Pool(totals.k()));
   }
 
   /**
@@ -65,7 +78,8 @@ public final class Refinement {
     for (int v : Pins.of(graph, label, k, v -> !Marks.has(open, v))) {
       Marks.clear(open, v);
     }
-    new Refinement(RowSource.of(graph), label, new byte[0], open, totals, 0).run(busy(graph), sweeps, seed);
+    new Refinement(RowSource.of(graph), label, new byte[0], open, totals, 0)
+        .run(busy(graph), sweeps, seed);
   }
 
   /** Whether a vertex with so much of its weight inside its cluster is sure to stay. */
@@ -136,7 +150,8 @@ public final class Refinement {
     units[count] = moved.size();
     long[] all = Collectives.sum(source.team(), units);
     double[] change = new double[count];
-    Arrays.setAll(change, i -> all[i] * (i % FIELDS == ACCOUNTS ? 1 : UNIT * totals.volume(i / FIELDS)));
+    Arrays.setAll(
+        change, i -> all[i] * (i % FIELDS == ACCOUNTS ? 1 : UNIT * totals.volume(i / FIELDS)));
     totals = totals.plus(change);
     if (all[count] > 0) {
       source.share(label, moved.toIntArray());
@@ -151,6 +166,7 @@ public final class Refinement {
   }
 
   private long inUnits(double weight, int cluster) {
-    return Math.round(Math.clamp(weight / totals.volume(cluster), -MOST_GROWTH, MOST_GROWTH) / UNIT);
+    return Math.round(
+        Math.clamp(weight / totals.volume(cluster), -MOST_GROWTH, MOST_GROWTH) / UNIT);
   }
 }

@@ -1,9 +1,10 @@
 package org.crosscut.spectral.refine;
 
-import org.crosscut.graph.Graph;
-import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Neighbours;
+
 /** The rows that {@link Refinement} reads: the hub's graph, or a bank's file of pairs. */
 public interface RowSource {
   /** Takes a batch of rows, and writes to none of the arrays. */

@@ -1,10 +1,9 @@
 package org.crosscut.spectral.refine;
 
-import org.crosscut.spectral.pass.Marks;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
 
 /**
  * A partition into k clusters, in the terms of the Quality promise.
@@ -22,8 +21,9 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
    */
   public static Standing measure(Graph graph, int[] label, int k) {
     double[] staying = new double[k];
-ClusterTotals totals = ClusterTotals.measure(graph, label, k, Marks.none(graph.owned()), staying);
-double all = totals.allAccounts();
+    ClusterTotals totals =
+        ClusterTotals.measure(graph, label, k, Marks.none(graph.owned()), staying);
+    double all = totals.allAccounts();
     double nats =
         IntStream.range(0, k)
             .filter(c -> staying[c] > 0)

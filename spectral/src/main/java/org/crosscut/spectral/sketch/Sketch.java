@@ -1,15 +1,15 @@
 package org.crosscut.spectral.sketch;
 
-import org.crosscut.spectral.pass.Neighbours;
-import org.crosscut.graph.Rows;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
 import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.SymmetricEigen;
+import org.crosscut.spectral.pass.Neighbours;
 
 /**
  * Sixteen random mixtures of a graph's leading eigenvectors, by a power method that sends two bits
@@ -141,7 +141,8 @@ public final class Sketch {
     int[] start = graph.start();
     for (int first = from; first < to; first += ROWS_A_BATCH) {
       int end = Math.min(first + ROWS_A_BATCH, to);
-      neighbours.read(first, end); int[] heard = Neighbours.lookUpInPlace(neighbours.target(), neighbours.size(), code);
+      neighbours.read(first, end);
+      int[] heard = Neighbours.lookUpInPlace(neighbours.target(), neighbours.size(), code);
       for (int v = first; v < end; v++) {
         if (noise[v] > 0) {
           Arrays.fill(own, 0);

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +17,7 @@ import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solved;
 import org.crosscut.spectral.Solver;
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.tuning.Effort;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Vertices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +10,7 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
+import org.crosscut.spectral.pass.Vertices;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -35,7 +35,8 @@ final class Ballots {
    */
   int winner(int row, int likely) {
     int from = start[row];
-    int end = start[row + 1] - from > MANY_PAYEES ? keepHeavy(from, start[row + 1]) : start[row + 1];
+    int end =
+        start[row + 1] - from > MANY_PAYEES ? keepHeavy(from, start[row + 1]) : start[row + 1];
     int to = from;
     int others = 0;
     for (int i = from; i < end; i++) {

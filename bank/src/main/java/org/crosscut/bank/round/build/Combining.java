@@ -2,7 +2,6 @@ package org.crosscut.bank.round.build;
 
 import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -17,7 +16,8 @@ final class Combining {
   static void inPlace(Team team, int[] values, IntBinaryOperator combine) {
     for (long next = 0; team.size() > 1 && next < values.length; next += NUMBERS_A_STEP) {
       int first = (int) next;
-      Partition parts = Partition.even(Math.min(NUMBERS_A_STEP, values.length - first), team.size());
+      Partition parts =
+          Partition.even(Math.min(NUMBERS_A_STEP, values.length - first), team.size());
       int[][] toEach = new int[team.size()][];
       Arrays.setAll(
           toEach,

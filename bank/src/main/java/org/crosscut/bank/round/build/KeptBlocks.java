@@ -5,7 +5,6 @@ import static org.crosscut.ledger.Snapshot.SHARDS;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;

@@ -1,11 +1,9 @@
 package org.crosscut.bank.round.build;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
@@ -13,14 +11,13 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
 import org.crosscut.ledger.Shards;
-import org.crosscut.ledger.Snapshot;
 
 /**
  * The directed pairs of a rank's shards, summed once and put into temporary files: a row for each
  * payer, between ledger ids. Reading them again costs a tenth of what summing the ledger does.
  *
- * <p>Each payer has a <em>lot</em> between 0 and 1, drawn from its name. Rows are filed by thirds of
- * that range, so a vote of one third, or a sample of the lowest lots, reads only its own.
+ * <p>Each payer has a <em>lot</em> between 0 and 1, drawn from its name. Rows are filed by thirds
+ * of that range, so a vote of one third, or a sample of the lowest lots, reads only its own.
  */
 final class Payments implements AutoCloseable {
   static final int THIRDS = 3;
@@ -159,14 +156,14 @@ final class Payments implements AutoCloseable {
     private final RowBatch rows = new RowBatch();
     private final RowBatch ofThird = new RowBatch();
     private final boolean hasStrangers;
- private final int[] payees;
+    private final int[] payees;
     private final List<Batch> batches = new ArrayList<>();
     private RowFile file = files.getFirst();
     private int lastPayer = -1;
     private int size;
 
     Reader(boolean hasStrangers, int[] payees) {
- this.payees = payees;
+      this.payees = payees;
       this.hasStrangers = hasStrangers;
     }
 
@@ -208,7 +205,7 @@ final class Payments implements AutoCloseable {
       byte[] thirds = new byte[rows.rows];
       for (int row = 0; row < thirds.length; row++) {
         thirds[row] = (byte) (THIRDS * lot(rows.account[row]));
- payees[rows.account[row]] = rows.start[row + 1] - rows.start[row];
+        payees[rows.account[row]] = rows.start[row + 1] - rows.start[row];
       }
       for (int third = 0; third < THIRDS; third++) {
         int wanted = third;

@@ -1,23 +1,13 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.bank.round.build.Residue;
-import org.crosscut.bank.round.upload.Post;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.bank.round.build.BuiltShare;
-import org.crosscut.bank.round.names.OwnNames;
-import org.crosscut.bank.round.names.Pieces;
+import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Remote;
-import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
-import org.crosscut.ledger.store.ByteHash;
 import org.crosscut.protocol.wire.Watchlist;
 
 /**
@@ -57,7 +47,8 @@ final class Activity {
     long wanted = Long.highestOneBit((long) BUCKETS_A_SEAT * map.seats());
     long[] own = new long[Math.clamp(wanted, FEWEST_BUCKETS, Residue.BUCKETS)];
     for (int bucket = 0; bucket < Residue.BUCKETS; bucket++) {
-      own[bucket & own.length - 1] += (char) (residue.checksum(bucket) + nonMembers.checksum(bucket));
+      own[bucket & own.length - 1] +=
+          (char) (residue.checksum(bucket) + nonMembers.checksum(bucket));
     }
     long[] all = Collectives.sum(post.team(), own);
     this.sums = new short[all.length];
@@ -119,8 +110,7 @@ final class Activity {
 
   /** For the next round. */
   byte[] checksums() {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(Short.BYTES * sums.length);
+    ByteBuffer bytes = ByteBuffer.allocate(Short.BYTES * sums.length);
     bytes.asShortBuffer().put(sums);
     return bytes.array();
   }

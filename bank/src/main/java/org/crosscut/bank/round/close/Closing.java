@@ -39,7 +39,8 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
    */
   public Optional<BankResult> run(Brief.@Nullable Earlier earlier) {
     progress.stage("label table");
-    try (TableDraft table = new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
+    try (TableDraft table =
+        new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
       NonMembers nonMembers = new NonMembers(post, voters);
       post.tellHub(
           Watchlist.NON_MEMBERS_TOPIC, () -> Watchlist.encodeHasNonMembers(nonMembers.hasAny()));
@@ -129,7 +130,8 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
   /** Of tonight's ring candidates with the remembered rings, and with tonight's clusters. */
   private static RingOverlaps overlaps(List<Member> members, RingMemory memory) {
     Long2IntMap groupOfHash = new Long2IntOpenHashMap();
-    members.forEach(m -> groupOfHash.put(RingMemory.hash(new String(m.name(), UTF_8)), m.candidate()));
+    members.forEach(
+        m -> groupOfHash.put(RingMemory.hash(new String(m.name(), UTF_8)), m.candidate()));
     int[] labelled =
         members.stream().flatMapToInt(m -> IntStream.of(m.candidate(), m.cluster())).toArray();
     return RingOverlaps.count(

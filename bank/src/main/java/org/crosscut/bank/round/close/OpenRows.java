@@ -76,7 +76,8 @@ final class OpenRows implements RowSource, AutoCloseable {
         spares.lend(rows -> {
           batches.get(part).read(rows);
           rows.select(rows, Bits.placesOfMembers(wanted, rows.account, rows.rows));
-          if (rows.rows > 0) sink.rows(rows.account, rows.rows, rows.start, rows.target, rows.weight);
+          if (rows.rows > 0)
+            sink.rows(rows.account, rows.rows, rows.start, rows.target, rows.weight);
           return part;
         });
   }

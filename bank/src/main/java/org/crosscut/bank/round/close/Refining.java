@@ -4,11 +4,9 @@ import java.util.Arrays;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Progress;
-import org.crosscut.graph.Tables;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.protocol.wire.Assignment;
-import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.RawRefinement;
 
@@ -37,7 +35,13 @@ final class Refining {
       ClusterTotals totals =
           ClusterTotals.decode(Assignment.decodeTotals(post.hearHub(Assignment.TOTALS_TOPIC)));
       RawRefinement.refineInPlace(
-          rows, label, Arrays.copyOf(assigned.holds(), pairs.own()), rows.open, rows.busy, totals, post.spec().seed());
+          rows,
+          label,
+          Arrays.copyOf(assigned.holds(), pairs.own()),
+          rows.open,
+          rows.busy,
+          totals,
+          post.spec().seed());
     }
     int[] byRow = assigned.byRow().clone();
     System.arraycopy(label, 0, byRow, 0, pairs.own());

@@ -72,7 +72,9 @@ final class RingEvidence {
         .forEach(this::addPaid);
     Search.byShard(
             post.team(),
-            IntStream.range(0, ids.length).filter(i -> memberRows.contains(seats[i])).map(i -> ids[i]),
+            IntStream.range(0, ids.length)
+                .filter(i -> memberRows.contains(seats[i]))
+                .map(i -> ids[i]),
             (shard, wanted) -> Shards.mirroredTo(voters.mirrors(shard), wanted))
         .forEach(this::addReceived);
     for (int i = 0; i < watched.length; i++) {
@@ -112,7 +114,9 @@ final class RingEvidence {
     add(mirrored, new Flow(member, total.bank(), Sum.ZERO, inRows));
   }
 
-  /** Swaps credits with the peers. At rank 0, returns all members with their payments. Collective. */
+  /**
+   * Swaps credits with the peers. At rank 0, returns all members with their payments. Collective.
+   */
   Rings conclude() {
     List<Pair> allPairs =
         Gathering.atFirstRank(post.team(), pairs, Pair::write, in -> Pair.read(in, true));
@@ -123,7 +127,8 @@ final class RingEvidence {
     if (post.team().rank() == 0) {
       RingIncome income = new RingIncome(post);
       income.tell(bySeat);
-      doubt(allFlows, income.hear(memberRows, (row, peer) -> of(allMirrored, row, peer).received()));
+      doubt(
+          allFlows, income.hear(memberRows, (row, peer) -> of(allMirrored, row, peer).received()));
     }
     return new Rings(members, allPairs, List.copyOf(allFlows.values()));
   }

@@ -1,13 +1,13 @@
 package org.crosscut.bank.round.close;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import java.util.ArrayList;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Indices;
@@ -18,8 +18,8 @@ import org.crosscut.protocol.wire.Credits;
 /**
  * What the members of ring candidates received from other banks. A bank has the exact amounts only
  * from mirrors, of which any may be missing or early. So the paying bank sends {@link Credits}, and
- * an amount counts as known only if it fits them. A sum here counts payments less reversals, also in
- * pairs that cancel. Rank 0 does it all.
+ * an amount counts as known only if it fits them. A sum here counts payments less reversals, also
+ * in pairs that cancel. Rank 0 does it all.
  */
 record RingIncome(Post post) {
   /** A peer that pays the member in a row, and whether the mirrors have what it has saved. */

@@ -3,7 +3,6 @@ package org.crosscut.bank.round.close;
 import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Spares;
 import org.crosscut.base.codec.ByteReader;
@@ -16,7 +15,8 @@ import org.crosscut.protocol.wire.TallySums;
 
 /**
  * The weight inside and leaving each cluster and each tally of a watchlist, from the last pass over
- * a share. Every rank has all of it. No sum is a difference of others, so an empty one is exactly 0.
+ * a share. Every rank has all of it. No sum is a difference of others, so an empty one is exactly
+ * 0.
  */
 final class ShareSums {
   /** Added to a watched vertex's label, so that the pass learns both from one read. */
@@ -132,7 +132,9 @@ final class ShareSums {
     return ClusterSums.ofAll(accounts, inside, cut);
   }
 
-  /** The encoded {@link TallySums}. It adds to their fields, and to the counts of what those sum. */
+  /**
+   * The encoded {@link TallySums}. It adds to their fields, and to the counts of what those sum.
+   */
   byte[] ofTallies(double[] fields, double[] edges) {
     for (int i = 0; i < watched.size(); i++) {
       int one = tallyOfVertex.getOrDefault(watched.from()[i], -1);

@@ -1,15 +1,14 @@
 package org.crosscut.bank.round.upload;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.WeightCode;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.protocol.wire.EdgeLayers;

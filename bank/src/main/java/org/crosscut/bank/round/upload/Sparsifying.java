@@ -1,20 +1,19 @@
 package org.crosscut.bank.round.upload;
 
-import org.crosscut.base.codec.Packed;
-import org.crosscut.graph.pairs.Graphs;
-import org.crosscut.graph.Graph;
-import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.crosscut.bank.round.build.Share;
-import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
-import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.spectral.sparsify.Prepared;
 import org.crosscut.spectral.sparsify.Sampling;
 import org.crosscut.spectral.sparsify.Sparsifier;
@@ -54,7 +53,8 @@ public final class Sparsifying {
     Team team = share.pairs().team();
     EdgeList mine = new EdgeList();
     for (EdgeList some : Graphs.edgesOf(share.pairs())) {
-      for (int i = 0; i < some.size(); i++) mine.add(some.from()[i], some.to()[i], some.weight()[i]);
+      for (int i = 0; i < some.size(); i++)
+        mine.add(some.from()[i], some.to()[i], some.weight()[i]);
     }
     EdgeList own = mine.trimmed();
     int[] from = Collectives.allGather(team, own.from());
@@ -69,10 +69,12 @@ public final class Sparsifying {
     progress.stage("resistances");
     byte[] ghostBank = new byte[share.pairs().vertices()];
     Arrays.fill(ghostBank, Sparsifier.OWN);
-    System.arraycopy(share.ghostBank(), 0, ghostBank, share.pairs().own(), share.ghostBank().length);
+    System.arraycopy(
+        share.ghostBank(), 0, ghostBank, share.pairs().own(), share.ghostBank().length);
     Prepared prepared =
         Sparsifier.prepare(
-            wholeGraph(), ghostBank,
+            wholeGraph(),
+            ghostBank,
             spec.hub(),
             aim(spec, share.pairs().own()),
             Hashing.mix(spec.seed(), bank));
@@ -84,8 +86,7 @@ public final class Sparsifying {
     byte[] classes = new byte[ghostBank.length];
     Arrays.fill(classes, Sparsifier.NO_CLASS);
     aligned.receiveClasses(classes);
-    uploads.conclude(
-        sampling.finish(classes, _ -> {}, _ -> progress.stage("measure")));
+    uploads.conclude(sampling.finish(classes, _ -> {}, _ -> progress.stage("measure")));
   }
 
   private Uploading uploading() {

@@ -2,8 +2,6 @@ package org.crosscut.bank.round.upload;
 
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
@@ -64,8 +62,7 @@ final class Uploading implements AutoCloseable {
     }
     awaitSent();
     byte[] entries =
-        Packed.join(
-            entries(roster.stream().map(List::of).toList()), entries(pages.layersOfPage()));
+        Packed.join(entries(roster.stream().map(List::of).toList()), entries(pages.layersOfPage()));
     post.tellHub(
         Upload.TOPIC,
         () ->

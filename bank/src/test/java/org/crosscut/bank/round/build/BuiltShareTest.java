@@ -58,14 +58,18 @@ class BuiltShareTest {
             int u = built.vertexOfId[payer];
             int v = built.vertexOfId[payee];
             assertEquals(source.holder(payee) < 0, v < 0);
-            if (v >= 0) expected.merge(new Pair(Math.min(u, v), Math.max(u, v)), weight, Float::sum);
+            if (v >= 0)
+              expected.merge(new Pair(Math.min(u, v), Math.max(u, v)), weight, Float::sum);
           });
     }
     assertEquals(expected.keySet(), built.pairs.keySet());
     expected.forEach((pair, weight) ->
         assertEquals(weight, built.pairs.getOrDefault(pair, 0f), 2.01 * Pairs.MAX_ERROR * weight));
     assertEquals(
-        expected.keySet().stream().flatMapToInt(p -> IntStream.of(p.low(), p.high())).distinct().count(),
+        expected.keySet().stream()
+            .flatMapToInt(p -> IntStream.of(p.low(), p.high()))
+            .distinct()
+            .count(),
         built.own() + built.ghostBank.length);
   }
 

@@ -6,15 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
-import org.crosscut.bsp.LocalTeams;
-import org.crosscut.bsp.SteppedTeam;
-import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.Snapshot;
 import org.junit.jupiter.api.Test;

@@ -1,17 +1,10 @@
 package org.crosscut.bank.round.build;
 
-import java.util.List;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.function.IntUnaryOperator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.SyntheticBank.Shape;
-import org.crosscut.bsp.LocalTeams;
-import org.crosscut.bsp.Team;
-import org.crosscut.graph.Graph;
-import org.crosscut.graph.Tables;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

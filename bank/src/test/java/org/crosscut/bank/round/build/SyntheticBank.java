@@ -2,13 +2,10 @@ package org.crosscut.bank.round.build;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
-import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.Snapshot;
 
@@ -44,7 +41,7 @@ final class SyntheticBank implements GivenSource {
   private final int[] idOfAccount;
 
   /** The same seed gives the same bank, and {@code shuffle} says how its ids are given out. */
-SyntheticBank(Shape shape, long seed, long shuffle) {
+  SyntheticBank(Shape shape, long seed, long shuffle) {
     this.shape = shape;
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
@@ -122,7 +119,7 @@ SyntheticBank(Shape shape, long seed, long shuffle) {
     IntStream.Builder payees = IntStream.builder();
     payees(accountOfId[payer], payee -> payees.add(idOfAccount[payee]));
     for (int payee : payees.build().sorted().distinct().toArray()) {
-    SplittableRandom random = new SplittableRandom(Hashing.mix(hash(payer), hash(payee)));
+      SplittableRandom random = new SplittableRandom(Hashing.mix(hash(payer), hash(payee)));
       pairs.add(payer, payee, (float) (50 * Math.exp(1.5 * random.nextGaussian())));
     }
   }
