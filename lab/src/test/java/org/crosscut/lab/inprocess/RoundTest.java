@@ -12,11 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
@@ -38,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The data path of a round, held against the transfers themselves. */
 class RoundTest extends Rounds {
@@ -94,31 +90,23 @@ class RoundTest extends Rounds {
         topics.stream().sorted().toList());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void aLargeRoundSendsItsPairsBeforeTheirWeights(int ranks) {
-    Switchboard links = new Switchboard();
-    Result result = round(PAYMENTS, true, 1).calledLarge().attempt(links, _ -> ranks);
-    assertTableIsTrue(PAYMENTS, result);
-    for (int bank = 0; bank < HUB; bank++) {
-      int sender = bank;
-      Map<String, ByteBuffer> sent = bodies(links, m -> m.from() == sender && isUpload(m));
-      List<Integer> bytes =
-          Stream.of("", "/1", "/2")
-              .map(layer ->
-                  Objects.requireNonNull(sent.get(sender + ">3 upload/1" + layer)).remaining())
-              .toList();
-      assertTrue(bytes.get(0) > bytes.get(1) && bytes.get(0) > bytes.get(2), bytes.toString());
-    }
-    Result plain = round(PAYMENTS, true, 1).attempt(new Switchboard(), _ -> ranks);
-    assertEquals(meanConductance(plain), meanConductance(result), 0.01);
+  @Test
+  void noMessageAndNoStoredFileDependsOnTheBanksTeams() {
+    List<Snapshot> snapshots = snapshots(PAYMENTS, true);
+    List<Object> alone = twoRounds(snapshots, _ -> 1);
+    assertTrue(alone.equals(twoRounds(snapshots, site -> site == HUB ? 1 : 2 + 3 * site)));
   }
 
-  private static double meanConductance(Result result) {
-    return Outcome.decode(result.hub().outcome()).clusters().stream()
-        .mapToDouble(cluster -> cluster.cut() / cluster.volume())
-        .average()
-        .orElseThrow();
+  private static List<Object> twoRounds(List<Snapshot> snapshots, IntUnaryOperator ranks) {
+    List<Object> all = new ArrayList<>();
+    Result last = null;
+    for (int number = 1; number <= 2; number++) {
+      var round = new InProcessRound(spec(PAYMENTS, number, 1), snapshots, _ -> Progress.NONE);
+      Switchboard links = new Switchboard();
+      last = (last == null ? round : round.after(last)).attempt(links, ranks);
+      all.addAll(List.of(bodies(links, _ -> true), stored(last), indexes(last)));
+    }
+    return all;
   }
 
   @Test
@@ -182,7 +170,7 @@ class RoundTest extends Rounds {
             .attempt(new Switchboard(), site -> 1 + site);
     assertTableIsTrue(PAYMENTS, later);
     for (int bank = 0; bank < first.banks().size(); bank++) {
-      assertEquals(3, first.banks().get(bank).blocks().size());
+      assertEquals(1, first.banks().get(bank).blocks().size());
       assertArrayEquals(
           first.banks().get(bank).blocks().toArray(), later.banks().get(bank).blocks().toArray());
     }

@@ -73,7 +73,7 @@ public record RosterPage(int[][] paidRows) {
     SymbolReader in = SymbolReader.open(NAME, 2, bytes);
     IntArrayList[] paidBy = new IntArrayList[in.getBelow(SIZES, Short.MAX_VALUE)];
     Arrays.setAll(paidBy, _ -> new IntArrayList());
-    int blocks = in.getBelow(SIZES, rows + 2L);
+    int blocks = in.getBelow(SIZES, rows + 3L);
     int[] ascending = in.getSet(0, rows);
     int[] block = new int[ascending.length];
     for (int i = 0; i < block.length; i++) {
