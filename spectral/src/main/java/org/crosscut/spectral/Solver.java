@@ -1,7 +1,6 @@
 package org.crosscut.spectral;
 
 import org.crosscut.base.Method;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.graph.Graph;
@@ -9,10 +8,10 @@ import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.multilevel.Multilevel;
 import org.crosscut.spectral.tuning.Effort;
+import org.crosscut.spectral.tuning.Tuning;
 
 /** Clusters a whole graph: the hub's merged sparsifier, or the centralized run's raw graph. */
 public final class Solver {
-  private static final int GRAIN = 1 << 16;
 
   private Solver() {}
 
@@ -50,7 +49,7 @@ public final class Solver {
     if (islands.clusteredVertices() < k) {
       throw new Refusal(whyTooFew(graph, islands, k));
     }
-    int[] island = islands.number();
+
     Solution solution;
     if (k == 1) {
       solution = new Solution(new int[graph.slots()], islands.count());
@@ -61,22 +60,12 @@ public final class Solver {
               islands.apart(graph, rest -> SpectralClustering.textbook(rest, k, seed)),
               islands.count());
     } else {
-      solution = Multilevel.cluster(graph, islands, k, seed, Effort.DEFAULT, progress);
+      solution =
+          Multilevel.cluster(graph, islands, k, seed, Tuning.DEFAULT, Effort.DEFAULT, progress);
     }
-    labelIslands(solution.label(), island, k);
+    islands.labelInPlace(graph, solution.label(), k);
 
     return solution;
-  }
-
-  private static void labelIslands(int[] label, int[] island, int k) {
-    Parallel.forRange(
-        label.length,
-        GRAIN,
-        (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            label[slot] = island[slot] < 0 ? label[slot] : k + island[slot];
-          }
-        });
   }
 
   private static String whyTooFew(Graph graph, Islands islands, int k) {

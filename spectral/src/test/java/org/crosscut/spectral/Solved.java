@@ -3,6 +3,7 @@ package org.crosscut.spectral;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.RawRefinement;
 
 /** The centralized run on a team of threads. */
@@ -16,7 +17,8 @@ public final class Solved {
         ranks,
         vertices,
         edges,
-        graph -> {
+        inArrays -> {
+          Graph graph = inArrays.packed();
           Solution solution = Solver.solve(graph, k, method, seed, Progress.NONE);
           return RawRefinement.refineWhole(graph, solution.label(), k, seed);
         });

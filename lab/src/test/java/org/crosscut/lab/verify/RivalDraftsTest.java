@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Graphs with several kinds of good partition, first nights and later ones. */
 class RivalDraftsTest {
+  /** Which seeds show such a break changes with any rounding, so its test goes on to the first. */
+  private static final int SEEDS_OF_A_RARE_BREAK = 100;
+
   @TempDir Path folder;
 
   static IntStream seeds() {
@@ -179,7 +182,10 @@ class RivalDraftsTest {
   @Test
   @KnownBug("among faint towns, one run may give spare labels to chains and the other to halves")
   void chainsAmongFaintTownsKeepTheBoundAgainstCentral() {
-    assertEveryBound(Towns.withChains(new Towns(7, 310, 3, 0.37, 1).build(6), 3, 80, 0), 9, 6, 1);
+    for (int seed = 6; seed < 6 + SEEDS_OF_A_RARE_BREAK; seed++) {
+      Dataset towns = new Towns(7, 310, 3, 0.37, 1).build(seed);
+      assertEveryBound(Towns.withChains(towns, 3, 80, 0), 9, seed, 1);
+    }
   }
 
   @Test
@@ -230,11 +236,12 @@ class RivalDraftsTest {
   }
 
   /** A town's conductance then hangs on which rings it is given. */
-  @ParameterizedTest
-  @ValueSource(ints = {35, 37})
+  @Test
   @KnownBug("where a few rings hold most of the money, a round may be over twice another run")
-  void alsoOnOtherGraphsOfThatShape(int seed) {
-    assertEveryBound(mixedTownsWithRings(seed), 5, seed, 1);
+  void alsoOnOtherGraphsOfThatShape() {
+    for (int seed = 35; seed < 35 + SEEDS_OF_A_RARE_BREAK; seed++) {
+      assertEveryBound(mixedTownsWithRings(seed), 5, seed, 1);
+    }
   }
 
   private static Dataset mixedTownsWithRings(int seed) {
@@ -270,7 +277,7 @@ class RivalDraftsTest {
   }
 
   private void assertEveryBound(Dataset data, int k, int seed, int hubRanks) {
-    try (Rounds rounds = new Rounds(data, folder)) {
+    try (Rounds rounds = new Rounds(data, folder.resolve("seed" + seed))) {
       Rounds.Labelled ours = rounds.labelled(run(round(rounds, seed, k), hubRanks));
       Quality quality =
           new Quality(
@@ -280,7 +287,7 @@ class RivalDraftsTest {
       quality.addIndependentRuns(Method.MULTILEVEL, ours.planted());
       Report report = new Report(_ -> {});
       quality.check(ours.label(), report);
-      assertEquals(List.of(), report.failures());
+      assertEquals(List.of(), report.failures(), "seed " + seed);
     }
   }
 

@@ -4,11 +4,16 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * Joins the components that the ranks have found among their own vertices.
@@ -75,12 +80,14 @@ final class AcrossRanks {
   /** Joins all components at once, if few edges lie between them. */
   private boolean finishIfFew() {
     IntArrayList ends = new IntArrayList();
+    Rows row = graph.rows();
     for (int i = 0; i < open.length && ends.size() <= 2 * FEW_EDGES; i++) {
       int v = open[i];
-      for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-        if (graph.weight()[e] > 0 && root[graph.target()[e]] < root[v]) {
+      row.read(v, v + 1);
+      for (int e = 0; e < row.size(); e++) {
+        if (row.weight()[e] > 0 && root[row.target()[e]] < root[v]) {
           ends.add(root[v]);
-          ends.add(root[graph.target()[e]]);
+          ends.add(root[row.target()[e]]);
         }
       }
     }
@@ -114,39 +121,37 @@ final class AcrossRanks {
   }
 
   private void markCore(int giant) {
-    int[] inGiant = new int[graph.slots()];
+    byte[] inGiant = new byte[graph.slots()];
     Parallel.forRange(
         graph.owned(),
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            inGiant[v] = root[v] == giant ? 1 : 0;
+            inGiant[v] = (byte) (root[v] == giant ? 1 : 0);
           }
         });
     graph.refresh(inGiant);
     boolean[] isCore = ranksOfCore(inGiant);
-    Parallel.forRange(
-        graph.slots(),
-        GRAIN,
-        (from, to) -> {
-          for (int slot = from, rank = 0; slot < to; slot++) {
-            rank = graph.partition().owner(graph.globalId(slot), rank);
-            root[slot] = inGiant[slot] > 0 && isCore[rank] ? CORE : root[slot];
-          }
-        });
+    if (IntStream.range(0, isCore.length).anyMatch(rank -> !isCore[rank])) {
+      Arrays.fill(inGiant, 0, isCore[team.rank()] ? 0 : graph.owned(), (byte) 0);
+      graph.refresh(inGiant);
+    }
+    Vertices.setAll(root, root.length, slot -> inGiant[slot] > 0 ? CORE : root[slot]);
     open = Indices.where(graph.owned(), v -> root[v] != CORE);
   }
 
   /** Of the sets of ranks whose giants are seen to be connected, the one that owns most. */
-  private boolean[] ranksOfCore(int[] inGiant) {
+  private boolean[] ranksOfCore(byte[] inGiant) {
+    Rows row = graph.rows();
     int ranks = team.size();
     int words = Math.ceilDiv(ranks, Long.SIZE);
     long[] touches = new long[ranks * words];
     for (long at = 0; at < graph.owned(); at += 1 + graph.owned() / SAMPLED_VERTICES) {
       int v = (int) at;
-      for (int e = graph.start()[v]; inGiant[v] > 0 && e < graph.start()[v + 1]; e++) {
-        if (inGiant[graph.target()[e]] > 0 && graph.weight()[e] > 0) {
-          int other = graph.partition().owner(graph.globalId(graph.target()[e]));
+      row.read(v, v + 1);
+      for (int e = 0; inGiant[v] > 0 && e < row.size(); e++) {
+        if (inGiant[row.target()[e]] > 0 && row.weight()[e] > 0) {
+          int other = graph.partition().owner(graph.globalId(row.target()[e]));
           touches[team.rank() * words + other / Long.SIZE] |= 1L << other;
         }
       }
@@ -187,23 +192,20 @@ final class AcrossRanks {
 
   /** For each open vertex, the lowest root among its own and its neighbours'. */
   private int[] lowestNeighbours() {
-    int[] lowest = new int[open.length];
-    int[] target = graph.target();
-    float[] weight = graph.weight();
-    Parallel.forRange(
-        open.length,
-        GRAIN,
-        (from, to) -> {
-          for (int i = from; i < to; i++) {
-            int least = root[open[i]];
-            int end = graph.start()[open[i] + 1];
-            for (int e = graph.start()[open[i]]; e < end && least != CORE; e++) {
-              least = weight[e] > 0 ? Math.min(least, root[target[e]]) : least;
+    return Neighbours.collect(
+        graph,
+        Marks.of(graph.owned(), open),
+        (rows, lowest) -> {
+          int[] theirs = rows.lookUp(root);
+          float[] weight = rows.weight();
+          for (int i = 0; i < rows.count(); i++) {
+            int least = root[rows.vertices()[i]];
+            for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+              least = weight[e] > 0 ? Math.min(least, theirs[e]) : least;
             }
-            lowest[i] = least;
+            lowest.add(least);
           }
         });
-    return lowest;
   }
 
   /** Points each component at the lowest root beside it. */
@@ -222,16 +224,20 @@ final class AcrossRanks {
    * A vertex with no edge is a component by itself, and its neighbours need hear that only once.
    */
   private int[] unsettled() {
-    return Arrays.stream(outsideCore(open)).filter(this::hasEdge).toArray();
-  }
-
-  private boolean hasEdge(int v) {
-    for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-      if (graph.weight()[e] > 0) {
-        return true;
-      }
-    }
-    return false;
+    return Neighbours.collect(
+        graph,
+        Marks.of(graph.owned(), outsideCore(open)),
+        (rows, list) -> {
+          float[] weight = rows.weight();
+          for (int i = 0; i < rows.count(); i++) {
+            for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+              if (weight[e] > 0) {
+                list.add(rows.vertices()[i]);
+                break;
+              }
+            }
+          }
+        });
   }
 
   private int[] outsideCore(int[] vertices) {

@@ -1,8 +1,9 @@
 package org.crosscut.spectral.components;
 
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
 
 /**
  * Connected components, in which an edge of weight zero joins nothing. Each rank first joins its
@@ -40,31 +41,29 @@ public record Components(int[] root, int giant) {
   /** Sutton, Ben-Nun and Barak's Afforest, which never reads most of a giant component's edges. */
   private static Components withinRank(Graph graph) {
     int owned = graph.owned();
-    int[] start = graph.start();
     DisjointSets sets = new DisjointSets(owned);
-    Parallel.forRange(
-        owned,
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            int middle = (start[v] + start[v + 1] - 1) >> 1;
-            link(
-                graph,
-                sets,
-                v,
-                Math.max(start[v], v % VERTICES_A_FAR_EDGE == 0 ? 0 : middle),
-                SAMPLED_EDGES);
-          }
-        });
+    graph.forRows((rows, from, to) -> {
+      int[] start = rows.start();
+      Linker linker = new Linker(sets, owned, rows.target(), rows.weight());
+      for (int v = from, i = 0; v < to; v++, i++) {
+        int middle = (start[i] + start[i + 1] - 1) >> 1;
+        linker.link(
+            v,
+            Math.max(start[i], v % VERTICES_A_FAR_EDGE == 0 ? 0 : middle),
+            start[i + 1],
+            SAMPLED_EDGES);
+      }
+    });
     int common = commonRoot(sets, owned);
     // An edge that leaves the giant is still seen, from its other end.
-    int[] outside = Indices.where(owned, v -> sets.find(v) != common);
-    Parallel.forRange(
-        outside.length,
-        GRAIN,
-        (from, to) -> {
-          for (int i = from; i < to; i++) {
-            link(graph, sets, outside[i], start[outside[i]], Integer.MAX_VALUE);
+    Neighbours.forEach(
+        graph,
+        Marks.where(owned, v -> sets.find(v) != common),
+        rows -> {
+          Linker linker = new Linker(sets, owned, rows.target(), rows.weight());
+          for (int i = 0; i < rows.count(); i++) {
+            linker.link(
+                rows.vertices()[i], rows.start()[i], rows.start()[i + 1], Integer.MAX_VALUE);
           }
         });
     int[] root = new int[graph.slots()];
@@ -79,14 +78,15 @@ public record Components(int[] root, int giant) {
     return new Components(root, graph.first() + commonRoot(sets, owned));
   }
 
-  /** Joins the vertex to this many of its neighbours on this rank, from an entry of its row on. */
-  private static void link(Graph graph, DisjointSets sets, int vertex, int first, int most) {
-    int[] target = graph.target();
-    int end = graph.start()[vertex + 1];
-    for (int e = first, linked = 0; e < end && linked < most; e++) {
-      if (target[e] < graph.owned() && graph.weight()[e] > 0) {
-        sets.union(vertex, target[e]);
-        linked++;
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Linker(DisjointSets sets, int owned, int[] target, float[] weight) {
+    /** Joins the vertex to so many of the neighbours on this rank that these entries name. */
+    void link(int vertex, int from, int to, int most) {
+      for (int e = from, linked = 0; e < to && linked < most; e++) {
+        if (target[e] < owned && weight[e] > 0) {
+          sets.union(vertex, target[e]);
+          linked++;
+        }
       }
     }
   }

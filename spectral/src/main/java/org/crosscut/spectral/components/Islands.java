@@ -2,26 +2,27 @@ package org.crosscut.spectral.components;
 
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
 
 /**
  * The components that are published whole: those with fewer than n / (10 k) accounts, and those not
  * among the k largest. Of equal components, the one with the lowest id counts as the larger.
  *
- * @param number for each slot, its island's number from 0, or {@link #CLUSTERED}
+ * @param members the owned vertices that are on islands, ascending
+ * @param number for each of those, its island's number from 0
  * @param count the number of islands
  * @param clusteredVertices the number of vertices in the other components
  * @param clusteredComponents the number of those components, at most k
  */
-public record Islands(int[] number, int count, long clusteredVertices, int clusteredComponents) {
-  public static final int CLUSTERED = -1;
-
-  private static final int GRAIN = 1 << 16;
+public record Islands(
+    int[] members, int[] number, int count, long clusteredVertices, int clusteredComponents) {
+  private static final int CLUSTERED = -1;
 
   /** Finds the islands. Collective. */
   public static Islands split(Graph graph, int k) {
@@ -35,7 +36,7 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
     int vertices = graph.partition().total();
     long outsideGiant = Collectives.sum(team, (long) ones.length);
     // By root, first its component's accounts and then its number.
-    int[] number = new int[graph.slots()];
+    int[] number = new int[graph.owned()];
     rest.combineIntoRoots(number, ones, 0, Math::addExact);
     int[] ownRoots = Indices.where(graph.owned(), v -> root[v] == graph.first() + v);
     boolean ownsGiant = graph.partition().owner(giant) == team.rank() && graph.owned() > 0;
@@ -48,19 +49,22 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
     rest.copyFromRootsInPlace(number);
     long ofGiant = ownsGiant ? number[giant - graph.first()] : CLUSTERED;
     int giantNumber = (int) Collectives.max(team, ofGiant);
-    Parallel.forRange(
-        number.length,
-        GRAIN,
-        (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            number[slot] = root[slot] == giant ? giantNumber : number[slot];
-          }
-        });
-    graph.refreshChanged(number, mark -> Arrays.stream(rest.vertices()).forEach(mark));
-    long ownClustered =
-        Arrays.stream(rest.vertices()).filter(v -> number[v] == CLUSTERED).count()
-            + (giantNumber == CLUSTERED ? graph.owned() - rest.vertices().length : 0);
-    return new Islands(number, count, Collectives.sum(team, ownClustered), clustered.length);
+    IntUnaryOperator numberOf = v -> root[v] == giant ? giantNumber : number[v];
+    int[] members = Indices.where(graph.owned(), v -> numberOf.applyAsInt(v) != CLUSTERED);
+    return new Islands(
+        members,
+        Arrays.stream(members).map(numberOf).toArray(),
+        count,
+        vertices - Collectives.sum(team, members.length),
+        clustered.length);
+  }
+
+  /** Gives each island's slots its number plus {@code first}. Collective. */
+  public void labelInPlace(Graph graph, int[] label, int first) {
+    for (int i = 0; i < members.length; i++) {
+      label[members[i]] = first + number[i];
+    }
+    graph.refreshChanged(label, Arrays.stream(members)::forEach);
   }
 
   /**
@@ -68,7 +72,8 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
    * labels by slot, with -1 on islands. Collective.
    */
   public int[] apart(Graph graph, Function<Graph, int[]> clustering) {
-    int[] kept = Indices.where(graph.owned(), v -> number[v] < 0);
+    long[] onIsland = Marks.of(graph.owned(), members);
+    int[] kept = Indices.where(graph.owned(), v -> !Marks.has(onIsland, v));
     Partition partition = Partition.ofCounts(graph.team(), kept.length);
     int[] label = new int[graph.slots()];
     Arrays.fill(label, -1);

@@ -1,15 +1,14 @@
 package org.crosscut.spectral.lasting;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.Solution;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.refine.Standing;
 
@@ -33,6 +32,9 @@ public final class LastingIds {
   private static final double RANK_SLACK = 0.002;
   private static final int CLUSTERS_A_SPARE_RANK = 100;
 
+  /** The share of the fresh solution's grain that the old partition must have. */
+  private static final double KEPT_GRAIN = 0.97;
+
   /** Equally good partitions differ by less than this at the same accounts. */
   private static final double TIGHT_FACTOR = 2;
 
@@ -42,8 +44,6 @@ public final class LastingIds {
   /** The fresh solution is fitted to this sample of the edges; one sweep evens that out. */
   private static final int SWEEPS = 1;
 
-  private static final int GRAIN = 1 << 16;
-
   private LastingIds() {}
 
   /** The same partition, with each cluster and island named after its forerunner. */
@@ -51,7 +51,7 @@ public final class LastingIds {
     Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
     int[] id = ids(graph.team(), overlaps, k, k + fresh.islands());
     int[] label = new int[graph.slots()];
-    Arrays.parallelSetAll(label, slot -> id[fresh.label()[slot]]);
+    Vertices.relabel(fresh.label(), id, label);
     return fresh.relabelled(label);
   }
 
@@ -70,24 +70,16 @@ public final class LastingIds {
    */
   public static Solution steady(Graph graph, Solution matched, int[] earlier, int k, long seed) {
     int[] fresh = matched.label();
-    int[] old = fresh.clone();
-    Parallel.RangeSums restore =
-        (from, to, counts) -> {
-          for (int v = from; v < to; v++) {
-            if (fresh[v] < k && earlier[v] >= 0 && earlier[v] < k) {
-              old[v] = earlier[v];
-              counts[old[v] == fresh[v] ? 0 : 1]++;
-            }
-          }
-        };
-    double[] stayedAndMoved =
-        Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, restore));
-    if (stayedAndMoved[1] <= QUIET_SHARE * (stayedAndMoved[0] + stayedAndMoved[1])) {
+    IntPredicate inBoth = v -> fresh[v] < k && earlier[v] >= 0 && earlier[v] < k;
+    long[] moved = Marks.where(graph.owned(), v -> earlier[v] != fresh[v] && inBoth.test(v));
+    long[] counts = {Marks.count(moved), Marks.count(Marks.where(graph.owned(), inBoth))};
+    long[] movedAndAll = Collectives.sum(graph.team(), counts);
+    if (movedAndAll[0] <= QUIET_SHARE * movedAndAll[1]) {
       return matched;
     }
-    graph.refreshChanged(
-        old,
-        mark -> IntStream.of(Indices.where(graph.owned(), v -> old[v] != fresh[v])).forEach(mark));
+    int[] old = fresh.clone();
+    Vertices.setAll(old, graph.owned(), v -> Marks.has(moved, v) ? earlier[v] : fresh[v]);
+    graph.refreshChanged(old, moved);
     Standing today = Standing.measure(graph, fresh, k);
     boolean[] tight = newlyTight(graph, fresh, today.conductance(), old);
     // The earlier holders of a tight cluster's id make way by taking today's labels too.
@@ -96,8 +88,7 @@ public final class LastingIds {
     Refinement.refineInPlace(graph, old, k, SWEEPS, seed);
     Standing kept = Standing.measure(graph, old, k);
     boolean passes =
-        isNearlyAsGood(kept.ranks(), today.ranks())
-            && kept.grain() >= TUNING.keptGrain() * today.grain();
+        isNearlyAsGood(kept.ranks(), today.ranks()) && kept.grain() >= KEPT_GRAIN * today.grain();
     return passes ? matched.relabelled(old) : matched;
   }
 
@@ -105,14 +96,18 @@ public final class LastingIds {
   private static boolean[] newlyTight(Graph graph, int[] fresh, double[] today, int[] old) {
     int k = today.length;
     double[] before = Standing.measure(graph, old, k).conductance();
-    double[] own = new double[2 * k];
-    for (int v = 0; v < graph.owned(); v++) {
-      if (fresh[v] < k) {
-        own[fresh[v]]++;
-        own[k + fresh[v]] += before[old[v]];
-      }
-    }
-    double[] sums = Collectives.sum(graph.team(), own);
+    double[] sums =
+        Vertices.sums(
+            graph,
+            2 * k,
+            (from, to, own) -> {
+              for (int v = from; v < to; v++) {
+                if (fresh[v] < k) {
+                  own[fresh[v]]++;
+                  own[k + fresh[v]] += before[old[v]];
+                }
+              }
+            });
     double small = SMALL_SHARE * Arrays.stream(sums, 0, k).sum() / k;
     boolean[] tight = new boolean[k];
     for (int c = 0; c < k; c++) {

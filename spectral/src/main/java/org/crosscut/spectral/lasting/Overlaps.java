@@ -1,8 +1,8 @@
 package org.crosscut.spectral.lasting;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
@@ -27,18 +27,30 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   public static Overlaps count(Graph graph, int[] label, int[] earlier) {
     Team team = graph.team();
     Long2IntOpenHashMap mine = new Long2IntOpenHashMap();
-    Parallel.mapRanges(graph.owned(), GRAIN, (from, to) -> countChunk(label, earlier, from, to))
-        .forEach(chunk ->
+    Parallel.forRange(
+        graph.owned(),
+        GRAIN,
+        (from, to) -> {
+          Long2IntOpenHashMap chunk = countChunk(label, earlier, from, to);
+          synchronized (mine) {
             chunk
                 .long2IntEntrySet()
-                .fastForEach(cell -> mine.addTo(cell.getLongKey(), cell.getIntValue())));
+                .fastForEach(cell -> mine.addTo(cell.getLongKey(), cell.getIntValue()));
+          }
+        });
     if (team.size() == 1) {
       return of(mine);
     }
-    IntArrayList triples = new IntArrayList();
-    mine.forEach(
-        (key, count) -> triples.addAll(IntArrayList.of((int) (key >> 32), (int) key, count)));
-    return of(Collectives.gather(team, triples.toIntArray()));
+    // Sorted, since the map's order depends on threads, and a message must not.
+    int[] triples =
+        mine.keySet()
+            .longStream()
+            .sorted()
+            .boxed()
+            .flatMapToInt(
+                key -> IntStream.of((int) (key >> 32), key.intValue(), mine.get(key.longValue())))
+            .toArray();
+    return of(Collectives.gather(team, triples));
   }
 
   /** The sum of cells that are given as triples of now, before and accounts. */
@@ -68,8 +80,13 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
 
   private static Long2IntOpenHashMap countChunk(int[] label, int[] earlier, int from, int to) {
     Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
-    for (int v = from; v < to; v++) {
-      cells.addTo(key(label[v], earlier[v]), 1);
+    // Both labels come in runs.
+    for (int v = from, end; v < to; v = end) {
+      end = v + 1;
+      while (end < to && label[end] == label[v] && earlier[end] == earlier[v]) {
+        end++;
+      }
+      cells.addTo(key(label[v], earlier[v]), end - v);
     }
     return cells;
   }

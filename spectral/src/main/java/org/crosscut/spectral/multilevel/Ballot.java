@@ -1,13 +1,10 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntConsumer;
 import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
@@ -37,6 +34,7 @@ final class Ballot {
   private final int[] label;
   private final int closed;
   private final int regions;
+  private final float firmShare;
 
   /** By label plus {@link #OFFSET}; zero for those that get no votes. */
   private final float[] appeal;
@@ -57,7 +55,8 @@ final class Ballot {
    * @param closed labels below this get no votes
    * @param regions all labels are below this
    */
-  Ballot(Graph graph, int[] label, int closed, int regions) {
+  Ballot(Graph graph, int[] label, int closed, int regions, double firmShare) {
+    this.firmShare = (float) firmShare;
     this.graph = graph;
     this.label = label;
     this.closed = closed;
@@ -182,7 +181,7 @@ final class Ballot {
             move(word);
           }
         });
-    graph.refreshChanged(label, this::forMoving);
+    graph.refreshChanged(label, moving);
   }
 
   private void move(int word) {
@@ -192,14 +191,6 @@ final class Ballot {
     }
     free[word] &= ~moving[word];
     unsettled[word] |= moving[word];
-  }
-
-  private void forMoving(IntConsumer action) {
-    for (int word = 0; word < moving.length; word++) {
-      for (long bits = moving[word]; bits != 0; bits &= bits - 1) {
-        action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
-      }
-    }
   }
 
   /** One thread's scratch space. Its arrays by region are indexed like {@link #appeal}. */
@@ -228,7 +219,7 @@ final class Ballot {
       long firm = 0;
       for (long bits = voters; bits != 0; bits &= bits - 1) {
         int v = first + Long.numberOfTrailingZeros(bits);
-        int to = from + graph.start()[v + 1] - graph.start()[v];
+        int to = from + graph.length(v);
         if (manyAreFirm && staysFirm(v, heard, from, to)) {
           firm |= 1L << v;
           from = to;
@@ -265,8 +256,7 @@ final class Ballot {
             Float.intBitsToFloat(
                 Float.floatToRawIntBits(weight[e]) & ~((differs | -differs) >> 31));
       }
-      return own >= TUNING.firmShare() * all
-          && own * appeal[OFFSET + region] > ROUNDING_SLACK * (all - own);
+      return own >= firmShare * all && own * appeal[OFFSET + region] > ROUNDING_SLACK * (all - own);
     }
 
     /**
@@ -301,7 +291,7 @@ final class Ballot {
       float won = votesFor(winner);
       boolean tooFew = quorum > 0 && won < quorum * (all - votesFor(OFFSET + Regions.OUT));
       choice[v] = tooFew && label[v] == Regions.FREE ? Regions.FREE : winner - OFFSET;
-      return won >= TUNING.firmShare() * all ? 1 : 0;
+      return won >= firmShare * all ? 1 : 0;
     }
 
     private float votesFor(int region) {

@@ -1,16 +1,18 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.Arrays;
+import java.util.List;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Neighbours;
 
 /**
  * One thread's list of the entries in some rows of one node, parted into those that stay in the
- * node and those that leave it. The labels are read once, in a flat loop so that their cache misses
- * overlap, for any number of weightings.
+ * node and those that leave it. The labels are read once, for any number of weightings.
  */
 final class Borders {
-  private final Graph graph;
+  /** By weighting. */
+  private final List<Neighbours> rows;
+
   private final int[] label;
   private int[] staying = new int[0];
   private int[] leaving = new int[0];
@@ -21,29 +23,30 @@ final class Borders {
   private int stays;
   private int leaves;
 
-  /** The labels are by slot. */
-  Borders(Graph graph, int[] label) {
-    this.graph = graph;
+  /** The graphs differ only in their weights. The labels are by slot. */
+  Borders(List<Graph> weightings, int[] label) {
+    this.rows = weightings.stream().map(Neighbours::new).toList();
     this.label = label;
   }
 
   /** Starts again with the rows of {@code vertices[from..to)}, which are the node's. */
   void read(int node, int[] vertices, int from, int to) {
-    int entries = list(vertices, from, to);
-    int[] target = graph.target();
-    int[] labels = label;
+    rows.forEach(weighting -> weighting.read(vertices, from, to));
+    int entries = rows.getFirst().start()[to - from];
+    if (entries > leaving.length) {
+      leaving = new int[entries + entries / 2];
+      staying = new int[leaving.length];
+    }
+    reached = rows.getFirst().lookUp(label);
     int[] inside = staying;
     int[] entry = leaving;
     int[] far = reached;
-    Hoist.arrays(target, labels, inside, entry, far);
-    for (int i = 0; i < entries; i++) {
-      far[i] = labels[target[entry[i]]];
-    }
+    Hoist.arrays(inside, entry, far);
     int out = 0;
     for (int i = 0; i < entries; i++) {
       int differs = far[i] ^ node;
-      inside[i - out] = entry[i];
-      entry[out] = entry[i];
+      inside[i - out] = i;
+      entry[out] = i;
       far[out] = far[i];
       out += (differs | -differs) >>> 31;
     }
@@ -51,32 +54,9 @@ final class Borders {
     stays = entries - out;
   }
 
-  /** Puts all the rows' entries in {@link #leaving}, a run of neighbouring rows at a time. */
-  private int list(int[] vertices, int from, int to) {
-    int[] start = graph.start();
-    int size = 0;
-    for (int i = from; i < to; i++) {
-      int first = start[vertices[i]];
-      while (i + 1 < to && vertices[i + 1] == vertices[i] + 1) {
-        i++;
-      }
-      int length = start[vertices[i] + 1] - first;
-      if (size + length > leaving.length) {
-        leaving = Arrays.copyOf(leaving, 2 * (size + length));
-        staying = new int[leaving.length];
-        reached = new int[leaving.length];
-      }
-      int[] entry = leaving;
-      for (int e = 0; e < length; e++) {
-        entry[size + e] = first + e;
-      }
-      size += length;
-    }
-    return size;
-  }
-
   /** Adds the entries to a node's sums. Those to a negative label count for nothing. */
-  void addTo(NodeRow sums, float[] weight) {
+  void addTo(NodeRow sums, int weighting) {
+    float[] weight = rows.get(weighting).weight();
     int[] inside = staying;
     Hoist.arrays(inside, weight);
     double volume = 0;

@@ -20,12 +20,7 @@ final class Contest {
   /**
    * @param drafts made it; their core has its rings
    */
-  record Entry(Drafts drafts, Draft draft) {
-    /** By slot, with the trees. */
-    int[] label() {
-      return drafts.core().trees().inherit(draft.community());
-    }
-  }
+  record Entry(Drafts drafts, Draft draft) {}
 
   /** A later draft needs {@code leastGain} more merit, as a share. */
   static Entry winner(Entry first, List<Start> starts, double leastGain) {

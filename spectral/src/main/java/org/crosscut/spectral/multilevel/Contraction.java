@@ -10,6 +10,7 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Tally;
 import org.crosscut.spectral.pass.Vertices;
 
@@ -33,7 +34,6 @@ final class Contraction {
   private static final int FULL_ROWS_A_NODE = 4;
 
   private static final int NODES_A_TASK = 32;
-  private static final int ROWS_A_BATCH = 64;
 
   /** Adds one vertex of the finer graph to its node's totals. */
   interface Summand {
@@ -107,15 +107,17 @@ final class Contraction {
         0,
         count,
         (node, sums, borders, rows) -> {
-          for (int at = members.start()[node]; at < members.start()[node + 1]; at += ROWS_A_BATCH) {
-            int end = Math.min(at + ROWS_A_BATCH, members.start()[node + 1]);
+          for (int at = members.start()[node];
+              at < members.start()[node + 1];
+              at += Neighbours.BATCH) {
+            int end = Math.min(at + Neighbours.BATCH, members.start()[node + 1]);
             borders.read(node, members.index(), at, end);
             for (int layer = 0; layer < sums.length; layer++) {
               Summand summand = layers.get(layer).summand;
               for (int i = at; i < end; i++) {
                 summand.add(members.index()[i], sums[layer]);
               }
-              borders.addTo(sums[layer], layers.get(layer).fine.weight());
+              borders.addTo(sums[layer], layer);
             }
           }
           for (int layer = 0; members.size(node) > 0 && layer < sums.length; layer++) {
@@ -163,7 +165,7 @@ final class Contraction {
             grain,
             (first, end) -> {
               LongArrayList rows = new LongArrayList();
-              Borders scratch = new Borders(fine, label);
+              Borders scratch = new Borders(layers.stream().map(Layer::fine).toList(), label);
               NodeRow[] sums = new NodeRow[layers.size()];
               Arrays.setAll(sums, _ -> new NodeRow(tallies, count));
               for (int node = from + first; node < from + end; node++) {

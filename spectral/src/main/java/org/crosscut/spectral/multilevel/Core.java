@@ -1,22 +1,84 @@
 package org.crosscut.spectral.multilevel;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * What is set aside before aggregation.
  *
- * @param label by slot: a ring, {@link Regions#OUT} for trees and islands, or {@link Regions#FREE}
- * @param free the number of free vertices on all ranks
+ * @param free marks the owned vertices that are in no tree, island or ring
+ * @param inRings the owned vertices that are in one, ascending
+ * @param ringOf for each of those
+ * @param freeCount the number of free vertices on all ranks
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Core(DanglingTrees trees, int[] label, int rings, long free) {
-  /** Collective. */
-  static Core of(Graph graph, DanglingTrees trees, int[] label, int rings) {
-    long free =
-        Collectives.sum(
-            graph.team(), Marks.count(Marks.where(graph.owned(), v -> label[v] == Regions.FREE)));
-    return new Core(trees, label, rings, free);
+record Core(
+    Graph graph,
+    DanglingTrees trees,
+    long[] free,
+    int[] inRings,
+    int[] ringOf,
+    int rings,
+    long freeCount) {
+  /**
+   * Collective.
+   *
+   * @param takesPart marks the owned vertices that are in no tree or island
+   * @param ring by owned vertex that is in one, below {@code rings}
+   */
+  static Core of(Graph graph, DanglingTrees trees, long[] takesPart, Int2IntMap ring, int rings) {
+    int[] inRings = ring.keySet().intStream().sorted().toArray();
+    long[] free = takesPart.clone();
+    Arrays.stream(inRings).forEach(v -> Marks.clear(free, v));
+    long count = Collectives.sum(graph.team(), Marks.count(free));
+    return new Core(
+        graph, trees, free, inRings, Arrays.stream(inRings).map(ring).toArray(), rings, count);
+  }
+
+  /** With no rings yet. Collective. */
+  static Core withoutRings(Graph graph, DanglingTrees trees, long[] takesPart) {
+    return of(graph, trees, takesPart, new Int2IntOpenHashMap(), 0);
+  }
+
+  /** Marks the free vertices and those in rings. */
+  long[] takesPart() {
+    long[] marks = free.clone();
+    Arrays.stream(inRings).forEach(v -> Marks.set(marks, v));
+    return marks;
+  }
+
+  /** The owned vertices that are in a ring, or in a tree that hangs on one. Collective. */
+  int[] ringsWithTrees() {
+    int[] inRing = new int[graph.owned()];
+    Arrays.stream(inRings).forEach(v -> inRing[v] = 1);
+    int[] onRing = trees.anchors().fetch(inRing);
+    return Tables.join(
+        List.of(
+            inRings,
+            Tables.select(trees.peeled(), Indices.where(onRing.length, i -> onRing[i] > 0))));
+  }
+
+  /** Gives each owned vertex its ring, {@link Regions#FREE} or {@link Regions#OUT}. */
+  void labelOwned(int[] label) {
+    Vertices.setAll(label, graph.owned(), v -> Marks.has(free, v) ? Regions.FREE : Regions.OUT);
+    for (int i = 0; i < inRings.length; i++) {
+      label[inRings[i]] = ringOf[i];
+    }
+  }
+
+  /** The same by slot, in a new array. Collective. */
+  int[] labels() {
+    int[] label = new int[graph.slots()];
+    labelOwned(label);
+    graph.refresh(label);
+    return label;
   }
 }

@@ -1,9 +1,10 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.function.IntUnaryOperator;
-import org.crosscut.base.Parallel;
+import org.crosscut.base.Hoist;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.refine.ClusterTotals;
 
 /**
  * How much an edge says of its ends' labels, for {@link Halving} and {@link Settling}: the root of
@@ -15,58 +16,52 @@ final class Couplings {
   /** No edge is certain. */
   private static final float MOST = 0.9f;
 
-  /** Wide sums take an array for each chunk. */
-  static final int GRAIN = 1 << 14;
-
   private Couplings() {}
 
   /**
-   * The graph with couplings inside each set, on that set's own scale, and zeros elsewhere.
-   * Collective.
+   * By set, the scale of the couplings inside it, at the threshold. Collective.
    *
-   * @param set by slot, below {@code sets}, or negative to take no part
-   * @param strength as a multiple of the threshold's
+   * @param members marks the owned vertices whose rows are summed
+   * @param label by slot; negative to take no part
+   * @param apart whether each label is a set, or else all are one
    */
-  static Graph of(Graph votes, IntUnaryOperator set, int sets, double strength) {
-    int[] start = votes.start();
-    int[] target = votes.target();
-    float[] vote = votes.weight();
-    float[] coupling = new float[votes.entries()];
-    Parallel.RangeSums branch =
-        (from, to, sums) -> {
-          for (int v = from; v < to; v++) {
-            int own = set.applyAsInt(v);
-            if (own >= 0) {
-              double sum = 0;
-              double squares = 0;
-              for (int e = start[v]; e < start[v + 1]; e++) {
-                float inside = set.applyAsInt(target[e]) == own ? vote[e] : 0;
-                coupling[e] = (float) Math.sqrt(inside);
-                sum += inside;
-                squares += (double) inside * inside;
-              }
-              // What arrives at a vertex, and what goes on along its other edges.
-              sums[2 * own] += sum;
-              sums[2 * own + 1] += sum * sum - squares;
+  static float[] scales(Graph votes, long[] members, int[] label, boolean apart, int sets) {
+    Neighbours.Summand branch =
+        (rows, sums) -> {
+          int[] start = rows.start();
+          int[] heard = rows.lookUp(label);
+          float[] vote = rows.weight();
+          // Together, all labels that are not negative are as one.
+          int shift = apart ? 0 : Integer.SIZE - 1;
+          for (int i = 0; i < rows.count(); i++) {
+            int own = label[rows.vertices()[i]] >> shift;
+            double sum = 0;
+            double squares = 0;
+            for (int e = start[i], end = start[i + 1]; e < end; e++) {
+              double inside = ClusterTotals.ifSame(own, heard[e] >> shift, vote[e]);
+              sum += inside;
+              squares += inside * inside;
             }
+            // What arrives at a vertex, and what goes on along its other edges.
+            sums[2 * own] += sum;
+            sums[2 * own + 1] += sum * sum - squares;
           }
         };
     double[] sums =
-        Collectives.sum(votes.team(), Parallel.sums(votes.owned(), GRAIN, 2 * sets, branch));
-    Parallel.forRange(
-        votes.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            int own = set.applyAsInt(v);
-            boolean branches = own >= 0 && sums[2 * own + 1] > 0;
-            double scale = branches ? strength * Math.sqrt(sums[2 * own] / sums[2 * own + 1]) : 0;
-            for (int e = start[v]; e < start[v + 1]; e++) {
-              coupling[e] = Math.min(MOST, (float) (coupling[e] * scale));
-            }
-          }
-        });
-    return votes.withWeights(coupling);
+        Collectives.sum(votes.team(), Neighbours.sums(votes, members, 2 * sets, branch));
+    float[] scale = new float[sets];
+    for (int set = 0; set < sets; set++) {
+      scale[set] = sums[2 * set + 1] > 0 ? (float) Math.sqrt(sums[2 * set] / sums[2 * set + 1]) : 0;
+    }
+    return scale;
+  }
+
+  /** Turns a range of votes into couplings. */
+  static void ofVotesInPlace(float[] vote, int from, int to, float scale) {
+    Hoist.arrays(vote, vote);
+    for (int e = from; e < to; e++) {
+      vote[e] = Math.min(MOST, scale * (float) Math.sqrt(vote[e]));
+    }
   }
 
   /** Within 3% of tanh, the belief that a sum of couplings gives, and the same on every machine. */

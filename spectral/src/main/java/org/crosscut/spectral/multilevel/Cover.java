@@ -8,18 +8,18 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * The labels of {@link Regions}, with the regions' sizes, and the steps that change both together.
  * The steps are collective, and leave the halo right.
  */
 final class Cover {
-  private static final int GRAIN = 1 << 16;
 
   /**
    * A series of turns.
@@ -33,6 +33,7 @@ final class Cover {
   private final int[] label;
   private final int closed;
   private final double usualSize;
+  private final Tuning tuning;
   private final long seed;
 
   /** By open region, its vertices on all ranks. */
@@ -46,7 +47,8 @@ final class Cover {
    * @param closed the labels below this are given, and neither spread nor change
    * @param usualSize in vertices; votes for a larger region count much less
    */
-  Cover(Graph graph, int[] label, int closed, double usualSize, long seed) {
+  Cover(Graph graph, int[] label, int closed, double usualSize, Tuning tuning, long seed) {
+    this.tuning = tuning;
     this.graph = graph;
     this.label = label;
     this.closed = closed;
@@ -72,29 +74,14 @@ final class Cover {
 
   /** Takes note that the caller has given owned vertices any labels below {@code count}. */
   void adopt(int count) {
-    Parallel.RangeSums members =
-        (from, to, into) -> {
-          for (int v = from; v < to; v++) {
-            if (label[v] >= closed) {
-              into[label[v]]++;
-            }
-          }
-        };
-    double[] own = Parallel.sums(graph.owned(), GRAIN << 2, count, members);
-    size = Collectives.sum(graph.team(), Arrays.stream(own).mapToLong(Math::round).toArray());
+    size = Arrays.stream(Vertices.sizes(graph, label, count)).mapToLong(Math::round).toArray();
+    Arrays.fill(size, 0, closed, 0);
     graph.refresh(label);
   }
 
   /** Joins regions. Every rank gives the same numbers. */
   void renumber(int[] numberOfRegion) {
-    Parallel.forRange(
-        label.length,
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            label[v] = label[v] < 0 ? label[v] : numberOfRegion[label[v]];
-          }
-        });
+    Vertices.relabel(label, numberOfRegion, label);
     long[] joined = new long[Arrays.stream(numberOfRegion).max().orElse(-1) + 1];
     for (int region = 0; region < size.length; region++) {
       if (size[region] > 0) {
@@ -151,15 +138,14 @@ final class Cover {
 
   /** Starts regions at a share of the free vertices. False if there are no free vertices. */
   boolean plant(double share) {
-    int[] free = Indices.where(graph.owned(), v -> label[v] == FREE);
-    if (Collectives.sum(graph.team(), free.length) == 0) {
+    long[] free = Marks.where(graph.owned(), v -> label[v] == FREE);
+    if (Collectives.sum(graph.team(), Marks.count(free)) == 0) {
       return false;
     }
     long salt = Hashing.mix(~seed, turn);
-    int[] drawn =
-        Indices.where(
-            free.length, i -> Hashing.unit(Hashing.mix(salt, graph.first() + free[i])) < share);
-    startRegions(Vertices.map(drawn.length, i -> free[drawn[i]]));
+    startRegions(
+        Marks.list(
+            Marks.filter(free, v -> Hashing.unit(Hashing.mix(salt, graph.first() + v)) < share)));
     return true;
   }
 
@@ -177,7 +163,7 @@ final class Cover {
 
   /** A ballot among the regions from {@code first} on. */
   Ballot ballot(int first) {
-    return new Ballot(graph, label, first, count());
+    return new Ballot(graph, label, first, count(), tuning.firmShare());
   }
 
   void vote(Ballot ballot, Series series) {

@@ -5,7 +5,7 @@ import org.crosscut.spectral.search.Search.Verdict;
 /**
  * One run's communities, of which there are at most k.
  *
- * @param community by slot; negative in trees and islands
+ * @param community by owned vertex; negative on islands
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Draft(int[] community, Verdict verdict) {

@@ -2,19 +2,21 @@ package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.search.Goal.Cut.PIECES;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.spectral.eigen.SpectralClustering;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.search.Goal;
@@ -22,15 +24,14 @@ import org.crosscut.spectral.search.Merit;
 import org.crosscut.spectral.search.Search;
 import org.crosscut.spectral.search.Search.Verdict;
 import org.crosscut.spectral.sketch.Cells;
-import org.crosscut.spectral.sketch.Sketch;
 import org.crosscut.spectral.tuning.Effort;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * The ways to a {@link Draft}. Each makes aggregates, gives them first labels, and lets the {@link
  * Search} go on from those. All methods are collective.
  */
-@SuppressWarnings("ArrayRecordComponent")
-record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
+record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progress progress) {
   /** A tight community keeps its accounts if its conductance would rise by this factor. */
   private static final double MOST_EROSION = 1.2;
 
@@ -47,25 +48,21 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
    */
   Draft fromSketch(long seed) {
     progress.stage("sketch");
-    int cells = TUNING.cellsACluster() * k;
+    int cells = tuning.cellsACluster() * k;
     Level level =
         aggregated(
-            regions ->
-                regions.growFrom(
-                    free -> Cells.of(graph, Sketch.of(votes.graph(), free, k, seed), cells, seed)),
+            regions -> regions.growFrom(free -> Cells.of(votes.graph(), free, k, cells, seed)),
             seed);
     return level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node));
   }
 
   Drafts with(Core other) {
-    return new Drafts(graph, votes, other, k, progress);
+    return new Drafts(graph, votes, other, k, tuning, progress);
   }
 
   /** The rings' accounts are then like any others. */
   Drafts withoutRings() {
-    int[] label =
-        Vertices.map(graph.slots(), v -> core.label()[v] < 0 ? core.label()[v] : Regions.FREE);
-    return with(Core.of(graph, core.trees(), label, 0));
+    return with(Core.withoutRings(graph, core.trees(), core.takesPart()));
   }
 
   /** By label below k, its accounts, each with its owned vertex's weight. */
@@ -73,33 +70,52 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
     return Vertices.sizes(graph, label, k, weight);
   }
 
+  /** A draft's communities by slot, in a new array. */
+  int[] spread(Draft draft) {
+    int[] label = Arrays.copyOf(draft.community(), graph.slots());
+    graph.refresh(label);
+    return label;
+  }
+
   /** Of at most k clusters, given by slot. */
   Merit merit(int[] label, Goal.Cut cut) {
     return Merit.of(
         ClusterTotals.measure(votes.graph(), label, k),
         ClusterTotals.measure(graph, label, k),
-        sizes(label, votes::weightOfAccounts),
+        sizes(label, this::weightOfAccounts),
         goal(k, cut));
+  }
+
+  /** By what share one draft has more merit than another. */
+  double gain(Draft from, Draft to, Goal.Cut cut) {
+    return merit(spread(to), cut).worth() / merit(spread(from), cut).worth() - 1;
   }
 
   /** Cuts the communities into new aggregates, and searches on from where the draft was. */
   Draft recut(Draft draft, long seed) {
-    return recut(draft.community(), core, goal(k, WHOLE), seed);
+    return recut(draft.community(), spread(draft), core, goal(k, WHOLE), seed);
   }
 
-  /** Cuts the chosen communities into so many pieces in all. Other vertices get no label. */
-  Draft pieces(Draft draft, boolean[] chosen, int pieces, long seed) {
-    int[] community = draft.community();
-    int[] label =
-        Vertices.map(
-            community.length,
-            v -> community[v] >= 0 && chosen[community[v]] ? Regions.FREE : Regions.OUT);
-    return recut(community, Core.of(graph, core.trees(), label, 0), goal(pieces, PIECES), seed);
+  /**
+   * Cuts the chosen communities into so many pieces in all. Other vertices get no label.
+   *
+   * @param community by owned vertex
+   * @param label the same by slot; it is used up
+   */
+  Draft pieces(int[] community, int[] label, boolean[] chosen, int pieces, long seed) {
+    long[] members = Marks.filter(core.takesPart(), v -> chosen[community[v]]);
+    return recut(
+        community,
+        label,
+        Core.withoutRings(graph, core.trees(), members),
+        goal(pieces, PIECES),
+        seed);
   }
 
   /** The same communities after single accounts have moved. */
   Draft settled(Draft draft, long seed) {
-    return settled(draft, open(draft), draft.communities(), WHOLE, seed);
+    return settled(
+        Arrays.copyOf(draft.community(), graph.slots()), draft.communities(), WHOLE, seed);
   }
 
   /**
@@ -109,83 +125,92 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
    */
   Optional<Draft> halved(Draft draft, Effort effort, long seed) {
     progress.stage("halve");
-    Halving.Halves halves =
-        Halving.of(votes.graph(), open(draft), draft.communities(), effort.firmness(), seed);
-    if (halves.count() == draft.communities()) {
+    long[] voters = voters();
+    int[] label =
+        Vertices.spread(graph, v -> Marks.has(voters, v) ? draft.community()[v] : Regions.OUT);
+    int count =
+        Halving.labelInPlace(votes.graph(), label, draft.communities(), effort.firmness(), seed);
+    if (count == draft.communities()) {
       return Optional.empty();
     }
-    return Optional.of(settled(draft, halves.label(), halves.count(), PIECES, seed))
-        .filter(finer -> halves.count() <= k || gain(draft, finer, PIECES) > effort.leastGain());
+    Vertices.setAll(label, graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]);
+    return Optional.of(settled(label, count, PIECES, seed))
+        .filter(finer -> count <= k || gain(draft, finer, PIECES) > effort.leastGain());
   }
 
-  /** By what share one draft has more merit than another. */
-  double gain(Draft from, Draft to, Goal.Cut cut) {
-    return merit(core.trees().inherit(to.community()), cut).worth()
-            / merit(core.trees().inherit(from.community()), cut).worth()
-        - 1;
+  /** Marks the owned accounts that hold beliefs. Rings, processors and chains do not. */
+  private long[] voters() {
+    long[] voters = core.free().clone();
+    Arrays.setAll(
+        voters, word -> voters[word] & ~votes.processors()[word] & ~votes.inChain()[word]);
+    return voters;
   }
 
-  /** By slot, the community of an account that votes. Rings, processors and chains do not. */
-  private int[] open(Draft draft) {
-    int[] open =
-        Vertices.map(
-            graph.slots(),
-            v ->
-                v < graph.owned()
-                        && core.label()[v] == Regions.FREE
-                        && !votes.isProcessor(v)
-                        && !votes.inChain()[v]
-                    ? draft.community()[v]
-                    : Regions.OUT);
-    graph.refresh(open);
-    return open;
-  }
-
-  /** The search that follows can only join whole communities, and move rings. */
-  private Draft settled(Draft draft, int[] open, int count, Goal.Cut cut, long seed) {
+  /**
+   * The search that follows can only join whole communities, and move rings.
+   *
+   * @param label has room for all slots, and the owned vertices' communities; it is used up
+   */
+  private Draft settled(int[] label, int count, Goal.Cut cut, long seed) {
     progress.stage("settle");
-    int[] moved = Settling.of(votes.graph(), open, count, seed);
-    int[] before = Vertices.map(open.length, v -> open[v] < 0 ? draft.community()[v] : open[v]);
-    int[] after = Vertices.map(open.length, v -> open[v] < 0 ? before[v] : moved[v]);
-    IntPredicate eroded = eroded(before, after, count);
-    int[] community =
-        Vertices.map(open.length, v -> open[v] >= 0 && eroded.test(open[v]) ? open[v] : after[v]);
-    int[] label = core.label().clone();
-    Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
+    Arrays.stream(core.trees().peeled()).forEach(v -> label[v] = Regions.OUT);
+    int[] community = Arrays.copyOf(label, graph.owned());
+    long[] voters = voters();
+    int[] silent = Indices.where(graph.owned(), v -> label[v] >= 0 && !Marks.has(voters, v));
+    graph.refresh(label);
+    ClusterTotals before = ClusterTotals.measure(votes.graph(), label, count);
+    Vertices.assign(graph, label, silent, Regions.OUT);
+    Settling.moveInPlace(votes.graph(), label, count, seed);
+    Vertices.assign(graph, label, silent, Tables.select(community, silent));
+    boolean[] eroded = eroded(before, ClusterTotals.measure(votes.graph(), label, count));
+    Marks.forEach(voters, v -> community[v] = eroded[community[v]] ? community[v] : label[v]);
+    core.labelOwned(label);
+    Regions regions = regions(votes.graph(), label, core, k, seed);
     regions.adopt(community, count);
     return searched(label, regions, community, goal(k, cut));
   }
 
   /** The tight communities that settling has harmed. Beliefs are faint where edges are few. */
-  private IntPredicate eroded(int[] before, int[] after, int count) {
-    ClusterTotals was = ClusterTotals.measure(votes.graph(), before, count);
-    ClusterTotals is = ClusterTotals.measure(votes.graph(), after, count);
+  private boolean[] eroded(ClusterTotals was, ClusterTotals is) {
     double tight = (1 - votes.noiseRetention()) / 2;
-    return c ->
-        was.cut(c) < tight * was.volume(c)
-            && (is.accounts(c) == 0
-                || is.cut(c) * was.volume(c) > MOST_EROSION * was.cut(c) * is.volume(c));
+    boolean[] eroded = new boolean[was.k()];
+    for (int c = 0; c < eroded.length; c++) {
+      eroded[c] =
+          was.cut(c) < tight * was.volume(c)
+              && (is.accounts(c) == 0
+                  || is.cut(c) * was.volume(c) > MOST_EROSION * was.cut(c) * is.volume(c));
+    }
+    return eroded;
+  }
+
+  /** What an owned vertex adds to a cluster's size. */
+  private double weightOfAccounts(int v) {
+    return Marks.has(votes.inChain(), v) ? tuning.chainShare() : 1;
+  }
+
+  private Regions regions(Graph weights, int[] label, Core part, int clusters, long seed) {
+    return new Regions(weights, label, part.rings(), part.freeCount(), clusters, tuning, seed);
   }
 
   /** Rings beyond k leave the communities no fewer aggregates. */
   private int spareNodes() {
-    return TUNING.spareNodes() + Math.max(0, core.rings() - k);
+    return tuning.spareNodes() + Math.max(0, core.rings() - k);
   }
 
   private Goal goal(int clusters, Goal.Cut cut) {
-    return new Goal(clusters, votes.noiseRetention(), cut);
+    return new Goal(clusters, votes.noiseRetention(), cut, tuning);
   }
 
   private Level aggregated(Consumer<Regions> growth, long seed) {
-    int[] label = core.label().clone();
-    Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
+    int[] label = core.labels();
+    Regions regions = regions(votes.graph(), label, core, k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
-    regions.merge(core.trees()::inherit, spareNodes());
+    regions.merge(core.trees(), spareNodes());
     progress.stage("purify");
     regions.purify();
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
-    regions.separate(v -> votes.inChain()[v]);
+    regions.separate(v -> Marks.has(votes.inChain(), v));
     progress.stage("eigenvectors");
     return level(label, regions);
   }
@@ -195,15 +220,21 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
         nodes.graph(), nodes.cuts(), nodes.volume(), Math.min(k, nodes.count()));
   }
 
-  private Draft recut(int[] community, Core part, Goal goal, long seed) {
+  private Draft recut(int[] community, int[] label, Core part, Goal goal, long seed) {
     progress.stage("recut");
-    int[] label = part.label().clone();
-    int parts = Math.max(goal.k(), TUNING.recutClusters());
-    Regions regions =
-        new Regions(votes.within(community), label, part.rings(), part.free(), parts, seed);
-    regions.grow();
-    regions.merge(core.trees()::inherit, spareNodes());
-    return searched(label, regions, community, goal);
+    core.trees().detach(label);
+    Graph inside = votes.within(label);
+    try {
+      part.labelOwned(label);
+      graph.refresh(label);
+      Regions regions =
+          regions(inside, label, part, Math.max(goal.k(), tuning.recutClusters()), seed);
+      regions.grow();
+      regions.merge(core.trees(), spareNodes());
+      return searched(label, regions, community, goal);
+    } finally {
+      inside.close();
+    }
   }
 
   /** Searches on from the community of each region. */
@@ -219,28 +250,32 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Progress progress) {
   }
 
   private Level level(int[] label, Regions regions) {
-    int[] node = core.trees().inherit(label);
+    core.trees().attach(label);
 
     List<Aggregates> layers =
         Contraction.of(
             List.of(
-                Aggregates.weighting(votes.graph(), votes::weightOfAccounts),
+                Aggregates.weighting(votes.graph(), this::weightOfAccounts),
                 Aggregates.weighting(graph, _ -> 1)),
-            node,
+            label,
             regions.count());
-    return new Level(graph.team(), label, regions.closed(), layers.getFirst(), layers.getLast());
+    return new Level(graph, label, regions.closed(), layers.getFirst(), layers.getLast());
   }
 
   /** Aggregates, which rank 0 holds, and the one of each slot. The first few are rings. */
-  private record Level(Team team, int[] node, int rings, Aggregates byVotes, Aggregates byMoney) {
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Level(Graph graph, int[] node, int rings, Aggregates byVotes, Aggregates byMoney) {
     Draft search(Goal goal, Function<Aggregates, int[]> first) {
+      Team team = graph.team();
       Search.Found found =
           team.rank() > 0
               ? Search.Found.ELSEWHERE
               : Search.run(byVotes.layer(), byMoney.layer(), rings, first.apply(byVotes), goal);
       int[] ofNode = Collectives.broadcast(team, found.label());
-      Vertices.relabel(node, ofNode, node);
-      return new Draft(node, Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
+      int[] community = new int[graph.owned()];
+      Vertices.relabel(node, ofNode, community);
+      return new Draft(
+          community, Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
     }
   }
 }

@@ -1,10 +1,12 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.Arrays;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Parallel;
+import org.crosscut.base.Hoist;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
 
 /**
  * Halves every community that is really two or more, and no other.
@@ -38,72 +40,92 @@ final class Halving {
   private static final int FIELDS = 4;
 
   private final Graph couplings;
+
+  /** Marks the owned vertices that have a coupling. */
+  private final long[] members;
+
   private final int[] community;
   private final int count;
   private final double busyNeighbours;
 
   /** By slot, in units of {@link #ONE}. */
-  private byte[] belief;
+  private final byte[] belief;
 
-  private byte[] earlier;
+  /** By owned vertex. */
+  private final byte[] earlier;
 
   /** By owned vertex, the sum of its beliefs in the last steps. */
   private final short[] lasting;
 
-  /**
-   * @param label by slot: the old community, or a new one from the old count on
-   * @param count all labels are below this
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Halves(int[] label, int count) {}
-
   private Halving(Graph votes, int[] community, int count, long seed) {
-    this.couplings = Couplings.of(votes, v -> community[v], count, 1);
+    this.members = Marks.where(votes.owned(), v -> community[v] >= 0);
     this.community = community;
     this.count = count;
-    double entries = Collectives.sum(votes.team(), votes.entries());
+    float[] scale = Couplings.scales(votes, members, community, true, count);
+    this.couplings = votes.reweighted((rows, from, to) -> couple(rows, from, to, scale));
+    double entries = Collectives.sum(votes.team(), votes.entryCount());
     this.busyNeighbours = BUSY_IN_MEAN_DEGREES * entries / votes.partition().total();
     this.belief = new byte[votes.slots()];
-    this.earlier = new byte[votes.slots()];
+    this.earlier = new byte[votes.owned()];
     this.lasting = new short[votes.owned()];
-    for (int v = 0; v < belief.length; v++) {
-      double draw = 2 * Hashing.unit(Hashing.mix(seed, votes.globalId(v))) - 1;
-      belief[v] = (byte) (ONE * FIRST_BELIEF * draw);
-    }
+    Marks.forEach(
+        members,
+        v -> {
+          double draw = 2 * Hashing.unit(Hashing.mix(seed, votes.first() + v)) - 1;
+          belief[v] = (byte) (ONE * FIRST_BELIEF * draw);
+        });
   }
 
   /**
-   * Collective.
+   * Gives the owned vertices of each second half a new label from {@code count} on, and returns the
+   * number of labels. The halo is left as it was. Collective.
    *
    * @param community by slot, below {@code count}, or negative to take no part
    * @param firmness the mean square of the lasting beliefs from which a large community is halved
    */
-  static Halves of(Graph votes, int[] community, int count, double firmness, long seed) {
+  static int labelInPlace(Graph votes, int[] community, int count, double firmness, long seed) {
     Halving halving = new Halving(votes, community, count, seed);
-    for (int step = STEPS; step > 0; step--) {
-      halving.step(step <= AVERAGED_STEPS);
+    try {
+      for (int step = STEPS; step > 0; step--) {
+        halving.step(step <= AVERAGED_STEPS);
+      }
+      return halving.halves(firmness);
+    } finally {
+      halving.couplings.close();
     }
-    return halving.halves(firmness);
+  }
+
+  private void couple(Rows rows, int from, int to, float[] scale) {
+    Votes.keepWithin(rows, from, to, community);
+    int[] start = rows.start();
+    float[] weight = rows.weight();
+    for (int v = from; v < to; v++) {
+      if (community[v] >= 0) {
+        int e = start[v - from];
+        int end = start[v - from + 1];
+        Couplings.ofVotesInPlace(weight, e, end, scale[community[v]]);
+        while (e < end && weight[e] == 0) {
+          e++;
+        }
+        if (e == end) {
+          Marks.clear(members, v);
+        }
+      }
+    }
+    Votes.round(weight, rows.size());
   }
 
   private void step(boolean lasts) {
-    double[] sums = sums(this::believe);
-    byte[] next = earlier;
-    Parallel.forRange(
-        couplings.owned(),
-        Couplings.GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            if (community[v] >= 0 && sums[place(v)] > 0) {
-              double centred = next[v] - sums[place(v) + 1] / sums[place(v)];
-              next[v] = (byte) Math.clamp(Math.round(centred), -Byte.MAX_VALUE, Byte.MAX_VALUE);
-              lasting[v] += lasts ? next[v] : 0;
-            }
-          }
-        });
-    earlier = belief;
-    belief = next;
     couplings.refresh(belief);
+    double[] sums = sums(this::believe);
+    Marks.forEach(
+        members,
+        v -> {
+          double centred = earlier[v] - sums[place(v) + 1] / sums[place(v)];
+          earlier[v] = belief[v];
+          belief[v] = (byte) Math.clamp(Math.round(centred), -Byte.MAX_VALUE, Byte.MAX_VALUE);
+          lasting[v] += lasts ? belief[v] : 0;
+        });
   }
 
   /** Where an owned vertex adds its degree, and next to that its belief times its degree. */
@@ -112,54 +134,58 @@ final class Halving {
   }
 
   private boolean isBusy(int v) {
-    return couplings.start()[v + 1] - couplings.start()[v] > busyNeighbours;
+    return couplings.length(v) > busyNeighbours;
   }
 
   /** Writes the next beliefs over the earlier ones. */
-  private void believe(int from, int to, double[] sums) {
-    int[] start = couplings.start();
-    int[] target = couplings.target();
-    float[] weight = couplings.weight();
-    byte[] heard = belief;
-    for (int v = from; v < to; v++) {
+  private void believe(Neighbours rows, double[] sums) {
+    int[] start = rows.start();
+    int[] heard = rows.target();
+    float[] weight = rows.weight();
+    byte[] known = belief;
+    Hoist.arrays(heard, weight, known);
+    for (int e = 0, end = start[rows.count()]; e < end; e++) {
+      heard[e] = known[heard[e]];
+    }
+    for (int i = 0; i < rows.count(); i++) {
+      int v = rows.vertices()[i];
       float field = 0;
       float certain = 0;
       float degree = 0;
       float squares = 0;
-      for (int e = start[v], end = start[v + 1]; e < end; e++) {
-        float said = weight[e] * heard[target[e]] * (1 / ONE);
+      for (int e = start[i], end = start[i + 1]; e < end; e++) {
+        float said = weight[e] * heard[e] * (1 / ONE);
         field += said;
         certain += said * said;
         degree += weight[e];
         squares += weight[e] * weight[e];
       }
-      if (degree > 0) {
-        float echo = (squares - certain) * (1 - squares / (degree * degree)) * earlier[v] / ONE;
-        float next = ONE * Couplings.belief(field - echo);
-        earlier[v] = (byte) Math.round(isBusy(v) ? (next + heard[v]) / 2 : next);
-        sums[place(v)] += degree;
-        sums[place(v) + 1] += degree * earlier[v];
-      }
+
+      float echo = (squares - certain) * (1 - squares / (degree * degree)) * earlier[v] / ONE;
+      float next = ONE * Couplings.belief(field - echo);
+      earlier[v] = (byte) Math.round(isBusy(v) ? (next + known[v]) / 2 : next);
+      sums[place(v)] += degree;
+      sums[place(v) + 1] += degree * earlier[v];
     }
   }
 
   /** A vertex counts by how much it hears, since one with a few faint edges cannot be firm. */
-  private void addFirmness(int from, int to, double[] sums) {
-    for (int v = from; v < to; v++) {
+  private void addFirmness(Neighbours rows, double[] sums) {
+    float[] weight = rows.weight();
+    for (int i = 0; i < rows.count(); i++) {
+      int v = rows.vertices()[i];
       double hears = 0;
-      for (int e = couplings.start()[v]; e < couplings.start()[v + 1]; e++) {
-        hears += couplings.weight()[e] * couplings.weight()[e];
+      for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+        hears += weight[e] * weight[e];
       }
-      if (hears > 0) {
-        double steady = lasting[v] / (ONE * AVERAGED_STEPS);
-        sums[FIELDS * community[v]] += hears;
-        sums[FIELDS * community[v] + 1] += hears * hears;
-        sums[FIELDS * community[v] + 2] += hears * steady * steady;
-      }
+      double steady = lasting[v] / (ONE * AVERAGED_STEPS);
+      sums[FIELDS * community[v]] += hears;
+      sums[FIELDS * community[v] + 1] += hears * hears;
+      sums[FIELDS * community[v] + 2] += hears * steady * steady;
     }
   }
 
-  private Halves halves(double firmness) {
+  private int halves(double firmness) {
     double[] sums = sums(this::addFirmness);
     int[] other = new int[count];
     int labels = count;
@@ -168,16 +194,12 @@ final class Halving {
       double least = firmness * sums[at] + CHANCE_FIRMNESS * Math.sqrt(sums[at + 1]);
       other[c] = sums[at + 2] > least ? labels++ : c;
     }
-    int[] label = Arrays.copyOf(community, couplings.slots());
-    for (int v = 0; v < lasting.length; v++) {
-      label[v] = lasting[v] < 0 ? other[label[v]] : label[v];
-    }
-    couplings.refresh(label);
-    return new Halves(label, labels);
+    Marks.forEach(members, v -> community[v] = lasting[v] < 0 ? other[community[v]] : community[v]);
+    return labels;
   }
 
-  private double[] sums(Parallel.RangeSums part) {
+  private double[] sums(Neighbours.Summand part) {
     return Collectives.sum(
-        couplings.team(), Parallel.sums(couplings.owned(), Couplings.GRAIN, FIELDS * count, part));
+        couplings.team(), Neighbours.sums(couplings, members, FIELDS * count, part));
   }
 }

@@ -1,13 +1,12 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.spectral.components.DisjointSets;
 import org.crosscut.spectral.rings.HeavyEdges;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * Single-linkage clustering of a few heavy edges, keeping the groups that look like rings.
@@ -18,11 +17,9 @@ import org.crosscut.spectral.rings.HeavyEdges;
  */
 final class HeavyLinkage {
 
-  /** Linking goes on to this size, so that a piece of some larger body is too large to pass. */
-  private static final int MOST_LINKED = 2 * TUNING.mostInRing();
-
   private static final int PRUNING_ROUNDS = 3;
 
+  private final Tuning tuning;
   private final EdgeList edges;
   private final double[] degree;
 
@@ -35,7 +32,8 @@ final class HeavyLinkage {
   private final double[] volume;
   private final boolean[] cyclic;
 
-  private HeavyLinkage(EdgeList edges, double[] degree) {
+  private HeavyLinkage(EdgeList edges, double[] degree, Tuning tuning) {
+    this.tuning = tuning;
     this.edges = edges;
     this.degree = degree;
     this.group = new int[degree.length];
@@ -52,8 +50,8 @@ final class HeavyLinkage {
    * @param mostCut in a group's own mean degrees. Where amounts are wide, heavy edges link whole
    *     communities by chance, and a ring is never split again.
    */
-  static int[] groups(HeavyEdges heavy, int most, double mostCut) {
-    HeavyLinkage linkage = new HeavyLinkage(heavy.edges(), heavy.degree());
+  static int[] groups(HeavyEdges heavy, int most, double mostCut, Tuning tuning) {
+    HeavyLinkage linkage = new HeavyLinkage(heavy.edges(), heavy.degree(), tuning);
     linkage.link(heavy.heaviestFirst());
     for (int round = 0; round < PRUNING_ROUNDS; round++) {
       linkage.prune();
@@ -92,13 +90,15 @@ final class HeavyLinkage {
 
   private boolean hasSeveralEdges(int name) {
     return inside[name] > 0
-        && inside[name] * inside[name] >= TUNING.fewestRingEdges() * squares[name];
+        && inside[name] * inside[name] >= tuning.fewestRingEdges() * squares[name];
   }
 
   /** Sampling can make one small payment between two finished rings look heavy. */
   private boolean mayJoin(int a, int b, double weight) {
     boolean bothFinished = cyclic[a] && cyclic[b] && isRing(a) && isRing(b);
-    return members[a] + members[b] <= MOST_LINKED
+    // Linking goes on beyond a ring's size, so that a piece of some larger body is too large to
+    // pass.
+    return members[a] + members[b] <= 2 * tuning.mostInRing()
         && takes(a, weight)
         && takes(b, weight)
         && !bothFinished;
@@ -106,10 +106,10 @@ final class HeavyLinkage {
 
   /** The fewer the members, the likelier a low conductance is by chance. */
   private boolean isRing(int name) {
-    return members[name] >= TUNING.fewestInRing()
-        && members[name] <= TUNING.mostInRing()
+    return members[name] >= tuning.fewestInRing()
+        && members[name] <= tuning.mostInRing()
         && hasSeveralEdges(name)
-        && conductance(name) + 1.0 / members[name] <= TUNING.mostRingConductance();
+        && conductance(name) + 1.0 / members[name] <= tuning.mostRingConductance();
   }
 
   private double conductance(int name) {
@@ -117,7 +117,7 @@ final class HeavyLinkage {
   }
 
   private boolean takes(int name, double weight) {
-    return !hasSeveralEdges(name) || TUNING.ringGap() * weight * inside[name] >= squares[name];
+    return !hasSeveralEdges(name) || tuning.ringGap() * weight * inside[name] >= squares[name];
   }
 
   private boolean isInside(int edge) {
@@ -137,7 +137,7 @@ final class HeavyLinkage {
         kept[edges.to()[i]] += edges.weight()[i];
       }
     }
-    Arrays.setAll(group, v -> kept[v] > TUNING.pathShare() * degree[v] ? group[v] : -1);
+    Arrays.setAll(group, v -> kept[v] > tuning.pathShare() * degree[v] ? group[v] : -1);
   }
 
   private int[] best(int most, double mostCut) {

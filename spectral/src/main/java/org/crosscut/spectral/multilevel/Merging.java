@@ -1,12 +1,11 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.DisjointSets;
 import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.tuning.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,7 @@ final class Merging {
   private static final double AFFINITY_TO_CLOSED = 0.1;
   private static final int GRAIN = 1 << 7;
 
+  private final Tuning tuning;
   private final int closed;
   private Numbering joins;
   private Aggregates nodes;
@@ -50,7 +50,8 @@ final class Merging {
    */
   private record Level(int target, int spared, double capAccounts, double leastConductance) {}
 
-  private Merging(Aggregates nodes, int closed) {
+  private Merging(Aggregates nodes, int closed, Tuning tuning) {
+    this.tuning = tuning;
     this.nodes = nodes;
     this.closed = closed;
     this.count = nodes.count();
@@ -62,8 +63,8 @@ final class Merging {
    *
    * @param closed this many first nodes are complete; they keep their numbers and seek no partner
    */
-  static Numbering toAbout(Aggregates nodes, int closed, int target, int spared) {
-    Merging merging = new Merging(nodes, closed);
+  static Numbering toAbout(Aggregates nodes, int closed, int target, int spared, Tuning tuning) {
+    Merging merging = new Merging(nodes, closed, tuning);
     double all = nodes.allAccounts();
     for (double raise = 1; isNeeded(merging.count, target); ) {
       int needed = merging.count - target;
@@ -81,8 +82,8 @@ final class Merging {
    * The same, but it stops short of the target sooner than exceed the cap or join a node that keeps
    * most of its weight. That is for part of a graph, which may hold any number of communities.
    */
-  static Numbering fragments(Aggregates nodes, int target) {
-    Merging merging = new Merging(nodes, 0);
+  static Numbering fragments(Aggregates nodes, int target, Tuning tuning) {
+    Merging merging = new Merging(nodes, 0, tuning);
     double all = nodes.allAccounts();
     for (int made = 1; made > 0 && isNeeded(merging.count, target); ) {
       made = merging.join(new Level(target, 0, merging.cap(all, target), FRAGMENT_CONDUCTANCE));
@@ -91,7 +92,7 @@ final class Merging {
   }
 
   private double cap(double allAccounts, int target) {
-    return allAccounts * Math.min(TUNING.mostUnevenness() / target, MOST_GROWTH / count);
+    return allAccounts * Math.min(tuning.mostUnevenness() / target, MOST_GROWTH / count);
   }
 
   /** Whether {@link #toAbout} would join any of so many nodes. */
@@ -130,7 +131,7 @@ final class Merging {
     long[] keys = new long[cut.length];
     for (int node = 0; node < keys.length; node++) {
       double badness =
-          cut[node] / nodes.volume()[node] + TUNING.scrapCharge() / nodes.accounts()[node];
+          cut[node] / nodes.volume()[node] + tuning.scrapCharge() / nodes.accounts()[node];
       boolean complete = node < closed || cut[node] == 0;
       keys[node] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
     }
@@ -173,6 +174,6 @@ final class Merging {
       }
     }
     // A node with far closer neighbours that are full lies in a community larger than the cap.
-    return closestWithRoom >= TUNING.patience() * closest ? best : -1;
+    return closestWithRoom >= tuning.patience() * closest ? best : -1;
   }
 }

@@ -1,7 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
 import java.util.List;
@@ -10,14 +9,18 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.multilevel.Contest.Entry;
 import org.crosscut.spectral.multilevel.Contest.Start;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.search.Merit;
 import org.crosscut.spectral.tuning.Effort;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * Spectral clustering by Rayleigh-Ritz in the space of vectors that are constant on aggregates of
@@ -31,7 +34,9 @@ public final class Multilevel {
   private final int k;
   private final long seed;
   private final Effort effort;
-  private final float[] degree;
+  private final Tuning tuning;
+  private final Survey survey;
+  private final HeavyGroups groups;
   private final Drafts plain;
 
   /** So many labels may be in doubt. */
@@ -40,17 +45,24 @@ public final class Multilevel {
   private boolean sketched;
 
   private Multilevel(
-      Graph graph, Islands islands, int k, long seed, Effort effort, Progress progress) {
+      Graph graph,
+      Islands islands,
+      int k,
+      long seed,
+      Tuning tuning,
+      Effort effort,
+      Progress progress) {
     this.graph = graph;
     this.islands = islands;
     this.k = k;
     this.seed = seed;
     this.effort = effort;
     this.tolerated = effort.doubtfulShare() * k;
-    double[] ownDegree = graph.degrees();
-    this.degree = Votes.sharedDegrees(graph, ownDegree);
-    Core core = core(ownDegree);
-    this.plain = new Drafts(graph, Votes.of(graph, degree, k), core, k, progress);
+    this.tuning = tuning;
+    this.survey = Survey.of(graph);
+    this.groups = new HeavyGroups(graph, survey, k, tuning);
+    Core core = core();
+    this.plain = new Drafts(graph, Votes.of(graph, survey, k, tuning), core, k, tuning, progress);
   }
 
   /**
@@ -59,9 +71,20 @@ public final class Multilevel {
    * @param islands leave at least k vertices, in at most k components
    */
   public static Solution cluster(
-      Graph graph, Islands islands, int k, long seed, Effort effort, Progress progress) {
+      Graph graph,
+      Islands islands,
+      int k,
+      long seed,
+      Tuning tuning,
+      Effort effort,
+      Progress progress) {
     progress.stage("trees and rings");
-    return new Multilevel(graph, islands, k, seed, effort, progress).cluster();
+    Multilevel method = new Multilevel(graph, islands, k, seed, tuning, effort, progress);
+    try {
+      return method.cluster();
+    } finally {
+      method.plain.votes().graph().close();
+    }
   }
 
   private Solution cluster() {
@@ -70,8 +93,7 @@ public final class Multilevel {
       int weak = seeded.draft().verdict().weak();
       return new Solution(finished(seeded), islands.count(), weak, false, false);
     }
-    Drafts drafts =
-        plain.with(HeavyGroups.withPaths(graph, degree, plain.votes(), plain.core(), k));
+    Drafts drafts = plain.with(groups.withPaths(plain.core(), plain.votes()));
     List<Start> starts =
         List.of(
             new Start(this::mayBeMisled, _ -> clarified(drafts, sketch())),
@@ -83,16 +105,16 @@ public final class Multilevel {
   }
 
   private boolean isInDoubt(Entry entry) {
-    int[] label = entry.label();
-    double[] size = plain.sizes(label, _ -> 1);
+    int[] label = entry.draft().community();
+    double[] size = Vertices.sizes(graph, label, k);
     return entry.draft().verdict().unclear() + chainClusters(label, size, 0) > tolerated
         || isUneven(size);
   }
 
   /** Chains cut next to nothing, so a draft that fused all else for their sake has no weak spot. */
   private boolean mayBeMisled(Entry entry) {
-    int[] label = entry.label();
-    long chains = chainClusters(label, plain.sizes(label, _ -> 1), TUNING.mostInRing());
+    int[] label = entry.draft().community();
+    long chains = chainClusters(label, Vertices.sizes(graph, label, k), tuning.mostInRing());
     return entry.draft().verdict().suspect() + chains > tolerated;
   }
 
@@ -100,7 +122,7 @@ public final class Multilevel {
   private boolean lacksLabels(Entry entry) {
     return entry.draft().communities() == k
         && entry.drafts().core().rings() > tolerated
-        && isUneven(plain.sizes(entry.label(), _ -> 1));
+        && isUneven(Vertices.sizes(graph, entry.draft().community(), k));
   }
 
   private boolean isUneven(double[] size) {
@@ -112,7 +134,7 @@ public final class Multilevel {
 
   /** The clusters that are mostly accounts in chains, and more than so many. */
   private long chainClusters(int[] label, double[] size, int least) {
-    double[] chained = plain.sizes(label, v -> plain.votes().inChain()[v] ? 1 : 0);
+    double[] chained = plain.sizes(label, v -> Marks.has(plain.votes().inChain(), v) ? 1 : 0);
     return IntStream.range(0, k).filter(c -> chained[c] > Math.max(least, size[c] / 2)).count();
   }
 
@@ -145,31 +167,34 @@ public final class Multilevel {
   private int[] finished(Entry entry) {
     Drafts drafts = entry.drafts();
     drafts.progress().stage("refine");
-    int[] label =
-        new SpareLabels(graph, degree, drafts.core(), drafts, k).filled(entry.draft(), seed);
-    ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label, k);
-    return refined(drafts.core(), label);
+    int[] label = drafts.spread(entry.draft());
+    Optional<ChainLabels> chains =
+        Chains.of(graph, drafts.votes().inChain(), tuning)
+            .map(found -> new ChainLabels(found, drafts.votes(), k, tuning));
+    int inUse = entry.draft().communities();
+    if (inUse < k && chains.isPresent()) {
+      inUse = chains.get().takeSpare(label, inUse);
+    }
+    new SpareLabels(graph, survey, drafts, k, tuning).fillInPlace(label, inUse, seed);
+    chains.ifPresent(found -> found.halve(label));
+    refineInPlace(drafts.core(), label);
+    return label;
   }
 
-  private Core core(double[] ownDegree) {
-    int[] island = islands.number();
-    long all = islands.clusteredVertices();
-    DanglingTrees trees = DanglingTrees.peel(graph, all / k / 2);
-    int owned = graph.owned();
-    int[] label =
-        Vertices.map(
-            graph.slots(),
-            v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
-    int rings = HeavyGroups.labelInPlace(graph, ownDegree, label, k);
-    return Core.of(graph, trees, label, rings);
+  private Core core() {
+    DanglingTrees trees = DanglingTrees.peel(graph, islands.clusteredVertices() / k / 2);
+    long[] takesPart = Marks.where(graph.owned(), _ -> true);
+    Arrays.stream(islands.members()).forEach(v -> Marks.clear(takesPart, v));
+    Arrays.stream(trees.peeled()).forEach(v -> Marks.clear(takesPart, v));
+    return groups.core(trees, takesPart);
   }
 
   /** Rings are hidden meanwhile: a sampled graph would pad them with chance neighbours. */
-  private int[] refined(Core core, int[] label) {
-    int[] ring =
-        core.trees().inherit(Vertices.map(label.length, v -> Math.max(-1, core.label()[v])));
-    int[] open = Vertices.map(label.length, v -> ring[v] >= 0 ? -1 : label[v]);
-    Refinement.refineInPlace(graph, open, k, REFINING_SWEEPS, seed);
-    return Vertices.map(label.length, v -> ring[v] >= 0 ? label[v] : open[v]);
+  private void refineInPlace(Core core, int[] label) {
+    int[] hidden = core.ringsWithTrees();
+    int[] kept = Tables.select(label, hidden);
+    Vertices.assign(graph, label, hidden, Regions.OUT);
+    Refinement.refineInPlace(graph, label, k, REFINING_SWEEPS, seed);
+    Vertices.assign(graph, label, hidden, kept);
   }
 }

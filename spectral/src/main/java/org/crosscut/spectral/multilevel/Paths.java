@@ -1,14 +1,11 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.rings.HeavyEdges;
 
 /**
@@ -17,66 +14,81 @@ import org.crosscut.spectral.rings.HeavyEdges;
  * <p>Whether an edge is among the heaviest depends on the sample, in which light edges grow. Its
  * share of its two ends' money does not, and a sparsifier keeps every edge with a large one. So a
  * round and the centralized run find the same paths.
+ *
+ * @param share a <em>strong</em> edge has over this share of the money at both of its ends
  */
-final class Paths {
-  private static final int GRAIN = 1 << 12;
-
-  private Paths() {}
-
+record Paths(Graph graph, Survey survey, float share) {
   /**
    * Their edges, at rank 0. Collective.
    *
-   * @param degree by slot
-   * @param allowed whether an owned vertex may be on one
+   * @param allowed marks the owned vertices that may be on one
    */
-  static HeavyEdges of(Graph graph, float[] degree, IntPredicate allowed) {
-    float[] strong = new float[graph.entries()];
-    double[] ownDegree = new double[graph.owned()];
-    Parallel.RangeSum keep =
-        (from, to) -> {
-          int kept = 0;
-          for (int v = from; v < to; v++) {
-            ownDegree[v] = degree[v];
-            for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-              if (isStrong(graph, degree, v, e)) {
-                strong[e] = graph.weight()[e];
-                kept++;
-              }
-            }
-          }
-          return kept;
-        };
-    double entries = Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, keep));
+  HeavyEdges edges(long[] allowed) {
+    long[] ends = Marks.none(graph.owned());
+    double[] bins =
+        Neighbours.sums(
+            graph,
+            Marks.filter(allowed, v -> survey.mayHaveShare(v, share)),
+            Survey.BINS,
+            (rows, sums) -> markEnds(rows, ends, sums));
+    float least = HeavyEdges.threshold(Collectives.sum(graph.team(), bins), Long.MAX_VALUE);
     return HeavyEdges.gatherLinked(
-        graph.withWeights(strong), ownDegree, (long) entries / 2, allowed);
+        graph, ends, (v, u, weight) -> weight >= least && isStrong(v, u, weight));
   }
 
   /**
-   * Whether an owned vertex is at most one edge from where a chain's amounts change. A path with
-   * one is a chance stretch of a longer chain, and would keep that from being cut well. Collective.
+   * Also counts, as two entries, each strong edge that meets another. Lone ones are not gathered.
    */
-  static IntPredicate nearUnevenLinks(Graph graph, float[] degree, Votes votes) {
-    int[] target = graph.target();
-    int[] uneven =
-        Indices.where(
-            graph.owned(),
-            v ->
-                votes.isLink(v)
-                    && row(graph, v)
-                        .anyMatch(e -> votes.isLink(target[e]) && !isStrong(graph, degree, v, e)));
-    int[] isUneven = new int[graph.slots()];
-    Arrays.stream(uneven).forEach(v -> isUneven[v] = 1);
-    graph.refreshChanged(isUneven, Arrays.stream(uneven)::forEach);
-    return v -> votes.isLink(v) && row(graph, v).anyMatch(e -> isUneven[target[e]] > 0);
+  private void markEnds(Neighbours rows, long[] ends, double[] bins) {
+    int[] target = rows.target();
+    float[] weight = rows.weight();
+    for (int i = 0; i < rows.count(); i++) {
+      int v = rows.vertices()[i];
+      for (int e = rows.start()[i], end = rows.start()[i + 1], last = -1; e < end; e++) {
+        if (isStrong(v, target[e], weight[e])) {
+          Marks.set(ends, v);
+          if (last >= 0) {
+            bins[Float.floatToRawIntBits(weight[last]) >>> Survey.BIN_SHIFT] += 2;
+            bins[Float.floatToRawIntBits(weight[e]) >>> Survey.BIN_SHIFT] += 2;
+          }
+          last = e;
+        }
+      }
+    }
   }
 
-  private static IntStream row(Graph graph, int v) {
-    return IntStream.range(graph.start()[v], graph.start()[v + 1]);
+  /**
+   * Marks the owned vertices that are at most one edge from where a chain's amounts change. A path
+   * with one is a chance stretch of a longer chain, and would keep that from being cut well.
+   * Collective.
+   */
+  long[] nearUnevenLinks(Votes votes) {
+    long[] uneven = linksWith(votes, (v, u, weight) -> votes.isLink(u) && !isStrong(v, u, weight));
+    byte[] isUneven = new byte[graph.slots()];
+    Arrays.stream(Marks.list(uneven)).forEach(v -> isUneven[v] = 1);
+    graph.refreshChanged(isUneven, uneven);
+    return linksWith(votes, (_, u, _) -> isUneven[u] > 0);
   }
 
-  private static boolean isStrong(Graph graph, float[] degree, int v, int entry) {
-    float weight = graph.weight()[entry];
-    return weight > TUNING.pathShare() * degree[v]
-        && weight > TUNING.pathShare() * degree[graph.target()[entry]];
+  /** Marks the owned vertices in chains that have such an edge. */
+  private long[] linksWith(Votes votes, HeavyEdges.Test edge) {
+    long[] found = Marks.none(graph.owned());
+    Neighbours.forEach(
+        graph,
+        votes.inChain(),
+        rows -> {
+          for (int i = 0; i < rows.count(); i++) {
+            for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+              if (edge.passes(rows.vertices()[i], rows.target()[e], rows.weight()[e])) {
+                Marks.set(found, rows.vertices()[i]);
+              }
+            }
+          }
+        });
+    return found;
+  }
+
+  private boolean isStrong(int v, int u, float weight) {
+    return weight > share * survey.degree(v) && weight > share * survey.degree(u);
   }
 }

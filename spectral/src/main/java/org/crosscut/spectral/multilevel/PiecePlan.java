@@ -1,10 +1,9 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * How many spare labels go to pieces of the largest communities, and of how many.
@@ -20,9 +19,9 @@ record PiecePlan(int communities, int labels) {
    * @param size descending
    * @param topShare the mean over accounts of the share of their money that their heaviest edge has
    */
-  static PiecePlan of(long[] size, double topShare, int spare) {
-    double stays = TUNING.pieceRetention() + TUNING.pieceRetentionByTop() * topShare;
-    double enough = (1 - TUNING.grainSlack()) * best(size, spare, stays).grain(size, stays);
+  static PiecePlan of(long[] size, double topShare, int spare, Tuning tuning) {
+    double stays = tuning.pieceRetention() + tuning.pieceRetentionByTop() * topShare;
+    double enough = (1 - tuning.grainSlack()) * best(size, spare, stays).grain(size, stays);
     int tooFew = -1;
     int labels = spare;
     while (labels - tooFew > 1) {

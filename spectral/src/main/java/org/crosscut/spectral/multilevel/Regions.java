@@ -1,17 +1,17 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.multilevel.Cover.Series;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.sketch.Cells;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * A cover of the graph by regions, grown from random seeds by plurality vote.
@@ -60,6 +60,7 @@ final class Regions {
   private final int closed;
   private final int k;
   private final long vertices;
+  private final Tuning tuning;
   private final long seed;
   private final int[] processors;
   private final int processorCount;
@@ -78,10 +79,11 @@ final class Regions {
    * @param closed the labels below this are given, and neither spread nor change
    * @param vertices the number of {@link #FREE} vertices on all ranks
    */
-  Regions(Graph graph, int[] label, int closed, long vertices, int k, long seed) {
+  Regions(Graph graph, int[] label, int closed, long vertices, int k, Tuning tuning, long seed) {
+    this.tuning = tuning;
     this.graph = graph;
     this.label = label;
-    this.cover = new Cover(graph, label, closed, (double) vertices / k, seed);
+    this.cover = new Cover(graph, label, closed, (double) vertices / k, tuning, seed);
     this.closed = closed;
     this.k = k;
     this.vertices = vertices;
@@ -90,7 +92,7 @@ final class Regions {
     this.processors =
         freeWithMoreNeighbours(
             Math.max(
-                TUNING.processorInMeanDegrees() * meanDegree,
+                tuning.processorInMeanDegrees() * meanDegree,
                 (double) PROCESSOR_IN_CLUSTER_SIZES * vertices / k));
     this.processorCount = (int) Collectives.sum(graph.team(), processors.length);
   }
@@ -110,7 +112,7 @@ final class Regions {
    */
   void growWithHeadStart() {
     silenceProcessors();
-    int found = Tiles.labelInPlace(graph, label, closed, vertices, k, seed);
+    int found = Tiles.labelInPlace(graph, label, closed, vertices, k, tuning, seed);
     if (found > 0) {
       cover.adopt(closed + found);
       // A community that no tile has found must stay free, and not scatter over those found.
@@ -126,11 +128,11 @@ final class Regions {
 
   /** Puts every free vertex in a region, grown from a random seed. */
   void grow() {
-    double wanted = (double) TUNING.seedsACluster() * k / vertices;
+    double wanted = (double) tuning.seedsACluster() * k / vertices;
     double least =
         Math.clamp(
-            (double) TUNING.fewestSeeds() / vertices,
-            1.0 / TUNING.mostVerticesASeed(),
+            (double) tuning.fewestSeeds() / vertices,
+            1.0 / tuning.mostVerticesASeed(),
             MOST_SEED_SHARE);
     grow(wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least));
   }
@@ -154,23 +156,22 @@ final class Regions {
     cover.dropEmpty();
   }
 
-  /** The same, from the cells that a function makes of the slots that are offered to it. */
-  void growFrom(Function<IntPredicate, Cells> cellsOf) {
+  /**
+   * The same, from the cells that a function makes of the owned vertices that are marked for it.
+   */
+  void growFrom(Function<long[], Cells> cellsOf) {
     cover.expectFloods();
     silenceProcessors();
-    Cells cells = cellsOf.apply(slot -> label[slot] == FREE);
-    for (int v = 0; v < graph.owned(); v++) {
-      label[v] = label[v] == FREE ? closed + cells.cell()[v] : label[v];
-    }
+    Cells cells = cellsOf.apply(Marks.where(graph.owned(), v -> label[v] == FREE));
+    Vertices.setAll(
+        label, graph.owned(), v -> label[v] == FREE ? closed + cells.cell()[v] : label[v]);
     cover.adopt(closed + cells.count());
     voteAgain(growth());
   }
 
   /** Makes a region of the free vertices of each given label below {@code count}. */
   void adopt(int[] given, int count) {
-    for (int v = 0; v < graph.owned(); v++) {
-      label[v] = label[v] == FREE ? closed + given[v] : label[v];
-    }
+    Vertices.setAll(label, graph.owned(), v -> label[v] == FREE ? closed + given[v] : label[v]);
     cover.adopt(closed + count);
     cover.dropEmpty();
   }
@@ -178,16 +179,18 @@ final class Regions {
   /**
    * Joins the regions until a few for each cluster are left; see {@link Merging}.
    *
-   * @param widen makes the labels by slot that count, with any vertices that take no part in voting
+   * @param trees count, though they take no part in voting
    * @param spare so many more are left
    */
-  void merge(UnaryOperator<int[]> widen, int spare) {
-    int target = TUNING.nodesACluster() * k + spare;
+  void merge(DanglingTrees trees, int spare) {
+    int target = tuning.nodesACluster() * k + spare;
     if (Merging.isNeeded(count(), target)) {
-      Aggregates nodes = Aggregates.of(graph, widen.apply(label), count(), _ -> 1);
+      trees.attach(label);
+      Aggregates nodes = Aggregates.of(graph, label, count(), _ -> 1);
+      trees.detach(label);
       int[] number =
           graph.team().rank() == 0
-              ? Merging.toAbout(nodes, closed, target, k + k / 4).number()
+              ? Merging.toAbout(nodes, closed, target, k + k / 4, tuning).number()
               : new int[0];
       cover.renumber(Collectives.broadcast(graph.team(), number));
     }
@@ -195,8 +198,8 @@ final class Regions {
 
   /** Votes until nearly all have settled. After merging, neighbours agree far more often. */
   void purify() {
-    double calm = TUNING.calmPurifying() * Math.max(uncovered, LEAST_PURIFIED_SHARE);
-    voteAgain(new Series(TUNING.purifyingSweeps(), calm * vertices, wantedRegions() / 2));
+    double calm = tuning.calmPurifying() * Math.max(uncovered, LEAST_PURIFIED_SHARE);
+    voteAgain(new Series(tuning.purifyingSweeps(), calm * vertices, wantedRegions() / 2));
   }
 
   /** Parts each open region into its owned vertices that pass a test and those that do not. */
@@ -206,15 +209,15 @@ final class Regions {
 
   /** What the search needs to choose from. A head start's regions are whole, and need no choice. */
   private double wantedRegions() {
-    return TUNING.nodesACluster() * k * uncovered;
+    return tuning.nodesACluster() * k * uncovered;
   }
 
   /**
    * The smaller a community, the sooner after they have met its regions are pure enough to merge.
    */
   private Series growth() {
-    double calm = Math.clamp(TUNING.calmMovesACluster() * k / vertices, TUNING.calmGrowing(), 0.5);
-    return new Series(TUNING.growingSweeps(), calm * vertices * uncovered, wantedRegions());
+    double calm = Math.clamp(tuning.calmMovesACluster() * k / vertices, tuning.calmGrowing(), 0.5);
+    return new Series(tuning.growingSweeps(), calm * vertices * uncovered, wantedRegions());
   }
 
   private void voteAgain(Series series) {
@@ -245,12 +248,11 @@ final class Regions {
   }
 
   private double freeEntries() {
-    int[] start = graph.start();
     Parallel.RangeSum entries =
         (from, to) -> {
           long sum = 0;
           for (int v = from; v < to; v++) {
-            sum += label[v] == FREE ? start[v + 1] - start[v] : 0;
+            sum += label[v] == FREE ? graph.length(v) : 0;
           }
           return sum;
         };
@@ -258,7 +260,6 @@ final class Regions {
   }
 
   private int[] freeWithMoreNeighbours(double than) {
-    int[] start = graph.start();
-    return Indices.where(graph.owned(), v -> start[v + 1] - start[v] > than && label[v] == FREE);
+    return Indices.where(graph.owned(), v -> graph.length(v) > than && label[v] == FREE);
   }
 }

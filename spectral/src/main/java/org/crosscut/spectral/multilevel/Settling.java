@@ -3,11 +3,13 @@ package org.crosscut.spectral.multilevel;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Tally;
 import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.refine.ClusterTotals;
 
 /**
  * Lets single accounts find their communities, by votes in which each counts as far as it is sure.
@@ -38,42 +40,47 @@ final class Settling {
   private static final int BELIEF_BITS = 7;
   private static final int ONE = (1 << BELIEF_BITS) - 1;
 
-  private final Graph couplings;
+  private final Graph votes;
+  private final long[] members;
+  private final float scale;
   private final int count;
   private final Tally.Pool tallies;
   private final float[] appeal;
 
   /** By slot, a label above the belief in it. */
-  private int[] state;
+  private final int[] state;
 
-  private int[] next;
+  /** By owned vertex that votes in a turn, its state after it. */
+  private final int[] next;
 
   private Settling(Graph votes, int[] label, int count) {
-    this.couplings = Couplings.of(votes, v -> label[v] < 0 ? -1 : 0, 1, STRENGTH);
+    this.votes = votes;
+    this.members = Marks.where(votes.owned(), v -> label[v] >= 0);
+    this.scale = (float) (STRENGTH * Couplings.scales(votes, members, label, false, 1)[0]);
     this.count = count;
     this.tallies = new Tally.Pool(count);
     this.appeal = new float[count];
-    this.state = Vertices.map(label.length, v -> label[v] << BELIEF_BITS | ONE / 2);
-    this.next = new int[label.length];
+    this.state = label;
+    this.next = new int[votes.owned()];
   }
 
   /**
-   * The new labels by slot, of which some may be out of use. Collective.
+   * Some labels may go out of use. Collective.
    *
    * @param label by slot, below {@code count}, or negative to take no part
    */
-  static int[] of(Graph votes, int[] label, int count, long seed) {
+  static void moveInPlace(Graph votes, int[] label, int count, long seed) {
     Settling settling = new Settling(votes, label, count);
-    settling.run(seed);
-    return Vertices.map(label.length, v -> settling.state[v] >> BELIEF_BITS);
+    double[] size = Vertices.sizes(votes, label, count);
+    Vertices.setAll(label, label.length, v -> label[v] << BELIEF_BITS | ONE / 2);
+    settling.run(size, seed);
+    Vertices.setAll(label, label.length, v -> label[v] >> BELIEF_BITS);
   }
 
-  private void run(long seed) {
-    double[] first =
-        Vertices.sizes(couplings, Vertices.map(state.length, v -> state[v] >> BELIEF_BITS), count);
+  private void run(double[] first, long seed) {
     double[] size = first.clone();
     double[] evidence = evidence(first);
-    double calm = CALM_SHARE * couplings.partition().total();
+    double calm = CALM_SHARE * votes.partition().total();
     for (int turn = 0; turn < 2 * MOST_SWEEPS; turn++) {
       for (int c = 0; c < count; c++) {
         appeal[c] =
@@ -103,40 +110,48 @@ final class Settling {
 
   /** Half of the accounts vote. Returns the change in each size, and last the number of moves. */
   private double[] turn(long salt, int side) {
-    Parallel.RangeSums vote =
-        (from, to, change) -> {
-          try (Tally tally = tallies.take()) {
-            for (int v = from; v < to; v++) {
-              boolean due = state[v] >= 0 && (Hashing.mix(salt, couplings.first() + v) & 1) == side;
-              next[v] = due ? vote(v, tally) : state[v];
-              if (next[v] >> BELIEF_BITS != state[v] >> BELIEF_BITS) {
-                change[state[v] >> BELIEF_BITS]--;
-                change[next[v] >> BELIEF_BITS]++;
-                change[count]++;
-              }
-            }
-          }
-        };
-    double[] change = Parallel.sums(couplings.owned(), Couplings.GRAIN, count + 1, vote);
-    int[] last = state;
-    state = next;
-    next = last;
-    couplings.refresh(state);
-    return Collectives.sum(couplings.team(), change);
+    long[] changed = Marks.none(votes.owned());
+    double[] change =
+        Neighbours.sums(
+            votes,
+            Marks.half(members, votes.first(), salt, side),
+            count + 1,
+            (rows, sums) -> poll(rows, changed, sums));
+    Marks.forEach(changed, v -> state[v] = next[v]);
+    votes.refreshChanged(state, changed);
+    return Collectives.sum(votes.team(), change);
   }
 
-  private int vote(int v, Tally tally) {
-    int[] target = couplings.target();
-    float[] weight = couplings.weight();
+  private void poll(Neighbours rows, long[] changed, double[] change) {
+    int[] start = rows.start();
+    int[] heard = rows.lookUp(state);
+    float[] weight = rows.weight();
+    Couplings.ofVotesInPlace(weight, 0, start[rows.count()], scale);
+    try (Tally tally = tallies.take()) {
+      for (int i = 0; i < rows.count(); i++) {
+        int v = rows.vertices()[i];
+        next[v] = vote(v, heard, weight, start[i], start[i + 1], tally);
+        changed[v >>> 6] |= (next[v] == state[v] ? 0L : 1L) << v;
+        if (next[v] >> BELIEF_BITS != state[v] >> BELIEF_BITS) {
+          change[state[v] >> BELIEF_BITS]--;
+          change[next[v] >> BELIEF_BITS]++;
+          change[count]++;
+        }
+      }
+    }
+  }
+
+  private int vote(int v, int[] states, float[] weight, int from, int to, Tally tally) {
     int own = state[v] >> BELIEF_BITS;
     float echo = 0;
     tally.clear();
-    for (int e = couplings.start()[v], end = couplings.start()[v + 1]; e < end; e++) {
-      if (weight[e] > 0) {
-        int heard = state[target[e]];
+    for (int e = from; e < to; e++) {
+      int heard = states[e];
+      if (heard >= 0) {
         float said = weight[e] * (heard & ONE) * (1f / ONE);
         tally.add(heard >> BELIEF_BITS, said);
-        echo += heard >> BELIEF_BITS == own ? weight[e] * weight[e] - said * said : 0;
+        echo +=
+            ClusterTotals.ifSame(heard >> BELIEF_BITS, own, weight[e] * weight[e] - said * said);
       }
     }
     int best = own;

@@ -1,14 +1,14 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * Makes exactly k clusters of fewer communities. All methods are collective.
@@ -18,32 +18,29 @@ import org.crosscut.spectral.refine.ClusterTotals;
  * how good some pieces came out, which varies from search to search. The {@link PiecePlan} cuts
  * communities that are so large that they say little about an account. All other labels go to
  * {@link TightPairs}, or to pieces too if no pair is tight.
- *
- * @param degree by slot
  */
-@SuppressWarnings("ArrayRecordComponent")
-record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k) {
+record SpareLabels(Graph graph, Survey survey, Drafts drafts, int k, Tuning tuning) {
   /** A shop and its customers count as four effective accounts, and a piece needs a margin. */
   private static final double EFFECTIVE_IN_PIECE = 4.4;
 
-  /** Labels by slot, trees included, with all k in use. */
-  int[] filled(Draft draft, long seed) {
-    int[] label = core.trees().inherit(draft.community());
-    int spare = k - draft.communities();
+  /** The labels are by slot. Those below {@code inUse} are in use, and all k will be. */
+  void fillInPlace(int[] label, int inUse, long seed) {
+    int spare = k - inUse;
     if (spare == 0) {
-      return label;
+      return;
     }
     ClusterTotals totals = ClusterTotals.measure(graph, label, k);
     TightPairs pairs = pairs(label, totals);
     int[] largestFirst =
-        IntStream.range(0, draft.communities())
+        IntStream.range(0, inUse)
             .boxed()
             .sorted(Comparator.comparingDouble(c -> -totals.accounts(c)))
             .mapToInt(c -> c)
             .toArray();
     long[] size = Arrays.stream(largestFirst).mapToLong(c -> (long) totals.accounts(c)).toArray();
-    double topShares = Arrays.stream(drafts.sizes(label, this::topShare)).sum();
-    PiecePlan plan = PiecePlan.of(size, topShares / totals.allAccounts(), spare);
+    double topShares =
+        Arrays.stream(drafts.sizes(label, v -> survey.top(v) / survey.degree(v))).sum();
+    PiecePlan plan = PiecePlan.of(size, topShares / totals.allAccounts(), spare, tuning);
     int[] cut = Arrays.copyOf(largestFirst, plan.communities());
     int labels = plan.labels();
     if (pairs.worstConductance(spare) > loosest(totals)) {
@@ -52,21 +49,11 @@ record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k)
     }
     if (cut.length == 0) {
       pairs.labelInPlace(label, k, unused(totals));
-      return label;
+      return;
     }
-    int[] filled = withPieces(draft, cut, labels, seed);
-    ClusterTotals inUse = ClusterTotals.measure(graph, filled, k);
-    pairs(filled, inUse).labelInPlace(filled, k, unused(inUse));
-    return filled;
-  }
-
-  /** The share of an owned vertex's money that is on its heaviest edge. */
-  private double topShare(int v) {
-    float top = 0;
-    for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-      top = Math.max(top, graph.weight()[e]);
-    }
-    return top / degree[v];
+    cutInPlace(label, inUse, cut, labels, seed);
+    ClusterTotals after = ClusterTotals.measure(graph, label, k);
+    pairs(label, after).labelInPlace(label, k, unused(after));
   }
 
   /** The conductance beyond which a pair is far worse than the halves that other methods cut. */
@@ -74,7 +61,7 @@ record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k)
     double cut = IntStream.range(0, k).mapToDouble(totals::cut).sum();
     double kept = 1 - cut / IntStream.range(0, k).mapToDouble(totals::volume).sum();
     double ofHalf = 1 - kept * (1 + drafts.votes().noiseRetention()) / 2;
-    return Math.min(TUNING.loosePair(), TUNING.pairOverHalf() * ofHalf);
+    return Math.min(tuning.loosePair(), tuning.pairOverHalf() * ofHalf);
   }
 
   /**
@@ -83,7 +70,7 @@ record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k)
    */
   private int[] inPlaceOfPairs(int[] label, ClusterTotals totals, int[] largestFirst, int planned) {
     // A community whose money goes through a few accounts has no more pieces than those.
-    double[] squares = drafts.sizes(label, v -> (double) degree[v] * degree[v]);
+    double[] squares = drafts.sizes(label, v -> (double) survey.degree(v) * survey.degree(v));
     double[] room = new double[largestFirst.length];
     Arrays.setAll(
         room,
@@ -91,7 +78,7 @@ record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k)
           int c = largestFirst[place];
           double effective = totals.volume(c) * totals.volume(c) / squares[c];
           return Math.min(
-              totals.accounts(c) / TUNING.fewestAccounts(), effective / EFFECTIVE_IN_PIECE);
+              totals.accounts(c) / tuning.fewestAccounts(), effective / EFFECTIVE_IN_PIECE);
         });
     int spare = k - room.length;
     int count = 0;
@@ -107,18 +94,19 @@ record SpareLabels(Graph graph, float[] degree, Core core, Drafts drafts, int k)
     return Arrays.copyOf(largestFirst, count);
   }
 
-  private int[] withPieces(Draft draft, int[] cut, int labels, long seed) {
-    boolean[] chosen = new boolean[draft.communities()];
+  private void cutInPlace(int[] label, int inUse, int[] cut, int labels, long seed) {
+    boolean[] chosen = new boolean[inUse];
     Arrays.stream(cut).forEach(c -> chosen[c] = true);
     int[] free = Indices.where(chosen.length + labels, c -> c >= chosen.length || chosen[c]);
-    int[] piece = drafts.pieces(draft, chosen, free.length, seed).community();
-    return core.trees()
-        .inherit(
-            Vertices.map(piece.length, v -> piece[v] < 0 ? draft.community()[v] : free[piece[v]]));
+    int[] community = Arrays.copyOf(label, graph.owned());
+    int[] piece = drafts.pieces(community, label, chosen, free.length, seed).community();
+    Vertices.setAll(label, piece.length, v -> piece[v] < 0 ? community[v] : free[piece[v]]);
+    graph.refresh(label);
   }
 
   private TightPairs pairs(int[] label, ClusterTotals totals) {
-    return TightPairs.inCore(graph, degree, core, label, totals, unused(totals).length);
+    return TightPairs.inCore(
+        graph, survey, drafts.core(), label, totals, tuning.pairFloor(), unused(totals).length);
   }
 
   private int[] unused(ClusterTotals totals) {

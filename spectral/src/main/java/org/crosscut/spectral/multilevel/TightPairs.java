@@ -1,7 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -9,15 +7,17 @@ import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Pins;
@@ -38,15 +38,20 @@ final class TightPairs {
   private static final double MOST_SHARE_OF_CLUSTER = 0.1;
 
   private static final int NONE = -1;
-  private static final int GRAIN = 1 << 15;
+
+  /** The first search is only for pairs whose conductance is within this of the floor. */
+  private static final double NEAR_FLOOR = 0.1;
 
   private final Graph graph;
-  private final float[] degree;
+  private final Survey survey;
+
+  /** Marks the owned vertices that choose. */
+  private final long[] choosing;
 
   /** Pairs with a lower conductance are taken as if it were higher, the more so the lower it is. */
   private final double floor;
 
-  /** By owned vertex, the global id of the neighbour that it chooses, and their conductance. */
+  /** By owned vertex, the slot of the neighbour that it chooses, and their conductance. */
   private final int[] partner;
 
   private final float[] conductance;
@@ -57,23 +62,24 @@ final class TightPairs {
   /** The owned vertices of those pairs. */
   private final int[] ends;
 
-  /** {@code mayLeave} is by slot, and is called from several threads. Collective. */
-  private TightPairs(Graph graph, float[] degree, IntPredicate mayLeave, double floor, int count) {
+  /**
+   * Finds at least the pairs whose conductance is up to {@code sought}. Collective.
+   *
+   * @param mayLeave by slot, 1 or 0
+   */
+  private TightPairs(
+      Graph graph, Survey survey, byte[] mayLeave, double floor, double sought, int count) {
     this.graph = graph;
-    this.degree = degree;
+    this.survey = survey;
     this.floor = floor;
     this.partner = new int[graph.owned()];
     this.conductance = new float[graph.owned()];
-    float[] ifFree = new float[graph.slots()];
-    Parallel.forRange(
-        ifFree.length,
-        GRAIN,
-        (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            ifFree[slot] = mayLeave.test(slot) ? degree[slot] : Float.NaN;
-          }
-        });
-    Parallel.forRange(graph.owned(), GRAIN, (from, to) -> choose(from, to, ifFree));
+    Arrays.fill(partner, NONE);
+    // Each end of such a pair has this share of its money on their edge.
+    double share = (1 - sought) / (1 + sought);
+    this.choosing =
+        Marks.where(graph.owned(), v -> mayLeave[v] > 0 && survey.mayHaveShare(v, share));
+    Neighbours.forEach(graph, choosing, rows -> choose(rows, mayLeave));
     this.chosen = lowest(keysOfPairs(count), count);
     this.ends = findEnds();
   }
@@ -81,19 +87,27 @@ final class TightPairs {
   /**
    * So many of the pairs that can be spared from the core, or all if there are fewer. Collective.
    *
-   * @param degree by slot
    * @param label by slot, below k; vertices with a negative one are not taken
    * @param totals of those labels
    */
   static TightPairs inCore(
-      Graph graph, float[] degree, Core core, int[] label, ClusterTotals totals, int count) {
+      Graph graph,
+      Survey survey,
+      Core core,
+      int[] label,
+      ClusterTotals totals,
+      double floorShare,
+      int count) {
+    byte[] mayLeave = new byte[graph.slots()];
+    Marks.forEach(
+        core.free(),
+        v ->
+            mayLeave[v] =
+                (byte)
+                    (survey.degree(v) < MOST_SHARE_OF_CLUSTER * totals.volume(label[v]) ? 1 : 0));
     // A cluster keeps its last vertex.
-    int[] open = Vertices.map(label.length, v -> core.label()[v] == Regions.FREE ? label[v] : NONE);
-    IntArrayList staying = IntArrayList.wrap(lastOfEach(graph, label, totals.k()));
-    staying.forEach(v -> open[v] = NONE);
-    graph.refreshChanged(open, staying::forEach);
-    IntPredicate mayLeave =
-        v -> open[v] >= 0 && degree[v] < MOST_SHARE_OF_CLUSTER * totals.volume(open[v]);
+    Arrays.stream(lastOfEach(graph, label, totals.k())).forEach(v -> mayLeave[v] = 0);
+    graph.refresh(mayLeave);
     // Two runs may differ by a few spare labels. That matters little unless their pairs are far
     // tighter than the communities, as the ends of one vast payment are.
     double[] conductances =
@@ -102,8 +116,18 @@ final class TightPairs {
             .mapToDouble(c -> totals.cut(c) / totals.volume(c))
             .sorted()
             .toArray();
-    double floor = TUNING.pairFloor() * conductances[conductances.length / 2];
-    return new TightPairs(graph, degree, mayLeave, floor, count);
+    double floor = floorShare * conductances[conductances.length / 2];
+    return nearFloor(graph, survey, mayLeave, floor, count)
+        .orElseGet(() -> new TightPairs(graph, survey, mayLeave, floor, 1, count));
+  }
+
+  /** A large graph has enough such pairs, and few of its rows need be read to find them. */
+  private static Optional<TightPairs> nearFloor(
+      Graph graph, Survey survey, byte[] mayLeave, double floor, int count) {
+    TightPairs pairs = new TightPairs(graph, survey, mayLeave, floor, floor + NEAR_FLOOR, count);
+    return pairs.worst(count, pairs::score) <= floor + NEAR_FLOOR
+        ? Optional.of(pairs)
+        : Optional.empty();
   }
 
   /**
@@ -116,7 +140,7 @@ final class TightPairs {
     if (chosen.length < unused.length) {
       IntSet last = new IntOpenHashSet(lastOfEach(graph, label, k));
       int[] movable = Indices.where(graph.owned(), v -> label[v] >= 0 && !last.contains(v));
-      int[] singles = lowest(keys(movable, v -> degree[v]), unused.length - chosen.length);
+      int[] singles = lowest(keys(movable, survey::degree), unused.length - chosen.length);
       for (int place = 0; place < singles.length; place++) {
         int v = singles[place] - graph.first();
         if (isOwned(singles[place])) {
@@ -130,48 +154,57 @@ final class TightPairs {
 
   /** The conductance of the loosest pair, or 1 if there are fewer than so many. Collective. */
   double worstConductance(int count) {
-    double worst = IntStream.of(ends).mapToDouble(v -> conductance[v]).max().orElse(0);
+    return worst(count, v -> conductance[v]);
+  }
+
+  private double worst(int count, IntToDoubleFunction measure) {
+    double worst = IntStream.of(ends).mapToDouble(measure).max().orElse(0);
     return chosen.length < count ? 1 : Collectives.max(graph.team(), worst);
   }
 
-  /** A vertex that must stay has NaN for its degree, and neither chooses nor is chosen. */
-  private void choose(int from, int to, float[] ifFree) {
-    int[] start = graph.start();
-    int[] target = graph.target();
-    float[] weight = graph.weight();
-    for (int v = from; v < to; v++) {
-      // A conductance's bits above its entry. Those of NaN are the highest, and a least has no
-      // branch.
-      long best = Long.MAX_VALUE;
-      for (int e = start[v], end = start[v + 1]; e < end; e++) {
-        float ofPair = Math.max(0, 1 - 2 * weight[e] / (ifFree[v] + ifFree[target[e]]));
-        best =
-            Math.min(best, (long) (Float.floatToRawIntBits(ofPair) & Integer.MAX_VALUE) << 32 | e);
+  private void choose(Neighbours rows, byte[] mayLeave) {
+    int[] target = rows.target();
+    float[] weight = rows.weight();
+    for (int i = 0; i < rows.count(); i++) {
+      int v = rows.vertices()[i];
+      float own = survey.degree(v);
+      float most = 0;
+      for (int e = rows.start()[i], end = rows.start()[i + 1]; e < end; e++) {
+        // The first test needs nothing of the neighbour, and spares most cache misses.
+        if (2 * weight[e] > most * own && mayLeave[target[e]] > 0) {
+          float kept = 2 * weight[e] / (own + survey.degree(target[e]));
+          partner[v] = kept > most ? target[e] : partner[v];
+          most = Math.max(most, kept);
+        }
       }
-      conductance[v] = Float.intBitsToFloat((int) (best >>> 32));
-      partner[v] = Float.isNaN(conductance[v]) ? NONE : graph.globalId(target[(int) best]);
+      conductance[v] = Math.max(0, 1 - most);
     }
   }
 
   /** At their lower ends, at least this rank's part of the tightest pairs. Collective. */
   private long[] keysOfPairs(int count) {
-    int first = graph.first();
+    int owned = graph.owned();
     int[] within =
-        Indices.where(
-            graph.owned(),
-            v ->
-                partner[v] > first + v
-                    && isOwned(partner[v])
-                    && partner[partner[v] - first] == first + v);
+        Marks.list(
+            Marks.filter(
+                choosing, v -> partner[v] > v && partner[v] < owned && partner[partner[v]] == v));
     long[] own = least(keys(within, this::score), count);
     long bound = own.length < count ? Long.MAX_VALUE : LongStream.of(own).max().orElse(0);
     int[] asking =
-        Indices.where(
-            graph.owned(), v -> partner[v] >= first + graph.owned() && key(v, score(v)) < bound);
+        Marks.list(
+            Marks.filter(
+                choosing,
+                v ->
+                    partner[v] >= owned
+                        && graph.precedes(v, partner[v])
+                        && key(v, score(v)) < bound));
+    int[] partnerId =
+        Vertices.map(owned, v -> partner[v] < owned ? NONE : graph.globalId(partner[v]));
     int[] answer =
-        Tables.lookUp(graph.team(), graph.partition(), partner, Tables.select(partner, asking));
+        Tables.lookUp(graph.team(), graph.partition(), partnerId, Tables.select(partnerId, asking));
     int[] across =
-        Tables.select(asking, Indices.where(asking.length, i -> answer[i] == first + asking[i]));
+        Tables.select(
+            asking, Indices.where(asking.length, i -> answer[i] == graph.first() + asking[i]));
     return LongStream.concat(LongStream.of(own), LongStream.of(keys(across, this::score)))
         .toArray();
   }
@@ -187,7 +220,8 @@ final class TightPairs {
   /** Others may have chosen a pair's lower end too, so its rank names the higher. Collective. */
   private int[] findEnds() {
     int[] lower = IntStream.of(chosen).filter(this::isOwned).toArray();
-    int[] own = IntStream.of(lower).map(id -> partner[id - graph.first()]).toArray();
+    int[] own =
+        IntStream.of(lower).map(id -> graph.globalId(partner[id - graph.first()])).toArray();
     int[] higher = Collectives.broadcast(graph.team(), Collectives.gather(graph.team(), own));
     return IntStream.concat(IntStream.of(lower), IntStream.of(higher).filter(this::isOwned))
         .map(id -> id - graph.first())
@@ -196,7 +230,7 @@ final class TightPairs {
   }
 
   private int placeOf(int v) {
-    return Arrays.binarySearch(chosen, Math.min(partner[v], graph.first() + v));
+    return Arrays.binarySearch(chosen, Math.min(graph.globalId(partner[v]), graph.first() + v));
   }
 
   /** The owned vertices that have the highest global id of their label. Collective. */

@@ -2,12 +2,14 @@ package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 import static org.crosscut.spectral.multilevel.Regions.OUT;
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
+import java.util.stream.IntStream;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * One of the {@link Tiles}, as a graph of its own.
@@ -45,23 +47,28 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
   /** {@link Siblings} costs their cube. So many are left only of a graph like a heap of chains. */
   private static final int MOST_REGIONS = 1024;
 
+  private static final int ROWS_A_BATCH = 256;
   private static final Numbering NONE = new Numbering(new int[0], 0);
 
   /** Copies so many rows, from one on, without the edges that lead to others. */
   static Tile cut(Graph whole, int[] outerLabel, int from, int length) {
-    int[] outerStart = whole.start();
-    int[] outerTarget = whole.target();
-    float[] outerWeight = whole.weight();
+    long entries = IntStream.range(from, from + length).mapToLong(whole::length).sum();
+    Rows rows = whole.rows();
     int[] start = new int[length + 1];
-    int[] target = new int[outerStart[from + length] - outerStart[from] + 1];
+    int[] target = new int[Math.toIntExact(entries + 1)];
     float[] weight = new float[target.length];
     EdgeList heldOut = new EdgeList(target.length / (2 * HELD_OUT));
     int[] label = new int[length];
     int atHome = 0;
     int offered = 0;
     for (int v = 0, at = 0; v < length; v++) {
-      int first = outerStart[from + v];
-      int end = outerStart[from + v + 1];
+      if (v % ROWS_A_BATCH == 0) {
+        rows.read(from + v, from + Math.min(length, v + ROWS_A_BATCH));
+      }
+      int[] outerTarget = rows.target();
+      float[] outerWeight = rows.weight();
+      int first = rows.start()[v % ROWS_A_BATCH];
+      int end = rows.start()[v % ROWS_A_BATCH + 1];
       heldOut.makeRoom(end - first);
       float all = 0;
       float near = 0;
@@ -93,25 +100,25 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
    *
    * @param cluster the vertices in a mean cluster
    */
-  Numbering communities(double cluster, long seed) {
+  Numbering communities(double cluster, Tuning tuning, long seed) {
     if (atHome <= LEAST_SHARE_AT_HOME * offered) {
       return NONE;
     }
-    int patchSize = (int) Math.min(cluster / TUNING.seedsACluster(), MOST_IN_PATCH);
+    int patchSize = (int) Math.min(cluster / tuning.seedsACluster(), MOST_IN_PATCH);
     int patches = Patches.growInPlace(graph, label, patchSize, seed);
     // Two close communities part only if several regions last in them. Joining is for Siblings.
-    Cover cover = new Cover(graph, label, 0, cluster / TUNING.nodesACluster(), seed);
+    Cover cover = new Cover(graph, label, 0, cluster / tuning.nodesACluster(), tuning, seed);
     cover.expectFloods();
     cover.adopt(patches);
     int k = (int) Math.ceil(atHome / cluster);
     int stride = Math.max(1, patchSize / ROWS_A_PATCH);
     Aggregates nodes =
         Contraction.rough(Aggregates.weighting(graph, _ -> stride), label, patches, stride);
-    cover.renumber(Merging.fragments(nodes, TUNING.nodesACluster() * k).number());
+    cover.renumber(Merging.fragments(nodes, tuning.nodesACluster() * k, tuning).number());
     if (cover.count() > MOST_REGIONS) {
       return NONE;
     }
-    cover.voteInOrder(TUNING.purifyingSweeps(), CALM_SHARE * atHome);
+    cover.voteInOrder(tuning.purifyingSweeps(), CALM_SHARE * atHome);
     cover.dropEmpty();
     cover.renumber(Siblings.of(heldOut, label, cover.count()).number());
     return keptShare() < LEAST_KEPT_SHARE ? NONE : new Numbering(label, cover.count());

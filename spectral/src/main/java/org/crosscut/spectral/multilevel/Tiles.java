@@ -6,6 +6,7 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * Finds the communities that stand together in the order of the rows, as the banks' blocks make
@@ -20,6 +21,9 @@ final class Tiles {
   private static final int CLUSTERS_A_TILE = 8;
   private static final int FEWEST_IN_TILE = 1 << 15;
 
+  /** Each thread holds a copy of one, at about 120 bytes a row. */
+  private static final int MOST_IN_TILE = 1 << 21;
+
   /** Smaller clusters are found after a few turns anyway, and a tile would have too many. */
   private static final int FEWEST_IN_CLUSTER = 256;
 
@@ -31,9 +35,10 @@ final class Tiles {
    *
    * @param vertices the number of free vertices on all ranks
    */
-  static int labelInPlace(Graph graph, int[] label, int first, long vertices, int k, long seed) {
+  static int labelInPlace(
+      Graph graph, int[] label, int first, long vertices, int k, Tuning tuning, long seed) {
     double cluster = (double) vertices / k;
-    double longest = Math.max(FEWEST_IN_TILE, CLUSTERS_A_TILE * cluster);
+    double longest = Math.clamp(CLUSTERS_A_TILE * cluster, FEWEST_IN_TILE, MOST_IN_TILE);
     if (vertices < 2 * longest || cluster < FEWEST_IN_CLUSTER) {
       return 0;
     }
@@ -43,7 +48,7 @@ final class Tiles {
             tiles.ranks(),
             tile ->
                 Tile.cut(graph, label, tiles.first(tile), tiles.count(tile))
-                    .communities(cluster, Hashing.mix(seed, graph.first(), tile)));
+                    .communities(cluster, tuning, Hashing.mix(seed, graph.first(), tile)));
     // A tile that has fused all its communities passes too. Only most tiles together are evidence.
     long inPassed = found.stream().mapToLong(tile -> tile.number().length).sum();
     if (2 * Collectives.sum(graph.team(), inPassed) < graph.partition().total()) {

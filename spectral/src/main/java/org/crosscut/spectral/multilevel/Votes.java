@@ -1,13 +1,19 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.util.Arrays;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Survey;
+import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.tuning.Tuning;
 
 /**
  * Edge weights that count counterparties more than amounts, for finding communities. Three kinds of
@@ -23,12 +29,13 @@ import org.crosscut.graph.Graph;
  *       It counts for very little, and so do the accounts inside a chain.
  * </ul>
  *
- * @param kind by slot: {@link #LINK}, a processor's number of neighbours, or 0
- * @param inChain by owned vertex
+ * @param links marks slots
+ * @param processors marks slots
+ * @param inChain marks owned vertices
  * @param noiseRetention what the best halves of a random graph with such weights would keep
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) {
+record Votes(Graph graph, long[] links, long[] processors, long[] inChain, double noiseRetention) {
 
   /**
    * Parisi's constant: a random graph's best bisection keeps this share of its spectral edge
@@ -39,195 +46,163 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
   /** In place of a number of neighbours. */
   private static final int LINK = 1;
 
-  private static final int GRAIN = 1 << 12;
+  /** A vote keeps four bits of its mantissa, so that it takes about a byte in a packed graph. */
+  private static final int DROPPED_BITS = 19;
 
-  /** The owned vertices' degrees as floats by slot, halo included. Collective. */
-  static float[] sharedDegrees(Graph graph, double[] degree) {
-    float[] shared = new float[graph.slots()];
-    Parallel.forRange(
-        graph.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            shared[v] = (float) degree[v];
-          }
-        });
-    graph.refresh(shared, 1);
-    return shared;
-  }
-
-  /** The degrees are by slot. Collective. */
-  static Votes of(Graph graph, float[] degree, int k) {
-    float[] vote = damped(graph, degree);
-
-    int[] start = graph.start();
+  /** The survey has the halo's degrees. Collective. */
+  static Votes of(Graph graph, Survey survey, int k, Tuning tuning) {
     double vertices = graph.partition().total();
-    double most =
-        Math.max(
-            vertices / k,
-            TUNING.processorInMeanDegrees()
-                * Collectives.sum(graph.team(), graph.entries())
-                / vertices);
+    double meanNeighbours = Collectives.sum(graph.team(), graph.entryCount()) / vertices;
+    double most = Math.max(vertices / k, tuning.processorInMeanDegrees() * meanNeighbours);
+    int[] odd = Indices.where(graph.owned(), v -> graph.length(v) <= 2 || graph.length(v) > most);
     int[] kind = new int[graph.slots()];
-    Parallel.forRange(
-        graph.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            kind[v] = kind(start[v + 1] - start[v], most);
+    Vertices.assign(
+        graph,
+        kind,
+        odd,
+        Vertices.map(odd.length, i -> graph.length(odd[i]) <= 2 ? LINK : graph.length(odd[i])));
+    long[] links = Marks.where(kind.length, slot -> kind[slot] != 0);
+    int[] busy = Arrays.stream(Marks.list(links)).filter(slot -> kind[slot] > LINK).toArray();
+    Arrays.stream(busy).forEach(slot -> Marks.clear(links, slot));
+    Scale scale =
+        new Scale(
+            survey, tuning, kind, Marks.of(kind.length, busy), most, Marks.none(graph.owned()));
+    double[] byPage = new double[2 * Math.ceilDiv(graph.owned(), Graph.PAGE_ROWS)];
+    Pool<FloatArrayList> scratch = new Pool<>(FloatArrayList::new);
+    Graph votes =
+        graph.reweighted((rows, from, to) -> {
+          scratch.use(lighter -> scale.damp(rows, from, to, lighter));
+          if (busy.length > 0) {
+            scale.quietProcessors(rows, from, to);
           }
+          scale.quietChains(rows, from, to);
+          round(rows.weight(), rows.size());
+          addSquares(rows, to - from, byPage, 2 * (from / Graph.PAGE_ROWS));
         });
-    int[] odd = Indices.where(graph.owned(), v -> kind[v] > 0);
-    graph.refreshChanged(kind, Arrays.stream(odd)::forEach);
-    boolean[] inChain = new boolean[graph.owned()];
-    long[] processors = processorsAsBits(kind);
-    Parallel.RangeSums quiet =
-        (from, to, sums) -> {
-          quietProcessors(graph, from, to, kind, processors, most, vote);
-          for (int v = from; v < to; v++) {
-            inChain[v] = kind[v] == LINK && quietChain(graph, v, kind, vote);
-          }
-          addSquares(start, from, to, vote, sums);
-        };
-    double[] sums = Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, quiet));
-    return new Votes(graph.withWeights(vote), kind, inChain, noiseRetention(sums[1], sums[0]));
+    double[] own = new double[2];
+    for (int i = 0; i < byPage.length; i++) {
+      own[i % 2] += byPage[i];
+    }
+    double[] sums = Collectives.sum(graph.team(), own);
+    double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
+    return new Votes(votes, links, scale.processors, scale.inChain, BISECTION_SHARE * spectralEdge);
   }
 
-  /** {@code usual} adds up, over the rows, the squares of their votes over their sum. */
-  private static double noiseRetention(double usual, double allVotes) {
-    double spectralEdge = Math.min(1, 2 * Math.sqrt(usual / allVotes));
-    return BISECTION_SHARE * spectralEdge;
-  }
-
-  /** By slot. Unlike the kinds, these fit the cache. */
-  private static long[] processorsAsBits(int[] kind) {
-    long[] bits = new long[Math.ceilDiv(kind.length, Long.SIZE)];
-    Parallel.forRange(
-        kind.length,
-        GRAIN << 4,
-        (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            if (kind[slot] > LINK) {
-              bits[slot / Long.SIZE] |= 1L << slot;
-            }
-          }
-        });
-    return bits;
-  }
-
-  private static void quietProcessors(
-      Graph graph, int from, int to, int[] kind, long[] processors, double most, float[] vote) {
-    int[] start = graph.start();
-    int[] target = graph.target();
-    Hoist.arrays(target, processors);
-    for (int v = from; v < to; ) {
-      // Most rows are no processor's, and are read in one flat loop.
-      int own = kind[v];
-      int first = start[v++];
-      while (own <= LINK && v < to && kind[v] <= LINK) {
-        v++;
-      }
-      for (int e = first, end = start[v]; e < end; e++) {
-        if (own > LINK || (processors[target[e] >>> 6] & 1L << target[e]) != 0) {
-          int busier = Math.max(own, kind[target[e]]);
-          vote[e] *= (float) (most / busier * most / busier);
-        }
-      }
+  static void round(float[] vote, int size) {
+    Hoist.arrays(vote, vote);
+    for (int e = 0; e < size; e++) {
+      int bits = Float.floatToRawIntBits(vote[e]) + (1 << (DROPPED_BITS - 1));
+      vote[e] = Float.intBitsToFloat(bits & (-1 << DROPPED_BITS));
     }
   }
 
-  /** Returns whether the link has another for a neighbour. */
-  private static boolean quietChain(Graph graph, int link, int[] kind, float[] vote) {
-    boolean any = false;
-    for (int e = graph.start()[link]; e < graph.start()[link + 1]; e++) {
-      if (kind[graph.target()[e]] == LINK) {
-        vote[e] *= TUNING.chainShare();
-        any = true;
-      }
-    }
-    return any;
-  }
-
-  /** Adds up the rows' votes, and for each row their squares over their sum. */
-  private static void addSquares(int[] start, int from, int to, float[] vote, double[] sums) {
+  /** Adds up the rows' votes, and next to that for each row their squares over their sum. */
+  private static void addSquares(Rows rows, int count, double[] sums, int at) {
+    int[] start = rows.start();
+    float[] vote = rows.weight();
     Hoist.arrays(start, vote);
-    for (int v = from; v < to; v++) {
-      double sum = 0;
-      double squares = 0;
-      for (int e = start[v], end = start[v + 1]; e < end; e++) {
+    double all = 0;
+    double usual = 0;
+    for (int i = 0; i < count; i++) {
+      float sum = 0;
+      float squares = 0;
+      for (int e = start[i], end = start[i + 1]; e < end; e++) {
         sum += vote[e];
-        squares += (double) vote[e] * vote[e];
+        squares += vote[e] * vote[e];
       }
-      sums[0] += sum;
-      sums[1] += sum > 0 ? squares / sum : 0;
+      all += sum;
+      usual += sum > 0 ? squares / sum : 0;
     }
+    sums[at] += all;
+    sums[at + 1] += usual;
   }
 
   boolean isLink(int slot) {
-    return kind[slot] == LINK;
+    return Marks.has(links, slot);
   }
 
-  boolean isProcessor(int slot) {
-    return kind[slot] > LINK;
-  }
-
-  private static int kind(int neighbours, double most) {
-    if (neighbours <= 2) {
-      return LINK;
-    }
-    return neighbours > most ? neighbours : 0;
-  }
-
-  /** The votes inside the labels, which are by slot. All others are zero. */
+  /** The votes inside the labels, which are by slot. All others are zero. The caller closes it. */
   Graph within(int[] label) {
-    int[] start = graph.start();
-    float[] inside = new float[graph.entries()];
-    Parallel.forRange(
-        graph.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            for (int e = start[v]; e < start[v + 1]; e++) {
-              inside[e] = label[v] == label[graph.target()[e]] ? graph.weight()[e] : 0;
-            }
-          }
-        });
-    return graph.withWeights(inside);
+    return graph.reweighted((rows, from, to) -> keepWithin(rows, from, to, label));
   }
 
-  /** What an owned vertex adds to a cluster's size. */
-  double weightOfAccounts(int v) {
-    return inChain[v] ? TUNING.chainShare() : 1;
-  }
-
-  private static float[] damped(Graph graph, float[] degree) {
-    float[] vote = new float[graph.entries()];
-    Parallel.forRange(graph.owned(), GRAIN >> 4, (from, to) -> damp(graph, degree, from, to, vote));
-    return vote;
-  }
-
-  private static void damp(Graph graph, float[] degree, int from, int to, float[] vote) {
-    int[] start = graph.start();
-    int[] target = graph.target();
-    float[] weight = graph.weight();
-    Hoist.arrays(start, target, weight, degree, vote);
-    int first = start[from];
-    int end = start[to];
-    // A flat loop first, for the reason given in Neighbours.
-    for (int e = first; e < end; e++) {
-      vote[e] = degree[target[e]];
-    }
+  /** Zeroes the weights between unlike or negative labels. */
+  static void keepWithin(Rows rows, int from, int to, int[] label) {
+    int[] start = rows.start();
+    float[] vote = rows.weight();
+    int[] heard = Neighbours.lookUpInPlace(rows.target(), rows.size(), label);
+    Hoist.arrays(start, vote, heard);
     for (int v = from; v < to; v++) {
-      float own = degree[v];
-      for (int e = start[v], last = start[v + 1]; e < last; e++) {
-        vote[e] = Math.min(own, vote[e]);
+      int own = label[v] < 0 ? Integer.MIN_VALUE : label[v];
+      for (int e = start[v - from], end = start[v - from + 1]; e < end; e++) {
+        vote[e] = ClusterTotals.ifSame(own, heard[e], vote[e]);
       }
     }
-    float share = TUNING.dampedShare();
-    float mostDamping = TUNING.mostDamping();
-    for (int e = first; e < end; e++) {
-      float limit = Math.max(share * (vote[e] - weight[e]), weight[e] / mostDamping);
-      vote[e] = (float) Math.sqrt(Math.min(weight[e], limit));
+  }
+
+  /**
+   * Turns the weights of some rows into votes.
+   *
+   * @param kind by slot: {@link #LINK}, a processor's number of neighbours, or 0
+   * @param processors unlike the kinds, these marks fit the cache
+   * @param most neighbours of a vertex that is no processor
+   */
+  private record Scale(
+      Survey survey, Tuning tuning, int[] kind, long[] processors, double most, long[] inChain) {
+    void damp(Rows rows, int from, int to, FloatArrayList scratch) {
+      int size = rows.size();
+      scratch.size(Math.max(scratch.size(), size));
+      int[] start = rows.start();
+      float[] weight = rows.weight();
+      float[] lighter = scratch.elements();
+      Hoist.arrays(start, weight, lighter);
+      survey.degrees(rows.target(), size, lighter);
+      for (int v = from; v < to; v++) {
+        float own = survey.degree(v);
+        for (int e = start[v - from], last = start[v - from + 1]; e < last; e++) {
+          lighter[e] = Math.min(own, lighter[e]);
+        }
+      }
+      float share = tuning.dampedShare();
+      float least = 1 / tuning.mostDamping();
+      for (int e = 0; e < size; e++) {
+        float limit = Math.max(share * (lighter[e] - weight[e]), weight[e] * least);
+        weight[e] = (float) Math.sqrt(Math.min(weight[e], limit));
+      }
+    }
+
+    void quietProcessors(Rows rows, int from, int to) {
+      int[] start = rows.start();
+      int[] target = rows.target();
+      float[] vote = rows.weight();
+      Hoist.arrays(target, processors);
+      for (int v = from; v < to; ) {
+        // Most rows are no processor's, and are read in one flat loop.
+        int own = kind[v];
+        int first = start[v++ - from];
+        while (own <= LINK && v < to && kind[v] <= LINK) {
+          v++;
+        }
+        for (int e = first, end = start[v - from]; e < end; e++) {
+          if (own > LINK || Marks.has(processors, target[e])) {
+            int busier = Math.max(own, kind[target[e]]);
+            vote[e] *= (float) (most / busier * most / busier);
+          }
+        }
+      }
+    }
+
+    /** Also marks each link that has another for a neighbour. */
+    void quietChains(Rows rows, int from, int to) {
+      int[] start = rows.start();
+      for (int v = from; v < to; v++) {
+        for (int e = start[v - from]; kind[v] == LINK && e < start[v - from + 1]; e++) {
+          if (kind[rows.target()[e]] == LINK) {
+            rows.weight()[e] *= tuning.chainShare();
+            Marks.set(inChain, v);
+          }
+        }
+      }
     }
   }
 }

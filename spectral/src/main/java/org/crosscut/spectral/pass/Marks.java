@@ -1,5 +1,6 @@
 package org.crosscut.spectral.pass;
 
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
@@ -30,6 +31,27 @@ public final class Marks {
           }
         });
     return marks;
+  }
+
+  /** The marked numbers that pass. Several threads call the test. */
+  public static long[] filter(long[] marks, IntPredicate test) {
+    long[] kept = new long[marks.length];
+    forEach(marks, v -> kept[v >>> 6] |= (test.test(v) ? 1L : 0L) << v);
+    return kept;
+  }
+
+  /** Visits the marked numbers. One thread has all those of a word. */
+  public static void forEach(long[] marks, IntConsumer action) {
+    Parallel.forRange(
+        marks.length,
+        GRAIN / Long.SIZE,
+        (from, to) -> {
+          for (int word = from; word < to; word++) {
+            for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
+              action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+            }
+          }
+        });
   }
 
   public static long[] of(int count, int[] vertices) {
@@ -65,6 +87,13 @@ public final class Marks {
       half[word] = marks[word] & ((low >>> first | high << 1 << ~first) ^ -side);
     }
     return half;
+  }
+
+  /** About this share of a set. A vertex's draw depends on its number plus {@code first}. */
+  public static long[] sample(long[] marks, double share, int first, long salt) {
+    return share >= 1
+        ? marks
+        : filter(marks, v -> Hashing.unit(Hashing.mix(~salt, first + v)) < share);
   }
 
   public static int count(long[] marks) {

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.pass;
 
+import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.base.Hoist;
@@ -43,6 +44,19 @@ public final class Vertices {
     setAll(values, graph.owned(), ofOwned);
     graph.refresh(values);
     return values;
+  }
+
+  /** Gives some owned vertices these values, also in other ranks' halos. Collective. */
+  public static void assign(Graph graph, int[] bySlot, int[] vertices, int[] values) {
+    for (int i = 0; i < vertices.length; i++) {
+      bySlot[vertices[i]] = values[i];
+    }
+    graph.refreshChanged(bySlot, Arrays.stream(vertices)::forEach);
+  }
+
+  /** The same with one value for all. */
+  public static void assign(Graph graph, int[] bySlot, int[] vertices, int value) {
+    assign(graph, bySlot, vertices, map(vertices.length, _ -> value));
   }
 
   /** The length of the ranges for a sum of this width over n vertices; a multiple of 64. */

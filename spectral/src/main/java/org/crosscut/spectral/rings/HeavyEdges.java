@@ -1,15 +1,20 @@
 package org.crosscut.spectral.rings;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Survey;
 
 /**
  * A graph's heaviest edges whose ends both carry most of their weight on such edges, gathered at
@@ -24,110 +29,105 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
   /** Bounds rank 0's work at any size of graph. */
   private static final int MOST_EDGES = 1 << 22;
 
-  /** A weight's bin is its exponent and the first two bits of its mantissa. */
-  private static final int BIN_SHIFT = 21;
-
-  private static final int BINS = 1 << Float.SIZE - 1 - BIN_SHIFT;
   private static final int GRAIN = 1 << 14;
 
+  /** Which edges count. It must say the same from both ends, and several threads call it. */
+  @FunctionalInterface
+  public interface Test {
+    boolean passes(int owned, int slot, float weight);
+  }
+
   /**
-   * Looks at no more than the {@code budget} heaviest edges, and leaves out those that are the only
-   * heavy one at both ends. Most are, and they are no part of a ring. Collective.
+   * Looks at no more than the {@code budget} heaviest edges. Collective.
    *
-   * @param degree by owned vertex
    * @param allowed whether an owned vertex may be an end; called from several threads
    */
-  public static HeavyEdges gatherLinked(
-      Graph graph, double[] degree, long budget, IntPredicate allowed) {
-    float threshold = threshold(graph, Math.min(budget, MOST_EDGES));
+  public static HeavyEdges heaviest(Graph graph, Survey survey, long budget, IntPredicate allowed) {
+    float threshold = threshold(survey.entriesInBin(), budget);
+    long[] ends = Marks.where(graph.owned(), v -> survey.top(v) >= threshold && allowed.test(v));
+    return gatherLinked(graph, ends, (_, _, weight) -> weight >= threshold);
+  }
+
+  /**
+   * The lowest bin boundary with at most so many edges at or above it, or as many as are gathered.
+   */
+  public static float threshold(double[] entriesInBin, long edges) {
+    int bin = entriesInBin.length;
+    for (double above = 0;
+        bin > 0 && above + entriesInBin[bin - 1] <= 2 * Math.min(edges, MOST_EDGES); ) {
+      above += entriesInBin[--bin];
+    }
+    return Float.intBitsToFloat(bin << Survey.BIN_SHIFT);
+  }
+
+  /**
+   * Leaves out the edges that are the only heavy one at both ends. Most are, and they are no part
+   * of a ring. Collective.
+   *
+   * @param allowed marks the owned vertices that may be ends
+   */
+  public static HeavyEdges gatherLinked(Graph graph, long[] allowed, Test test) {
     // By slot: 0 for a vertex that is no end, 1 for one that needs a linked partner, else 2.
-    int[] heavy = new int[graph.slots()];
-    Parallel.forRange(
-        graph.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            int edges = heavyEdgesOfEnd(graph, v, degree[v], threshold);
-            heavy[v] = edges > 0 && allowed.test(v) ? Math.min(edges, 2) : 0;
-          }
-        });
-    graph.refresh(heavy);
-    int[] ends =
-        Indices.where(graph.owned(), v -> heavy[v] > 0 && keepsAny(graph, v, heavy, threshold));
+    byte[] heavy = new byte[graph.slots()];
+    int[] found =
+        Neighbours.collect(graph, allowed, (rows, list) -> listEnds(rows, test, heavy, list));
+    graph.refreshChanged(heavy, Marks.where(graph.owned(), v -> heavy[v] > 0));
+    IntArrayList ends = new IntArrayList();
+    DoubleArrayList degrees = new DoubleArrayList();
     IntArrayList triples = new IntArrayList();
-    Parallel.mapRanges(
-            ends.length, GRAIN, (from, to) -> triples(graph, ends, from, to, heavy, threshold))
-        .forEach(triples::addAll);
-
-    Team team = graph.team();
-    int[] ids = Collectives.gather(team, Arrays.stream(ends).map(graph::globalId).toArray());
-    return new HeavyEdges(
-        ids,
-        Collectives.gather(team, Arrays.stream(ends).mapToDouble(v -> degree[v]).toArray()),
-        betweenPlaces(ids, Collectives.gather(team, triples.toIntArray())));
-  }
-
-  /** The number of the vertex's heavy edges, or 0 unless they carry most of its weight. */
-  private static int heavyEdgesOfEnd(Graph graph, int v, double degree, float threshold) {
-    float[] weight = graph.weight();
-    double sum = 0;
-    int edges = 0;
-    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-      if (weight[e] >= threshold) {
-        sum += weight[e];
-        edges++;
-      }
-    }
-    return sum > 0 && 2 * sum >= degree ? edges : 0;
-  }
-
-  private static boolean keepsAny(Graph graph, int v, int[] heavy, float threshold) {
-    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-      if (keeps(graph, v, e, heavy, threshold)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean keeps(Graph graph, int v, int entry, int[] heavy, float threshold) {
-    return graph.weight()[entry] >= threshold && heavy[v] * heavy[graph.target()[entry]] > 1;
-  }
-
-  /** The lowest bin boundary with at most {@code edges} edges at or above it. */
-  private static float threshold(Graph graph, long edges) {
-    float[] weight = graph.weight();
-    Parallel.RangeSums count =
-        (from, to, into) -> {
-          for (int e = from; e < to; e++) {
-            into[Float.floatToRawIntBits(weight[e]) >>> BIN_SHIFT]++;
-          }
-        };
-    double[] entries =
-        Collectives.sum(graph.team(), Parallel.sums(graph.entries(), GRAIN << 4, BINS, count));
-    int bin = BINS;
-    for (double above = 0; bin > 0 && above + entries[bin - 1] <= 2 * edges; ) {
-      above += entries[--bin];
-    }
-    return Float.intBitsToFloat(bin << BIN_SHIFT);
-  }
-
-  /** For one chunk of the ends, each edge's two global ids and the bits of its weight. */
-  private static IntArrayList triples(
-      Graph graph, int[] ends, int from, int to, int[] heavy, float threshold) {
-    IntArrayList triples = new IntArrayList();
-    for (int i = from; i < to; i++) {
-      int v = ends[i];
-      for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-        int u = graph.target()[e];
-        if (keeps(graph, v, e, heavy, threshold) && graph.globalId(u) > graph.globalId(v)) {
-          triples.add(graph.globalId(v));
-          triples.add(graph.globalId(u));
-          triples.add(Float.floatToRawIntBits(graph.weight()[e]));
+    Rows row = graph.rows();
+    for (int i = 0; i < found.length; i += 3) {
+      int v = found[i];
+      int u = found[i + 1];
+      if (heavy[v] * heavy[u] > 1) {
+        if (ends.isEmpty() || ends.topInt() != graph.globalId(v)) {
+          ends.add(graph.globalId(v));
+          degrees.add(degree(row, v));
+        }
+        if (graph.precedes(v, u)) {
+          triples.addAll(IntList.of(graph.globalId(v), graph.globalId(u), found[i + 2]));
         }
       }
     }
-    return triples;
+    Team team = graph.team();
+    int[] ids = Collectives.gather(team, ends.toIntArray());
+    return new HeavyEdges(
+        ids,
+        Collectives.gather(team, degrees.toDoubleArray()),
+        betweenPlaces(ids, Collectives.gather(team, triples.toIntArray())));
+  }
+
+  /** Lists vertex, neighbour and weight of the heavy edges that carry most of a row's weight. */
+  private static void listEnds(Neighbours rows, Test test, byte[] heavy, IntList list) {
+    int[] start = rows.start();
+    int[] target = rows.target();
+    float[] weight = rows.weight();
+    for (int i = 0; i < rows.count(); i++) {
+      int v = rows.vertices()[i];
+      int before = list.size();
+      double lead = 0;
+      for (int e = start[i]; e < start[i + 1]; e++) {
+        lead -= weight[e];
+        if (test.passes(v, target[e], weight[e])) {
+          lead += 2.0 * weight[e];
+          list.add(v);
+          list.add(target[e]);
+          list.add(Float.floatToRawIntBits(weight[e]));
+        }
+      }
+      list.size(lead < 0 ? before : list.size());
+      heavy[v] = (byte) Math.min((list.size() - before) / 3, 2);
+    }
+  }
+
+  /** Exact, unlike a survey's. */
+  private static double degree(Rows row, int v) {
+    row.read(v, v + 1);
+    double degree = 0;
+    for (int e = 0; e < row.size(); e++) {
+      degree += row.weight()[e];
+    }
+    return degree;
   }
 
   private static EdgeList betweenPlaces(int[] ids, int[] triples) {

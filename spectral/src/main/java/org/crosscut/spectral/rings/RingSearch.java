@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Survey;
 
 /**
  * The search for ring candidates in a whole graph.
@@ -34,7 +35,7 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
   public List<Group> find(Graph graph, int[] label, int limit) {
     long all = graph.partition().total();
     long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
-    HeavyEdges heavy = HeavyEdges.gatherLinked(graph, graph.degrees(), budget, _ -> true);
+    HeavyEdges heavy = HeavyEdges.heaviest(graph, Survey.ofOwned(graph), budget, _ -> true);
     int mostAccounts = Group.mostAccounts(all);
     List<Group> whole =
         new SmallClusters(graph, banks, label, limit, mostAccounts).best(most, score);

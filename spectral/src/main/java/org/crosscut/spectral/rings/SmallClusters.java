@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * The clusters and islands that are ring candidates as they stand. They cover what single linkage
@@ -25,7 +26,7 @@ final class SmallClusters {
   private static final int ACROSS_BANKS = 2;
   private static final int SQUARES = 3;
   private static final int FIELDS = 4;
-  private static final int GRAIN = 1 << 16;
+
   private static final int[] NOTHING = new int[0];
 
   private final Graph graph;
@@ -45,15 +46,7 @@ final class SmallClusters {
     this.graph = graph;
     this.banks = banks;
     this.label = label;
-    Parallel.RangeSums count =
-        (from, to, into) -> {
-          for (int v = from; v < to; v++) {
-            into[label[v]]++;
-          }
-        };
-    double[] size =
-        Collectives.sum(
-            graph.team(), Parallel.sums(graph.owned(), Math.max(GRAIN, limit), limit, count));
+    double[] size = Vertices.sizes(graph, label, limit);
     BitSet isSmall = new BitSet();
     IntStream.range(0, limit)
         .filter(id -> size[id] >= Group.FEWEST_ACCOUNTS && size[id] <= mostAccounts)
@@ -61,18 +54,20 @@ final class SmallClusters {
     this.small = isSmall.stream().toArray();
     this.vertices = Indices.where(graph.owned(), v -> isSmall.get(label[v]));
     double[] mine = new double[FIELDS * small.length];
-    Arrays.stream(vertices).forEach(v -> addRow(v, mine));
+    Rows row = graph.rows();
+    Arrays.stream(vertices).forEach(v -> addRow(row, v, mine));
     this.sums = Collectives.sum(graph.team(), mine);
   }
 
-  private void addRow(int v, double[] into) {
+  private void addRow(Rows row, int v, double[] into) {
+    row.read(v, v + 1);
     int at = FIELDS * Arrays.binarySearch(small, label[v]);
     int bank = banks.owner(graph.globalId(v));
-    for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-      int u = graph.target()[e];
-      double weight = graph.weight()[e];
+    for (int e = 0; e < row.size(); e++) {
+      int u = row.target()[e];
+      double weight = row.weight()[e];
       into[at + VOLUME] += weight;
-      if (label[u] == label[v] && graph.globalId(u) > graph.globalId(v)) {
+      if (label[u] == label[v] && graph.precedes(v, u)) {
         into[at + INSIDE] += weight;
         into[at + SQUARES] += weight * weight;
         into[at + ACROSS_BANKS] += banks.owner(graph.globalId(u)) == bank ? 0 : weight;

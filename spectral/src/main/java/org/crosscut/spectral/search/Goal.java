@@ -1,12 +1,14 @@
 package org.crosscut.spectral.search;
 
+import org.crosscut.spectral.tuning.Tuning;
+
 /**
  * What a {@link Search} looks for.
  *
  * @param k the most clusters
  * @param noiseRetention what the best halves of a random graph with such votes would keep
  */
-public record Goal(int k, double noiseRetention, Cut cut) {
+public record Goal(int k, double noiseRetention, Cut cut, Tuning tuning) {
   /** How readily a cluster is halved. */
   public enum Cut {
     /** If the halves keep 79% of its retention, which those of a true community never do. */

@@ -1,7 +1,5 @@
 package org.crosscut.spectral.search;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
 
 /**
@@ -46,7 +44,7 @@ final class Objective {
   Objective(Body[] start, Goal goal) {
     this.all = Arrays.stream(start).reduce(Body.EMPTY, (sum, body) -> sum.plus(body, 0, 0));
     this.goal = goal;
-    this.fewestAccounts = Math.min(TUNING.fewestAccounts(), all.accounts() / goal.k() / 4);
+    this.fewestAccounts = Math.min(goal.tuning().fewestAccounts(), all.accounts() / goal.k() / 4);
     double sum = Arrays.stream(start).mapToDouble(c -> c.size() * power(retention(c))).sum();
     this.usualLoss =
         Arrays.stream(start).mapToDouble(c -> c.size() * (1 - moneyRetention(c))).sum()
@@ -54,9 +52,9 @@ final class Objective {
     double root = Math.sqrt(all.size() / goal.k());
     double noise = goal.noiseRetention();
     this.usual = root * sum / all.size();
-    this.clear = Math.max(usual, root * TUNING.usualOverNoise() * power(noise));
+    this.clear = Math.max(usual, root * goal.tuning().usualOverNoise() * power(noise));
     this.chance =
-        goal.pieces() ? 0 : TUNING.chanceCharge() * Math.max(0, noise - QUIET_NOISE) * usual;
+        goal.pieces() ? 0 : goal.tuning().chanceCharge() * Math.max(0, noise - QUIET_NOISE) * usual;
   }
 
   double worth(Body body) {
@@ -92,19 +90,19 @@ final class Objective {
     double square = retention * retention;
     double worth =
         body.ring()
-            ? TUNING.ringWorth()
+            ? goal.tuning().ringWorth()
                 * money
                 * Math.sqrt(money)
                 * goal.k()
-                / (goal.k() + TUNING.scarceLabels())
-            : TUNING.tightWorth() * square * square;
-    double fade = Math.min(1, (usualLoss + TUNING.tightSlack()) / (1 - money));
+                / (goal.k() + goal.tuning().scarceLabels())
+            : goal.tuning().tightWorth() * square * square;
+    double fade = Math.min(1, (usualLoss + goal.tuning().tightSlack()) / (1 - money));
     return worth * fade * fade;
   }
 
   /** What a label must gain, or be left spare. */
   double leastPrice() {
-    return TUNING.leastPrice() * usual;
+    return goal.tuning().leastPrice() * usual;
   }
 
   double votesRetention(Body body) {
@@ -130,7 +128,7 @@ final class Objective {
     }
     double votes = votesRetention(body);
     double believed = goal.pieces() ? votes : votes * Math.min(1, votes / goal.noiseRetention());
-    return believed + TUNING.moneyShare() * (moneyRetention(body) - believed);
+    return believed + goal.tuning().moneyShare() * (moneyRetention(body) - believed);
   }
 
   private double moneyRetention(Body body) {

@@ -1,7 +1,6 @@
 package org.crosscut.spectral.search;
 
 import static org.crosscut.spectral.search.Dendrogram.NONE;
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -114,7 +113,7 @@ public final class Search {
         int closest = links.heaviest();
         double share = closest < 0 ? 0 : links.votes(closest) / body.votesCut();
         boolean isWeak = objective.isWeak(body);
-        boolean blurs = share > TUNING.blurredShare();
+        boolean blurs = share > goal.tuning().blurredShare();
         weak += isWeak ? 1 : 0;
         unclear += isWeak || blurs ? 1 : 0;
       }
@@ -250,7 +249,7 @@ public final class Search {
         (1 + LEAST_GAIN) * objective.worth(state.clusters[own]) - objective.worth(left);
     // Without this a small cluster would take tight scraps from anywhere, for their size.
     double welcome =
-        around.size() == 0 ? 0 : TUNING.welcomeShare() * around.votes(around.heaviest());
+        around.size() == 0 ? 0 : goal.tuning().welcomeShare() * around.votes(around.heaviest());
     Body joined = left;
     for (int link = 0; link < around.size(); link++) {
       if (link != home && around.votes(link) >= welcome) {

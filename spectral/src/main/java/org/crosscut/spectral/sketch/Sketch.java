@@ -1,14 +1,13 @@
 package org.crosscut.spectral.sketch;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Rows;
 import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.SymmetricEigen;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 
 /**
@@ -25,7 +24,7 @@ public final class Sketch {
   public static final int COLUMNS = Integer.SIZE / 2;
 
   /** The code of a vertex that takes no part. A row of unit rms does not round to it. */
-  private static final int SILENT = 0;
+  static final int SILENT = 0;
 
   /** The mean slope of the rounding, for normal numbers of unit variance. */
   private static final double ROUNDING_SLOPE = 0.88;
@@ -34,8 +33,9 @@ public final class Sketch {
   private static final double SETTLED_COSINE = 0.85;
 
   private static final int MOST_STEPS = 32;
-  private static final int GRAIN = 1 << 12;
-  private static final int ROWS_A_BATCH = 64;
+
+  /** The whitening is fitted to about so many rows. */
+  private static final int SAMPLED_ROWS = 1 << 15;
 
   /** The places of {@link #round}'s sums, after the columns'. */
   private static final int DEGREE = COLUMNS;
@@ -45,6 +45,7 @@ public final class Sketch {
   private static final int ROWS = COLUMNS + 3;
 
   private final Graph graph;
+  private final long[] members;
 
   /** By slot, the rounded row. */
   private final int[] code;
@@ -52,173 +53,159 @@ public final class Sketch {
   /** By owned vertex, that of the step before. */
   private final int[] earlier;
 
-  /** By owned vertex, the length of its weights, which is the size of the noise in its sum. */
-  private final float[] noise;
-
   /** By owned vertex, how much of its own row comes back, but for {@link #gain}. */
   private final float[] echo;
 
-  private final float[] degree;
-  private final float[] rows;
+  private final Pool<Panel> panels = new Pool<>(Panel::new);
   private final float[] mean = new float[COLUMNS];
   private float[] whitening = identity();
   private float gain;
 
-  private Sketch(Graph graph, IntPredicate takesPart, long seed) {
+  private Sketch(Graph graph, long[] takesPart, long seed) {
     this.graph = graph;
     this.code = new int[graph.slots()];
     this.earlier = new int[graph.owned()];
-    this.noise = new float[graph.slots()];
     this.echo = new float[graph.owned()];
-    this.degree = new float[graph.owned()];
-    this.rows = new float[Math.multiplyExact(graph.owned(), COLUMNS)];
-    Arrays.parallelSetAll(
-        code, v -> takesPart.test(v) ? (int) Hashing.mix(seed, graph.globalId(v)) | 1 : SILENT);
-    Parallel.forRange(graph.owned(), GRAIN, this::measureNoise);
-    graph.refresh(noise, 1);
-    Parallel.forRange(graph.owned(), GRAIN, this::measureEcho);
+    Marks.forEach(takesPart, v -> code[v] = 1);
+    graph.refresh(code);
+    // Until the first step, the codes' array holds the noises.
+    Neighbours.forEach(graph, takesPart, this::measureNoise);
+    swap(takesPart);
+    this.members = Marks.filter(takesPart, v -> code[v] != SILENT);
+    Neighbours.forEach(graph, members, this::measureEcho);
+    Marks.forEach(members, v -> earlier[v] = (int) Hashing.mix(seed, graph.first() + v) | 1);
+    swap(members);
+    Arrays.fill(earlier, SILENT);
   }
 
   /**
-   * {@link #COLUMNS} numbers for each owned vertex; zeros for those that take no part. Collective.
+   * For each marked owned vertex, {@link #COLUMNS} numbers of four bits, which {@link #entry}
+   * reads. Collective.
    *
-   * @param takesPart by slot
    * @param k the communities sought; with more than columns, the strongest are kept from taking all
    */
-  public static float[] of(Graph graph, IntPredicate takesPart, int k, long seed) {
-    Sketch sketch = new Sketch(graph, takesPart, seed);
+  public static long[] of(Graph graph, long[] takesPart, int k, long seed) {
+    return new Sketch(graph, takesPart, seed).run(k, seed);
+  }
+
+  /** One number of a row, on a scale that is the same for all. */
+  static float entry(long row, int column) {
+    return ((int) (row >>> 4 * column) & 15) - 7.5f;
+  }
+
+  private long[] run(int k, long seed) {
+    long[] sample =
+        Marks.sample(
+            members, (double) SAMPLED_ROWS / graph.partition().total(), graph.first(), seed);
+    long[] fine = new long[graph.owned()];
     for (int step = 0; step < MOST_STEPS; step++) {
-      double[] gram = Parallel.sums(graph.owned(), GRAIN, COLUMNS * COLUMNS, sketch::multiply);
-      if (k > COLUMNS) {
-        sketch.whitening = whitening(Collectives.sum(graph.team(), gram));
-      }
+      float[] next =
+          k > COLUMNS
+              ? whitening(sums(sample, COLUMNS * COLUMNS, (_, panel, gram) -> panel.addGram(gram)))
+              : whitening;
       double[] sums =
-          Collectives.sum(
-              graph.team(), Parallel.sums(graph.owned(), GRAIN, ROWS + 1, sketch::round));
+          sums(members, ROWS + 1, (rows, panel, into) -> round(rows, panel, next, fine, into));
       if (sums[LENGTH] == 0 || sums[COSINE] >= SETTLED_COSINE * sums[ROWS]) {
         break;
       }
       for (int column = 0; column < COLUMNS; column++) {
-        sketch.mean[column] = (float) (sums[column] / sums[DEGREE]);
+        mean[column] = (float) (sums[column] / sums[DEGREE]);
       }
-      sketch.gain = (float) (ROUNDING_SLOPE * sums[ROWS] / sums[LENGTH]);
-      graph.refresh(sketch.code);
+      whitening = next;
+      gain = (float) (ROUNDING_SLOPE * sums[ROWS] / sums[LENGTH]);
+      swap(members);
     }
-    return sketch.rows;
+    return fine;
   }
 
-  private void measureNoise(int from, int to) {
-    for (int v = from; v < to; v++) {
-      double sum = 0;
+  /** Makes current the codes that were written over the earlier ones. */
+  private void swap(long[] vertices) {
+    Marks.forEach(
+        vertices,
+        v -> {
+          int last = code[v];
+          code[v] = earlier[v];
+          earlier[v] = last;
+        });
+    graph.refresh(code);
+  }
+
+  /** The length of a vertex's weights is the size of the noise in its sum. Two bytes will do. */
+  private void measureNoise(Neighbours rows) {
+    int[] heard = rows.lookUp(code);
+    float[] weight = rows.weight();
+    for (int i = 0; i < rows.count(); i++) {
       double squares = 0;
-      for (int e = graph.start()[v]; code[v] != SILENT && e < graph.start()[v + 1]; e++) {
-        double weight = code[graph.target()[e]] == SILENT ? 0 : graph.weight()[e];
-        sum += weight;
-        squares += weight * weight;
+      for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+        squares += (double) heard[e] * weight[e] * weight[e];
       }
-      degree[v] = (float) sum;
-      noise[v] = (float) Math.sqrt(squares);
+      earlier[rows.vertices()[i]] =
+          Float.floatToRawIntBits((float) Math.sqrt(squares)) >>> Short.SIZE;
     }
   }
 
-  private void measureEcho(int from, int to) {
-    for (int v = from; v < to; v++) {
+  private void measureEcho(Neighbours rows) {
+    int[] heard = rows.lookUp(code);
+    float[] weight = rows.weight();
+    for (int i = 0; i < rows.count(); i++) {
+      double degree = 0;
       double sum = 0;
-      for (int e = graph.start()[v]; noise[v] > 0 && e < graph.start()[v + 1]; e++) {
-        float theirs = noise[graph.target()[e]];
-        sum += theirs > 0 ? graph.weight()[e] / theirs * graph.weight()[e] : 0;
-      }
-      double own = noise[v] / degree[v];
-      echo[v] = noise[v] > 0 ? (float) ((1 - own * own) * sum) : 0;
-    }
-  }
-
-  /** Sets each row to its neighbours' sum less its echo, over its noise. Sums their Gram matrix. */
-  private void multiply(int from, int to, double[] gram) {
-    Rows neighbours = graph.rows();
-    float[] row = new float[COLUMNS];
-    float[] own = new float[COLUMNS];
-    int[] start = graph.start();
-    for (int first = from; first < to; first += ROWS_A_BATCH) {
-      int end = Math.min(first + ROWS_A_BATCH, to);
-      neighbours.read(first, end);
-      int[] heard = Neighbours.lookUpInPlace(neighbours.target(), neighbours.size(), code);
-      for (int v = first; v < end; v++) {
-        if (noise[v] > 0) {
-          Arrays.fill(own, 0);
-          addInPlace(own, earlier[v], -gain * echo[v]);
-          transform(own, 0, row);
-          for (int e = start[v] - start[first]; e < start[v + 1] - start[first]; e++) {
-            addInPlace(row, heard[e], neighbours.weight()[e]);
-          }
-          for (int column = 0; column < COLUMNS; column++) {
-            row[column] = (row[column] - degree[v] * mean[column]) / noise[v];
-          }
-          System.arraycopy(row, 0, rows, v * COLUMNS, COLUMNS);
-          for (int i = 0; i < COLUMNS; i++) {
-            for (int j = 0; j < COLUMNS; j++) {
-              gram[i * COLUMNS + j] += row[i] * row[j];
-            }
-          }
+      for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+        if (heard[e] != SILENT) {
+          degree += weight[e];
+          sum += weight[e] / Float.intBitsToFloat(heard[e] << Short.SIZE) * weight[e];
         }
       }
+      int v = rows.vertices()[i];
+      double own = Float.intBitsToFloat(code[v] << Short.SIZE) / degree;
+      echo[v] = (float) ((1 - own * own) * sum);
     }
+  }
+
+  private interface Step {
+    void add(Neighbours rows, Panel multiplied, double[] sums);
+  }
+
+  /** Sets each row to its neighbours' sum less its echo, over its noise, and goes on from there. */
+  private double[] sums(long[] vertices, int width, Step step) {
+    Neighbours.Summand multiply =
+        (rows, sums) ->
+            panels.use(panel -> {
+              panel.startWithEchoes(rows, earlier, echo, -gain, whitening);
+              panel.addNeighbours(rows, code, mean);
+              step.add(rows, panel, sums);
+            });
+    return Collectives.sum(graph.team(), Neighbours.sums(graph, vertices, width, multiply));
   }
 
   /** Whitens each row, scales it to unit rms, and rounds it to its new code. */
-  private void round(int from, int to, double[] sums) {
-    float[] row = new float[COLUMNS];
-    float[] before = new float[COLUMNS];
-    for (int v = from; v < to; v++) {
-      transform(rows, v * COLUMNS, row);
-      float rms = (float) Math.sqrt(dot(row, row) / COLUMNS);
-      if (rms > 0) {
-        int rounded = 0;
-        for (int column = 0; column < COLUMNS; column++) {
-          row[column] /= rms;
-          int level = Math.clamp((int) (row[column] + 2), 0, 3);
-          rounded |= level << 2 * column;
-          sums[column] += degree[v] * (level - 1.5);
-        }
-        System.arraycopy(row, 0, rows, v * COLUMNS, COLUMNS);
-        Arrays.fill(before, 0);
-        addInPlace(before, earlier[v], 1);
-        Arrays.fill(row, 0);
-        addInPlace(row, rounded, 1);
-        sums[COSINE] +=
-            dot(row, before) / Math.sqrt(Math.max(1, dot(row, row) * dot(before, before)));
-        sums[DEGREE] += degree[v];
-        sums[LENGTH] += rms;
-        sums[ROWS]++;
-        earlier[v] = code[v];
-        code[v] = rounded;
-      }
+  private void round(Neighbours rows, Panel panel, float[] matrix, long[] fine, double[] sums) {
+    panel.whiten(matrix);
+    panel.round(sums);
+    for (int i = 0; i < rows.count(); i++) {
+      int v = rows.vertices()[i];
+      sums[COSINE] += earlier[v] == SILENT ? 0 : cosine(earlier[v], panel.code(i));
+      sums[DEGREE] += panel.degree(i);
+      sums[LENGTH] += panel.rms(i);
+      earlier[v] = panel.code(i);
+      fine[v] = panel.fine(i);
     }
+    sums[ROWS] += rows.count();
   }
 
-  private static void addInPlace(float[] row, int code, float weight) {
-    float factor = code == SILENT ? 0 : weight;
-    for (int column = 0; column < COLUMNS; column++) {
-      row[column] += factor * ((code >>> 2 * column & 3) - 1.5f);
-    }
+  private static double cosine(int code, int other) {
+    return dot(code, other) / Math.sqrt(dot(code, code) * dot(other, other));
   }
 
-  private void transform(float[] source, int offset, float[] into) {
-    Arrays.fill(into, 0);
-    for (int i = 0; i < COLUMNS; i++) {
-      float entry = source[offset + i];
-      for (int j = 0; j < COLUMNS; j++) {
-        into[j] += entry * whitening[i * COLUMNS + j];
-      }
-    }
+  /** Doubled, a number is twice its high bit plus its low one, where bits are 1 or -1. */
+  private static int dot(int code, int other) {
+    return 4 * agreement(code >>> 1, other >>> 1)
+        + 2 * (agreement(code >>> 1, other) + agreement(code, other >>> 1))
+        + agreement(code, other);
   }
 
-  private static float dot(float[] one, float[] other) {
-    float sum = 0;
-    for (int column = 0; column < COLUMNS; column++) {
-      sum += one[column] * other[column];
-    }
-    return sum;
+  private static int agreement(int code, int other) {
+    return COLUMNS - 2 * Integer.bitCount((code ^ other) & 0x55555555);
   }
 
   /** The inverse root of the Gram matrix, scaled to keep its trace. */

@@ -54,7 +54,6 @@ package org.crosscut.spectral.tuning;
  * @param pairFloor pairs with less than this share of the median community's conductance come last
  * @param loosePair from this conductance on, spare labels go to pieces instead
  * @param pairOverHalf or from this multiple of that of a community's best half
- * @param keptGrain the share of the winner's grain that a kept partition must have
  */
 public record Tuning(
     float dampedShare,
@@ -101,9 +100,8 @@ public record Tuning(
     double grainSlack,
     double pairFloor,
     double loosePair,
-    double pairOverHalf,
-    double keptGrain) {
-  public static final Tuning TUNING =
+    double pairOverHalf) {
+  public static final Tuning DEFAULT =
       new Tuning(
           /* dampedShare= */ 0.25f,
           /* mostDamping= */ 32,
@@ -149,6 +147,5 @@ public record Tuning(
           /* grainSlack= */ 0.08,
           /* pairFloor= */ 0.33,
           /* loosePair= */ 0.6,
-          /* pairOverHalf= */ 1.6,
-          /* keptGrain= */ 0.97);
+          /* pairOverHalf= */ 1.6);
 }

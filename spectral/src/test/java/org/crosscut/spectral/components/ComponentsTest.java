@@ -16,6 +16,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.SmallGraphs;
+import org.crosscut.spectral.pass.Vertices;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,20 +58,26 @@ class ComponentsTest {
       }
       Graph whole = SmallGraphs.build(Team.SOLO, vertices, edges);
       int[] root = Components.of(whole);
-      int[] number = Islands.split(whole, 3).number();
+      int[] number = bySlot(whole, Islands.split(whole, 3));
       LocalTeams.run(
           ranks,
           team -> {
-            Graph graph = SmallGraphs.build(team, vertices, edges);
+            Graph graph = SmallGraphs.build(team, vertices, edges).packed();
             int[] ids = IntStream.range(0, graph.slots()).map(graph::globalId).toArray();
             assertArrayEquals(
                 IntStream.of(ids).map(id -> root[id]).toArray(), Components.of(graph));
             assertArrayEquals(
                 IntStream.of(ids).map(id -> number[id]).toArray(),
-                Islands.split(graph, 3).number());
+                bySlot(graph, Islands.split(graph, 3)));
             return true;
           });
     }
+  }
+
+  private static int[] bySlot(Graph graph, Islands islands) {
+    int[] number = Vertices.map(graph.slots(), _ -> -1);
+    islands.labelInPlace(graph, number, 0);
+    return number;
   }
 
   @ParameterizedTest
@@ -111,10 +118,11 @@ class ComponentsTest {
             graph -> {
               Islands islands = Islands.split(graph, k);
               assertEquals(sizes.length, islands.count() + islands.clusteredComponents());
-              int[] own = Arrays.copyOf(islands.number(), graph.owned());
-              long clustered = Arrays.stream(own).filter(n -> n == Islands.CLUSTERED).count();
+              int[] bySlot = bySlot(graph, islands);
+              int[] own = Arrays.copyOf(bySlot, graph.owned());
+              long clustered = Arrays.stream(own).filter(n -> n < 0).count();
               assertEquals(Collectives.sum(graph.team(), clustered), islands.clusteredVertices());
-              return islands.number();
+              return bySlot;
             });
     IntStream.range(0, paths.total())
         .forEach(v -> assertEquals(number[paths.first(paths.owner(v))], number[v]));

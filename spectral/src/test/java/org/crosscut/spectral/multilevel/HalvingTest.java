@@ -17,9 +17,11 @@ import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solved;
 import org.crosscut.spectral.Solver;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.tuning.Effort;
+import org.crosscut.spectral.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,10 +66,13 @@ class HalvingTest {
               8 * size,
               towns(8, size, 0.18, 0.05, seed),
               graph -> {
-                Votes votes = Votes.of(graph, Votes.sharedDegrees(graph, graph.degrees()), 8);
+                Votes votes = Votes.of(graph, Survey.of(graph), 8, Tuning.DEFAULT);
                 int[] town = Vertices.map(graph.slots(), v -> graph.globalId(v) / size);
                 int[] given = Vertices.map(town.length, v -> Math.max(town[v] / 2, town[v] - 2));
-                return Halving.of(votes.graph(), given, 6, Effort.DEFAULT.firmness(), salt).label();
+                assertEquals(
+                    8,
+                    Halving.labelInPlace(votes.graph(), given, 6, Effort.DEFAULT.firmness(), salt));
+                return given;
               });
       assertEquals(8, Arrays.stream(label).distinct().count(), "seed " + seed);
       assertEquals(1, together(Arrays.copyOfRange(label, 4 * size, 8 * size), size));
@@ -90,11 +95,11 @@ class HalvingTest {
       }
     }
     Graph graph = whole(3 * size, edges);
-    Votes votes = Votes.of(graph, Votes.sharedDegrees(graph, graph.degrees()), 3);
+    Votes votes = Votes.of(graph, Survey.of(graph), 3, Tuning.DEFAULT);
     int[] given = Vertices.map(3 * size, v -> v / size / 2);
-    Halving.Halves halves = Halving.of(votes.graph(), given, 2, Effort.DEFAULT.firmness(), 1);
-    assertEquals(3, halves.count());
-    assertTrue(together(halves.label(), size) > 0.9);
+    int count = Halving.labelInPlace(votes.graph(), given, 2, Effort.DEFAULT.firmness(), 1);
+    assertEquals(3, count);
+    assertTrue(together(given, size) > 0.9);
   }
 
   /** Votes alone fuse the couples and give the other labels to pairs of accounts. */

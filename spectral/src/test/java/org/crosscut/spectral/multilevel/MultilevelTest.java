@@ -17,9 +17,11 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.rings.HeavyEdges;
+import org.crosscut.spectral.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -207,8 +209,9 @@ class MultilevelTest {
     int[] chain = join(planted, 0, 100, 200);
     Graph graph = Graph.build(Team.SOLO, Partition.even(500, 1), List.of(planted.edges()));
     int[] label = Vertices.map(500, v -> Math.min(2, v / 100));
-    Votes votes = Votes.of(graph, Votes.sharedDegrees(graph, graph.degrees()), 3);
-    ChainHalves.labelInPlace(graph, votes.inChain(), label, 3);
+    Votes votes = Votes.of(graph, Survey.of(graph), 3, Tuning.DEFAULT);
+    Chains chains = Chains.of(graph, votes.inChain(), Tuning.DEFAULT).orElseThrow();
+    new ChainLabels(chains, votes, 3, Tuning.DEFAULT).halve(label);
     assertArrayEquals(
         Vertices.map(200, at -> at / 100), Arrays.stream(chain).map(v -> label[v]).toArray());
   }
@@ -228,6 +231,17 @@ class MultilevelTest {
     for (int[] chain : chains) {
       assertArrayEquals(chain, clusterOf(chain[0], label));
     }
+  }
+
+  /** No pair is tight where amounts are equal, and pieces of a town cut most of their money. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void moreSpareLabelsGoToEvenPiecesOfThem(int ranks) {
+    Planted graph = new Planted(4, 200, 0.1, 0, 20);
+    IntStream.range(0, 3).forEach(i -> join(graph, i, 200 * (i + 1), 18));
+    int[] label = solve(ranks, graph, 12);
+    assertRecovered(0.99, graph, label);
+    assertEquals(8, Arrays.stream(label, 800, label.length).distinct().count());
   }
 
   @Test
@@ -376,9 +390,11 @@ class MultilevelTest {
             ranks,
             13,
             edges,
-            graph ->
-                DanglingTrees.peel(graph, 100)
-                    .inherit(Vertices.map(graph.slots(), graph::globalId)));
+            graph -> {
+              int[] label = Vertices.map(graph.slots(), graph::globalId);
+              DanglingTrees.peel(graph, 100).attach(label);
+              return label;
+            });
     assertArrayEquals(new int[] {0, 1, 2, 0, 0, 0, 0, 2, 2, 10, 10, 10, 10}, anchor);
   }
 
@@ -392,7 +408,8 @@ class MultilevelTest {
     double[] degree = new double[20];
     Arrays.fill(degree, 210);
     int[] group =
-        HeavyLinkage.groups(new HeavyEdges(IntStream.range(0, 20).toArray(), degree, edges), 10, 1);
+        HeavyLinkage.groups(
+            new HeavyEdges(IntStream.range(0, 20).toArray(), degree, edges), 10, 1, Tuning.DEFAULT);
     assertEquals(10, clusterOf(0, group).length);
     assertArrayEquals(new int[] {0, 1}, Arrays.stream(group).distinct().sorted().toArray());
   }

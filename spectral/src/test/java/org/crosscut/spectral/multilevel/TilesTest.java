@@ -11,6 +11,7 @@ import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
 import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +39,7 @@ class TilesTest {
         edges,
         graph -> {
           int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
-          Tiles.labelInPlace(graph, label, 0, VERTICES, k, 1);
+          Tiles.labelInPlace(graph, label, 0, VERTICES, k, Tuning.DEFAULT, 1);
           return label;
         });
   }

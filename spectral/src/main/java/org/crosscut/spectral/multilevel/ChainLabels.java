@@ -1,0 +1,142 @@
+package org.crosscut.spectral.multilevel;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.tuning.Tuning;
+
+/**
+ * Decides where {@link Chains} are cut. Every place cuts the same money, so votes leave the cuts
+ * wherever two regions met. A sample keeps chains whole, so a round and the centralized run cut
+ * them alike. All methods are collective, and change labels that are by slot, below k, and negative
+ * on islands.
+ */
+record ChainLabels(Chains chains, Votes votes, int k, Tuning tuning) {
+  /** A run of links with one label, to be cut in so many pieces. */
+  private record Stretch(int head, int length, int pieces) {}
+
+  /**
+   * Moves the cut of a chain between two clusters to its middle, so that each account is with its
+   * nearer end. A chain that passes through a cluster of chains stays as it is.
+   */
+  void halve(int[] label) {
+    int[] links = chains.links();
+    int[] neighbour = chains.neighbour();
+    IntPredicate ofChains = clustersOfChains(label);
+    int[] end =
+        Vertices.map(
+            neighbour.length,
+            gaze ->
+                chains.onward()[gaze] < 0
+                    ? ~Math.max(0, label[neighbour[gaze]])
+                    : chains.onward()[gaze]);
+    int[] edges = Vertices.map(end.length, _ -> 1);
+    int[] cuts =
+        Vertices.map(
+            end.length,
+            gaze -> {
+              int own = label[links[gaze / 2]];
+              int other = label[neighbour[gaze]];
+              return own != other && (ofChains.test(own) || ofChains.test(other)) ? 1 : 0;
+            });
+    chains.followInPlace(end, edges, cuts);
+    for (int one = 0, other = 1; one < end.length; one += 2, other += 2) {
+      if (label[links[one / 2]] >= 0
+          && Math.max(end[one], end[other]) < 0
+          && cuts[one] + cuts[other] <= 1) {
+        label[links[one / 2]] = ~end[edges[one] <= edges[other] ? one : other];
+      }
+    }
+    chains.graph().refreshChanged(label, Arrays.stream(links)::forEach);
+  }
+
+  /**
+   * Gives the labels from {@code inUse} on to even pieces of the longest stretches, and returns how
+   * many are then in use.
+   */
+  int takeSpare(int[] label, int inUse) {
+    Graph graph = chains.graph();
+    int[] links = chains.links();
+    int[] end =
+        Vertices.map(
+            2 * links.length,
+            gaze -> {
+              boolean goesOn =
+                  chains.onward()[gaze] >= 0
+                      && label[chains.neighbour()[gaze]] == label[links[gaze / 2]];
+              return goesOn ? chains.onward()[gaze] : ~(graph.first() + links[gaze / 2]);
+            });
+    int[] seen = Vertices.map(end.length, _ -> 1);
+    chains.followInPlace(end, seen);
+    // By link, its gaze to the head of its stretch, which is the end with the lower id.
+    int[] back = Vertices.map(links.length, i -> end[2 * i] >= end[2 * i + 1] ? 2 * i : 2 * i + 1);
+    // The first piece of a cluster of chains keeps the label.
+    IntPredicate ofChains = clustersOfChains(label);
+    IntUnaryOperator kept = i -> ofChains.test(label[links[i]]) ? 1 : 0;
+    IntUnaryOperator length = i -> seen[2 * i] + seen[2 * i + 1] - 1;
+    int[] heads =
+        Indices.where(
+            links.length,
+            i ->
+                end[back[i]] == ~(graph.first() + links[i])
+                    && label[links[i]] >= 0
+                    && length.applyAsInt(i) >= tuning.fewestInRing());
+    int[] offers =
+        Arrays.stream(heads)
+            .boxed()
+            .sorted(Comparator.comparingInt(i -> -length.applyAsInt(i) / (1 + kept.applyAsInt(i))))
+            .limit(k - inUse)
+            .flatMapToInt(i ->
+                IntStream.of(graph.first() + links[i], length.applyAsInt(i), kept.applyAsInt(i)))
+            .toArray();
+    Int2ObjectMap<IntArrayList> dealt = deal(Collectives.allGather(graph.team(), offers), inUse);
+    for (int i = 0; i < links.length; i++) {
+      if (end[back[i]] < 0 && dealt.containsKey(~end[back[i]])) {
+        IntArrayList labels = dealt.get(~end[back[i]]);
+        int keeps = kept.applyAsInt(i);
+        int piece = (int) ((seen[back[i]] - 1L) * (keeps + labels.size()) / length.applyAsInt(i));
+        label[links[i]] = piece < keeps ? label[links[i]] : labels.getInt(piece - keeps);
+      }
+    }
+    graph.refreshChanged(label, Arrays.stream(links)::forEach);
+    return inUse + dealt.values().stream().mapToInt(IntArrayList::size).sum();
+  }
+
+  /** By head, its stretch's new labels. Each goes where it leaves the longest pieces. */
+  private Int2ObjectMap<IntArrayList> deal(int[] offers, int inUse) {
+    PriorityQueue<Stretch> longest =
+        new PriorityQueue<>(
+            Comparator.comparingDouble((Stretch of) -> (of.pieces + 1.0) / of.length)
+                .thenComparingInt(Stretch::head));
+    for (int i = 0; i < offers.length; i += 3) {
+      longest.add(new Stretch(offers[i], offers[i + 1], offers[i + 2]));
+    }
+    Int2ObjectMap<IntArrayList> dealt = new Int2ObjectAVLTreeMap<>();
+    for (int spare = inUse; spare < k && !longest.isEmpty(); spare++) {
+      Stretch next = longest.remove();
+      if (next.length < (next.pieces + 1L) * tuning.fewestInRing()) {
+        break;
+      }
+      dealt.computeIfAbsent(next.head, _ -> new IntArrayList()).add(spare);
+      longest.add(new Stretch(next.head, next.length, next.pieces + 1));
+    }
+    return dealt;
+  }
+
+  private IntPredicate clustersOfChains(int[] label) {
+    double[] others =
+        Vertices.sizes(chains.graph(), label, k, v -> Marks.has(votes.inChain(), v) ? 0 : 1);
+    return c -> others[c] < tuning.fewestAccounts();
+  }
+}
