@@ -1,6 +1,7 @@
 package org.crosscut.base;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -32,6 +33,18 @@ public final class Indices {
       }
     }
     return Arrays.copyOf(found, size);
+  }
+
+  /** The same as a set. */
+  public static BitSet setWhere(int count, IntPredicate test) {
+    long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+    Parallel.forRange(
+        count,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) words[i >>> 6] |= (test.test(i) ? 1L : 0) << i;
+        });
+    return BitSet.valueOf(words);
   }
 
   /** Those of some ascending numbers that are from {@code low} to below {@code high}. */

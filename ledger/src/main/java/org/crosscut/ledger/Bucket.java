@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Label;
@@ -22,7 +23,7 @@ final class Bucket {
    * Of a block of names and one of labels, or of one in which each name is followed by its label.
    */
   Bucket(List<byte[]> blocks) {
-    this.names = blocks.getFirst();
+    this.names = NameBlock.plain(blocks.getFirst());
     this.nameReader = new ByteReader(names);
     this.labelReader = blocks.size() == 1 ? nameReader : new ByteReader(blocks.getLast());
   }
@@ -37,7 +38,9 @@ final class Bucket {
       return blocks;
     }
     List<ByteWriter> out =
-        blocks.stream().map(block -> new ByteWriter().writeRaw(block, 0, block.length)).toList();
+        Stream.concat(Stream.of(NameBlock.plain(blocks.getFirst())), blocks.stream().skip(1))
+            .map(block -> new ByteWriter().writeRaw(block, 0, block.length))
+            .toList();
     for (Label label : added) {
       out.getFirst().writeString(label.account());
       writeLabel(label.cluster(), label.candidate(), out.getLast());

@@ -23,9 +23,9 @@ final class BucketCursor {
     this.open = open;
   }
 
-  /** The cluster of the account whose name is the given range, or -1. */
-  int clusterOf(byte[] bytes, int from, int to) {
-    moveTo(Names.rangeOf(LabelTable.hash(bytes, from, to), buckets));
+  /** The cluster of the account whose name is the given range, with that hash, or -1. */
+  int clusterOf(long hash, byte[] bytes, int from, int to) {
+    moveTo(Names.rangeOf(hash, buckets));
     for (int tried = 0; tried < clusters.size(); tried++) {
       int entry = likely + tried - (likely + tried < clusters.size() ? 0 : clusters.size());
       if (Arrays.equals(names, nameFrom.getInt(entry), nameTo.getInt(entry), bytes, from, to)) {

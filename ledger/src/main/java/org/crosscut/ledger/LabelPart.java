@@ -27,23 +27,28 @@ public final class LabelPart {
     byte[] get(int part, int ofParts);
   }
 
-  /** In the table's order, and so its blocks of names. */
-  private final Names sorted;
+  // By place.
+  private final Names names;
+  private final long[] hashes;
 
   private final int[] order;
   private final int[] ends;
 
   /** {@code accounts} is the size of the whole table. */
   public LabelPart(int accounts, Names names) {
-    long[] hashes = new long[names.size()];
+    this.hashes = new long[names.size()];
+    long[] asGiven = new long[hashes.length];
     int parts = count(accounts);
     this.ends = new int[buckets(accounts) / parts];
     for (int i = 0; i < hashes.length; i++) {
-      hashes[i] = LabelTable.hash(names.bytes(), names.from()[i], names.to()[i]) * parts;
+      asGiven[i] = LabelTable.hash(names.bytes(), names.from()[i], names.to()[i]);
+      hashes[i] = asGiven[i] * parts;
       ends[Names.rangeOf(hashes[i], ends.length)]++;
     }
     this.order = HashOrder.sort(hashes, names::compare);
-    this.sorted = names.copy(order);
+    this.names = names.copy(order);
+    for (int place = 0; place < order.length; place++) hashes[place] = asGiven[order[place]];
+
     Arrays.setAll(ends, bucket -> ends[bucket] + (bucket == 0 ? 0 : ends[bucket - 1]));
   }
 
@@ -61,6 +66,11 @@ public final class LabelPart {
     return order;
   }
 
+  /** The {@link LabelTable#hash} of the name there. */
+  public long hash(int place) {
+    return hashes[place];
+  }
+
   /** The place at which each bucket ends. */
   public int[] bucketEnds() {
     return ends;
@@ -68,8 +78,13 @@ public final class LabelPart {
 
   /** Most of the part's bytes, and known long before the labels. */
   public byte[] namesFile() {
-    int[] blockEnds = Arrays.stream(ends).map(end -> end == 0 ? 0 : sorted.to()[end - 1]).toArray();
-    return file(LabelTable.NAMES_FORMAT, sorted.bytes(), blockEnds);
+    ByteWriter out = new ByteWriter(Long.BYTES * order.length);
+    int[] blockEnds = new int[ends.length];
+    for (int bucket = 0, from = 0; bucket < ends.length; from = ends[bucket++]) {
+      NameBlock.write(names, from, ends[bucket], out);
+      blockEnds[bucket] = out.size();
+    }
+    return file(LabelTable.NAMES_FORMAT, out.toArray(), blockEnds);
   }
 
   /** {@code candidate} has each ring candidate, or {@link LabelTable#NO_CANDIDATE}. */
@@ -97,7 +112,9 @@ public final class LabelPart {
     BucketCursor cursor = Excerpt.cursor(table);
     int[] clusters = new int[order.length];
     for (int place = 0; place < order.length; place++) {
-      clusters[place] = cursor.clusterOf(sorted.bytes(), sorted.from()[place], sorted.to()[place]);
+
+      clusters[place] =
+          cursor.clusterOf(hashes[place], names.bytes(), names.from()[place], names.to()[place]);
       if (clusters[place] >= 0 && cursor.candidate() != LabelTable.NO_CANDIDATE) {
         candidates.put(place, cursor.candidate());
       }

@@ -41,15 +41,15 @@ import org.jspecify.annotations.Nullable;
  * LabelsFile = Labels{buckets / parts}
  * Header     = round:varint size:varint buckets:varint candidates:ints Part*   ascending
  * Part       = namesFile:string labelsFile:string       their SHA-256s
- * Names      = name:bytes*                              the buckets are equal ranges of {@link #hash}
+ * Names      = {@link NameBlock}                              the buckets are equal ranges of {@link #hash}
  * Labels     = Label*                                   one for each of the bucket's names
  * Label      = cluster:varint candidatePlusOne:varint
  * </pre>
  *
- * <p>The index has version 5, and the parts 4. An index of version 4 has no ring memory, and may
- * have no checksums. Earlier versions are one file, whose header has no parts. Version 3 is {@code
- * Names{buckets} Labels{buckets} Ring{candidates} Header}. Version 2 is {@code Header
- * Bucket{buckets} Ring{candidates}}, where a bucket has each name and then its label.
+ * <p>The index has version 5, and the parts 4. An index of version 4 has no ring memory and no
+ * packed names, and may have no checksums. Earlier versions are one file, whose header has no
+ * parts. Version 3 is {@code Names{buckets} Labels{buckets} Ring{candidates} Header}. Version 2 is
+ * {@code Header Bucket{buckets} Ring{candidates}}, where a bucket has each name and then its label.
  *
  * <p>The order depends on the names alone, so a table gives away nothing about pseudonyms.
  */

@@ -25,24 +25,28 @@ public record Names(byte[] bytes, int[] from, int[] to) {
   /** The names at these places. They share this list's bytes. */
   public Names select(int[] places) {
     Names some = new Names(bytes, new int[places.length], new int[places.length]);
-    Arrays.setAll(some.from, i -> from[places[i]]);
-    Arrays.setAll(some.to, i -> to[places[i]]);
+    for (int i = 0; i < places.length; i++) {
+      some.from[i] = from[places[i]];
+      some.to[i] = to[places[i]];
+    }
     return some;
   }
 
   /**
-   * The same, copied end to end as {@link #write} does. That misses the cache once for each, and
-   * spares every later pass over them.
+   * The same, copied in that order. A short loop lets the cache's misses overlap, and every later
+   * pass is spared them.
    */
-  public Names copy(int[] places) {
+  Names copy(int[] places) {
     Names some = select(places);
-    ByteWriter out = new ByteWriter(bytes.length + places.length);
-    for (int i = 0; i < places.length; i++) {
+    byte[] copy = new byte[bytes.length];
+    for (int i = 0, end = 0; i < places.length; i++) {
       int length = some.to[i] - some.from[i];
-      some.to[i] = some.write(i, out).size();
-      some.from[i] = some.to[i] - length;
+      System.arraycopy(bytes, some.from[i], copy, end, length);
+      some.from[i] = end;
+      end += length;
+      some.to[i] = end;
     }
-    return new Names(out.toArray(), some.from, some.to);
+    return new Names(copy, some.from, some.to);
   }
 
   /** Which of so many equal ranges of the unsigned hashes has this one. */

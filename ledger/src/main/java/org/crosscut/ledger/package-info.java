@@ -32,7 +32,7 @@
  * org.crosscut.base.Weighting}. From lists of {@code Names}, ranks make a {@link
  * org.crosscut.ledger.LabelTable}: a {@code LabelIndex}, and the files of each {@code LabelPart}. A
  * part reads an {@code Excerpt} of the last table with a {@code BucketCursor}, one {@code Bucket}
- * at a time.
+ * at a time. A {@code NameBlock} packs each one's names.
  *
  * <p>{@link org.crosscut.ledger.LocalLedger} joins intake and ledger with no log between them.
  */

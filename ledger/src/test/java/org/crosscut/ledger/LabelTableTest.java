@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Indices;
@@ -195,6 +197,31 @@ class LabelTableTest {
     assertEquals(
         Set.copyOf(labels.stream().map(l -> List.of("a", l.account(), "" + l.cluster())).toList()),
         Set.copyOf(rows));
+  }
+
+  @Test
+  void idsOfOnePatternAreStoredByTheBitsInWhichTheyDiffer() {
+    Random random = new Random(1);
+    assertStoredIn(
+        9,
+        () ->
+            "DE%02d37040044%010d".formatted(random.nextInt(97), random.nextLong(10_000_000_000L)));
+    assertStoredIn(20, () -> new UUID(random.nextLong(), random.nextLong()).toString());
+    assertStoredIn(12, () -> Long.toString(random.nextLong(1L << random.nextInt(40, 53))));
+    assertStoredIn(
+        62,
+        () ->
+            new String(random.ints(random.nextInt(8, 64), 1, 0x100).toArray(), 0, 8)
+                .repeat(random.nextInt(1, 8)));
+  }
+
+  private static void assertStoredIn(int bytesEach, Supplier<String> id) {
+    List<Label> labels =
+        IntStream.range(0, 3000).mapToObj(n -> new Label(id.get(), n, -1)).toList();
+    List<byte[]> files = encode(labels, List.of());
+    LabelTable table = LabelTable.of(files);
+    labels.forEach(label -> assertEquals(label, table.find(label.account()).orElseThrow()));
+    assertTrue(files.get(1).length < bytesEach * labels.size(), files.get(1).length + " bytes");
   }
 
   @Test

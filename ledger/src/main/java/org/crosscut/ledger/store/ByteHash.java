@@ -15,6 +15,11 @@ public final class ByteHash {
       hash = Hashing.mix(hash, (long) Packed.LONGS.get(bytes, at));
     }
     long tail = 1;
+    if (to >= Long.BYTES) {
+      tail <<= Byte.SIZE * (to - at);
+      long last = Long.reverseBytes((long) Packed.LONGS.get(bytes, to - Long.BYTES));
+      return Hashing.mix(hash, tail | (last & (tail - 1)));
+    }
     for (; at < to; at++) {
       tail = tail << Byte.SIZE | (bytes[at] & 0xff);
     }

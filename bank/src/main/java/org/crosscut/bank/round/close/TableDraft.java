@@ -68,15 +68,13 @@ public final class TableDraft implements AutoCloseable {
             map.names(),
             map::rowOfId,
             count,
-            (row, name, from, to) -> {
-              long hash = LabelTable.hash(name, from, to);
-              lastingKeys[row] = (int) hash;
-              int part = Names.rangeOf(hash, count);
+            (_, name, from, to) -> {
+              int part = Names.rangeOf(LabelTable.hash(name, from, to), count);
               return part >= first && part < end ? part : -1;
             });
     try {
       this.parts = Parallel.map(end - first, i -> begin(first + i, earlier));
-      if (earlier != null && team.size() > 1) shareEarlier(Math.ceilDiv(count, team.size()));
+      if (team.size() > 1) share(Math.ceilDiv(count, team.size()));
     } catch (RuntimeException | Error e) {
       names.close();
       throw e;
@@ -87,6 +85,8 @@ public final class TableDraft implements AutoCloseable {
     NameBins.Bin bin = names.read(number);
     LabelPart part = new LabelPart(map.rows(), bin.names());
     int[] rows = Tables.select(bin.tags(), part.order());
+    for (int place = 0; place < rows.length; place++)
+      lastingKeys[rows[place]] = (int) part.hash(place);
     if (earlier != null) {
       Int2IntMap inRings = new Int2IntOpenHashMap();
       int[] clusters = part.clustersIn((one, of) -> voters.excerpt(earlier, one, of), inRings);
@@ -102,12 +102,14 @@ public final class TableDraft implements AutoCloseable {
   }
 
   /** A part from each rank at a time, which keeps the messages small. */
-  private void shareEarlier(int mostParts) {
+  private void share(int mostParts) {
     for (int i = 0; i < mostParts; i++) {
       int[] own = i < parts.size() ? parts.get(i).rows : new int[0];
       int[] rows = Collectives.allGather(team, own);
-      int[] labels = Collectives.allGather(team, Tables.select(earlierLabels, own));
-      for (int at = 0; at < rows.length; at++) earlierLabels[rows[at]] = labels[at];
+      for (int[] byRow : List.of(lastingKeys, earlierLabels)) {
+        int[] values = Collectives.allGather(team, Tables.select(byRow, own));
+        for (int at = 0; at < rows.length; at++) byRow[rows[at]] = values[at];
+      }
     }
     int[] members = earlierRings.keySet().intStream().sorted().toArray();
     int[] rings = Arrays.stream(members).map(earlierRings).toArray();

@@ -14,6 +14,7 @@ import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Counts;
 import org.crosscut.base.HashOrder;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.NamePage;
@@ -122,16 +123,10 @@ public final class Directory {
    * @param blockStarts each block's first vertex, and then the number of the bank's own
    */
   public Aside<RowMap> align(int[] vertexOfId, int[] blockStarts) {
-    BitSet hasVertex = new BitSet(vertexOfId.length);
-    for (int id = 0; id < vertexOfId.length; id++) {
-      if (vertexOfId[id] >= 0) hasVertex.set(id);
-    }
+    BitSet hasVertex = Indices.setWhere(vertexOfId.length, id -> vertexOfId[id] >= 0);
     List<Roll> rolls = Parallel.map(greetings.size(), place -> roll(place, hasVertex));
     int[] own = rolls.get(bank).id();
-    BitSet inShare = new BitSet(own.length);
-    for (int place = 0; place < own.length; place++) {
-      if (hasVertex.get(own[place])) inShare.set(place);
-    }
+    BitSet inShare = Indices.setWhere(own.length, place -> hasVertex.get(own[place]));
     NameSource names = new NameSource(accounts(), voters::namePage);
     Aligner aligner =
         new Aligner(courier, speaks, bank, greetings.get(bank).hasher(), rolls, names);
