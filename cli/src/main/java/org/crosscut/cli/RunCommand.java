@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.TransferInput;
@@ -12,6 +15,7 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.cluster.Topology;
+import org.crosscut.node.Preparation;
 import org.crosscut.protocol.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,18 +62,34 @@ final class RunCommand extends Action {
       transfers.requireForAllBanks();
     }
     ClusterSpec spec = shape.applyTo(ClusterSpec.of(transfers.banks(), 1));
-    Ingest checked = Ingest.check(transfers, loadId, terminal);
-    checked.requireSomethingToReverse();
-    // An OUT that cannot be made should show before the work, not after it.
-    Files.createDirectories(export.out);
-    try (TemporaryCluster temporary = new TemporaryCluster()) {
+    try (TemporaryCluster temporary =
+        new TemporaryCluster("-D" + Preparation.ONE_ROUND_PROPERTY + "=true")) {
       LocalCluster cluster = temporary.cluster().repeatable();
-      boolean small = checked.rows() <= SMALL_ROWS;
-      Steps.up(cluster, small ? spec.forSmallGraphs() : spec, terminal);
+      Ingest checked = checkAndStart(transfers, cluster, spec, terminal);
       Steps.ingest(cluster.client(), checked, terminal);
       Manifest manifest = Steps.round(cluster.client(), request, terminal);
       export.export(cluster.client(), manifest.id(), spec.audit(), terminal);
     }
+  }
+
+  /** The cluster starts as soon as the input is known to be large, while the rest is checked. */
+  private Ingest checkAndStart(
+      TransferInput transfers, LocalCluster cluster, ClusterSpec spec, Terminal terminal)
+      throws IOException {
+    CompletableFuture<Boolean> large = new CompletableFuture<>();
+    LongConsumer onRows =
+        rows -> {
+          if (rows > SMALL_ROWS) large.complete(true);
+        };
+    CompletableFuture<Ingest> checked =
+        CompletableFuture.supplyAsync(
+            () -> Ingest.checkAsOnlyLoad(transfers, loadId, terminal, onRows),
+            Thread.ofPlatform().daemon()::start);
+    Tasks.result(CompletableFuture.anyOf(checked, large));
+    // An OUT that cannot be made should show before the work, not after it.
+    Files.createDirectories(export.out);
+    Steps.up(cluster, large.isDone() ? spec : spec.forSmallGraphs(), terminal);
+    return Tasks.result(checked);
   }
 
   private TransferInput discover() {

@@ -46,10 +46,10 @@ final class CheckedFile implements AutoCloseable {
     }
   }
 
-  private CheckedFile(InputFile input, List<String> banks, LongConsumer onRows) {
+  private CheckedFile(InputFile input, List<String> banks, boolean alone, LongConsumer onRows) {
     this.input = input;
     this.banks = banks;
-    settlement = new Settlement(input, this::add);
+    settlement = new Settlement(input, this::add, alone);
     spools = new Spool[banks.size()];
     for (int bank = 0; bank < spools.length; bank++) {
       spools[bank] =
@@ -65,16 +65,18 @@ final class CheckedFile implements AutoCloseable {
   }
 
   /**
+   * @param alone whether its banks will never be sent any other rows
    * @param onRows hears how many more rows are spooled, or how many fewer if it begins again
    */
-  static CheckedFile check(InputFile input, List<String> banks, LongConsumer onRows) {
-    CheckedFile file = new CheckedFile(input, banks, onRows);
+  static CheckedFile check(
+      InputFile input, List<String> banks, boolean alone, LongConsumer onRows) {
+    CheckedFile file = new CheckedFile(input, banks, alone, onRows);
     try {
       file.summary = file.settlement.readIfPlain();
       if (file.summary == null) {
         onRows.accept(-file.spooled);
         file.close();
-        file = new CheckedFile(input, banks, onRows);
+        file = new CheckedFile(input, banks, alone, onRows);
         file.summary = file.settlement.read();
       }
       file.seal();
@@ -182,6 +184,10 @@ final class CheckedFile implements AutoCloseable {
 
   String header() {
     return settlement.header();
+  }
+
+  boolean isCompared() {
+    return settlement.isCompared();
   }
 
   boolean hasIds() {

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -76,9 +77,14 @@ public final class Ingest implements AutoCloseable {
    * @throws Failure naming the first bad line
    */
   public static Ingest check(TransferInput input, String loadId, Reporter reporter) {
+    return check(input, loadId, false, reporter, _ -> {});
+  }
+
+  private static Ingest check(
+      TransferInput input, String loadId, boolean alone, Reporter reporter, LongConsumer onRows) {
     Ingest ingest = new Ingest(input.banks(), loadId, reporter);
     try {
-      ingest.files = Tasks.map(input.files(), ingest::check);
+      ingest.files = Tasks.map(input.files(), file -> ingest.check(file, alone, onRows));
       ingest.currency =
           input.requireOneCurrency(ingest.files.stream().map(CheckedFile::summary).toList());
     } catch (RuntimeException failure) {
@@ -88,20 +94,38 @@ public final class Ingest implements AutoCloseable {
     return ingest;
   }
 
-  private CheckedFile check(InputFile input) {
+  private CheckedFile check(InputFile input, boolean alone, LongConsumer onRows) {
     CheckedFile file =
         CheckedFile.check(
             input,
             banks,
+            alone,
             more -> {
               long rows = checked.addAndGet(more);
               if (more > 0) {
                 reporter.progress("Checked %,d rows".formatted(rows));
+                onRows.accept(rows);
               }
             });
     open.add(file);
     file.summary().noteSkipped(input.path(), reporter);
     return file;
+  }
+
+  /**
+   * The same for banks that will never be sent anything else. If each has just one file, its rows
+   * need not be known again, which saves half of a load's work.
+   *
+   * @param onRows hears how many rows have been read so far
+   */
+  public static Ingest checkAsOnlyLoad(
+      TransferInput input, String loadId, Reporter reporter, LongConsumer onRows) {
+    List<InputFile> files = input.files();
+    long holders = files.stream().flatMapToInt(file -> file.holder().stream()).distinct().count();
+    Ingest ingest =
+        check(input, loadId, files.size() == 1 || holders == files.size(), reporter, onRows);
+    ingest.files.forEach(file -> file.summary().requireSomethingToReverse());
+    return ingest;
   }
 
   /** The rows that there are to send, mirrors included. */
@@ -119,11 +143,6 @@ public final class Ingest implements AutoCloseable {
   /** Refuses a single file that is taken to be for all banks, but looks like one bank's export. */
   public void refuseIfOneBanks() {
     files.forEach(CheckedFile::refuseIfOneBanks);
-  }
-
-  /** For banks that are yet to be started: refuses what they would. */
-  public void requireSomethingToReverse() {
-    files.forEach(file -> file.summary().requireSomethingToReverse());
   }
 
   /** Sends all banks their rows at once, and returns when each is acknowledged. */

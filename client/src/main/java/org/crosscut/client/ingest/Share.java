@@ -84,7 +84,7 @@ final class Share {
   /** Ids and amounts have been judged here already, so the bank needs little of the profile. */
   private Map<String, String> headers() {
     Map<String, String> all = new HashMap<>();
-    all.put("File", new FileLoad(id, holdings.basis(), note.encode()).toString());
+    describe(note, all);
     all.put("Source", order.source());
     all.put("Literal-Ids", "true");
     Profile naming = file.input.profile().naming();
@@ -101,6 +101,13 @@ final class Share {
       all.put("Unchecked", order.doubts() == Doubts.NEW ? "add" : "skip");
     }
     return all;
+  }
+
+  /** Without this header, a bank knows a batch by its key alone, and keeps no name for its rows. */
+  private void describe(LoadNote load, Map<String, String> into) {
+    if (file.isCompared()) {
+      into.put("File", new FileLoad(id, holdings.basis(), load.encode()).toString());
+    }
   }
 
   boolean isOvertaken() {
@@ -238,8 +245,7 @@ final class Share {
   boolean save(List<Share> shares, Tally run, IntConsumer onSaved) {
     long choices = shares.stream().mapToLong(Share::digestOfDaysAgain).sum();
     Spool.Again again = again(shares, choices);
-    headers.put(
-        "File", new FileLoad(id, holdings.basis(), note.withAgain(choices).encode()).toString());
+    describe(note.withAgain(choices), headers);
     String keys = UUID.randomUUID() + "-";
     forEachBatch(index -> {
       Receipt receipt = previews[index];

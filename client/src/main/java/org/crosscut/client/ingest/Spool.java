@@ -175,16 +175,17 @@ final class Spool {
     Notes notes = file.notes();
     Cursor row = rows(index, notes);
     var csv = new FastByteArrayOutputStream(row.bytes.limit() + FIRST_BYTES);
-    write(file.header() + (file.hasIds() ? ",op\n" : ",copy,again\n"), csv);
+    String further = !file.isCompared() ? "" : file.hasIds() ? ",op" : ",copy,again";
+    write(file.header() + further + "\n", csv);
     IntArrayList lines = new IntArrayList();
     while (row.next()) {
       if (wanted.test(row.line)) {
         lines.add(row.line);
         csv.write(row.bytes.array(), row.bytes.position(), row.length);
-        csv.write(',');
+        csv.write(further.isEmpty() ? '\n' : ',');
         if (file.hasIds()) {
           write(notes.corrects(row.line) ? "update\n" : "insert\n", csv);
-        } else {
+        } else if (file.isCompared()) {
           if (notes.equalBefore(row.line) > 0) {
             write(Integer.toString(notes.equalBefore(row.line) + 1), csv);
           }

@@ -134,7 +134,7 @@ public final class InputFile {
    *     so do nothing lasting with the transfers until one reading has returned.
    */
   public Summary read(Consumer<Transfer> sink) {
-    try (Settlement settlement = new Settlement(this, null)) {
+    try (Settlement settlement = new Settlement(this, null, true)) {
       if (!settlement.hasIds() && !profile().skip().contains(Profile.Skip.LEGS)) {
         return settlement.read(row -> sink.accept(row.transfer()));
       }

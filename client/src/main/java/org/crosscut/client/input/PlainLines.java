@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.Ids;
 
@@ -28,6 +29,7 @@ public final class PlainLines {
   static final long NOT_PLAIN = -1;
 
   private static final int BUFFER_BYTES = 1 << 18;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** Far inside the limits of an amount. */
   private static final int MAX_AMOUNT_CHARS = 24;
@@ -119,13 +121,20 @@ public final class PlainLines {
   private int readBank() {
     int start = at;
     if (skipId()) {
+      if (holder >= 0 && isBank(holder, start)) {
+        return holder;
+      }
       for (int bank = 0; bank < banks.length; bank++) {
-        if (Arrays.equals(text, start, at - 1, banks[bank], 0, banks[bank].length)) {
+        if (isBank(bank, start)) {
           return bank;
         }
       }
     }
     return -1;
+  }
+
+  private boolean isBank(int bank, int start) {
+    return Arrays.equals(text, start, at - 1, banks[bank], 0, banks[bank].length);
   }
 
   private boolean skipAccount() {
@@ -146,11 +155,26 @@ public final class PlainLines {
   private boolean skipId() {
     int start = at;
     do {
-      if (skipBetween(',' + 1, '~') == 0) {
+      if (skipIdCharacters() == 0) {
         return false;
       }
     } while (skip(' '));
     return at - start <= Intake.MAX_ACCOUNT_BYTES && skip(',');
+  }
+
+  /** Eight at a time, as far as the buffer allows. */
+  private int skipIdCharacters() {
+    int start = at;
+    for (; at <= BUFFER_BYTES - Long.BYTES; at += Long.BYTES) {
+      long word = (long) Packed.LONGS.get(text, at);
+      long others = (word | (word + EACH_BYTE) | (word - (',' + 1) * EACH_BYTE)) & (EACH_BYTE << 7);
+      if (others != 0) {
+        at += Long.numberOfTrailingZeros(others) / Byte.SIZE;
+        return at - start;
+      }
+    }
+    skipBetween(',' + 1, '~');
+    return at - start;
   }
 
   private boolean skipAmount() {

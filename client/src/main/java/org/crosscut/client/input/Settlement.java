@@ -55,6 +55,7 @@ public final class Settlement implements AutoCloseable {
   private final Reversals reversals = new Reversals();
   private final Legs legs = new Legs();
   private final boolean mayHaveLegs;
+  private final boolean compared;
   private final RowText text = new RowText();
   private final Line shown = new Line();
   private int lastLine;
@@ -63,14 +64,16 @@ public final class Settlement implements AutoCloseable {
   private Notes notes = new Notes(0, scratch);
 
   /**
-   * @param lines null if the rows are not to be sent, so that equal ones need not be counted
+   * @param lines null if the rows are not to be sent
+   * @param alone whether their banks will never be sent any others
    */
-  public Settlement(InputFile file, @Nullable Consumer<Line> lines) {
+  public Settlement(InputFile file, @Nullable Consumer<Line> lines, boolean alone) {
     this.file = file;
     this.lines = lines;
     profile = file.profile();
     layout = file.layout();
     namesakes = new Namesakes(file.corrects());
+    compared = lines != null && !(alone && !hasIds() && !file.hasRates());
     mayHaveLegs =
         profile.minus() == Minus.DEBIT
             || (layout.has(Column.DIRECTION)
@@ -80,6 +83,11 @@ public final class Settlement implements AutoCloseable {
 
   public boolean hasIds() {
     return layout.has(Column.TRANSACTION_ID);
+  }
+
+  /** If not, banks are to take the rows as they come, and {@link Line}s may have no digest. */
+  public boolean isCompared() {
+    return compared;
   }
 
   public boolean hasVersions() {
@@ -148,10 +156,14 @@ public final class Settlement implements AutoCloseable {
         reversals.addMinus(pair, line, true);
       }
     }
-    if (lines != null) {
+    long first = 0;
+    if (compared) {
       long[] digest = RowText.digest(row, from, end, Facts.UNDATED);
       addEqual(digest, line);
-      lines.accept(show(fromBank, toBank, row, from, to, digest[0]));
+      first = digest[0];
+    }
+    if (lines != null) {
+      lines.accept(show(fromBank, toBank, row, from, to, first));
     }
   }
 
@@ -170,7 +182,7 @@ public final class Settlement implements AutoCloseable {
     }
     if (name != null) {
       namesakes.add(name, text.digest(0)[0], facts, row.line(), file.owns(transfer.fromBank()));
-    } else if (lines != null) {
+    } else if (compared) {
       addEqual(digest, row.line());
     }
     if (lines != null) {

@@ -53,6 +53,18 @@ final class LocalBanks implements AutoCloseable {
     }
   }
 
+  /** As {@code run} would. */
+  Ingest.Totals ingestOnly(Path input) {
+    TransferInput transfers = TransferInput.open(input, InputOptions.DEFAULT, NAMES);
+    try (Ingest ingest = Ingest.checkAsOnlyLoad(transfers, "", Reporter.SILENT, _ -> {})) {
+      return ingest.send(
+          bank -> new Line(banks.get(bank), _ -> {}),
+          List::of,
+          Doubts.REFUSE,
+          Ingest.DEFAULT_SOURCE);
+    }
+  }
+
   /** As a feed would. */
   Receipt post(int bank, String key, String csv) {
     return banks.get(bank).intake.submit(key, csv.getBytes(UTF_8), Terms.NONE);

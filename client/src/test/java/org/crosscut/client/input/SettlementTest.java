@@ -56,7 +56,8 @@ class SettlementTest {
             row ->
                 rows.add(
                     new String(row.text, row.from, row.to - row.from, UTF_8)
-                        + List.of(row.fromBank, row.toBank, row.line, row.digest)))) {
+                        + List.of(row.fromBank, row.toBank, row.line, row.digest)),
+            false)) {
       if ((plain ? settlement.readIfPlain() : settlement.read()) == null) {
         return null;
       }
@@ -78,7 +79,7 @@ class SettlementTest {
       }
       out.write("a,7,b,2,-5\nb,2,a,7,-5\n");
     }
-    try (Settlement settlement = new Settlement(open(path), _ -> {})) {
+    try (Settlement settlement = new Settlement(open(path), _ -> {}, false)) {
       settlement.readIfPlain();
       for (int row = 0; row < 3 * distinct; row++) {
         assertEquals(row / distinct, settlement.notes().equalBefore(row + 2));

@@ -111,6 +111,11 @@ public final class Engine implements AutoCloseable {
     if (at != null) at.postSoon(Frame.of(Kind.FORGET, 0, over, ""));
   }
 
+  /** Starts the process ahead of a round. */
+  public void start() {
+    var _ = child();
+  }
+
   /** Has the engine compile its code on a made-up round, which gives way to a real one. */
   public void rehearse(boolean inTeams) {
     child().postSoon(Frame.of(Kind.REHEARSE, 0, inTeams ? 1 : 0, ""));

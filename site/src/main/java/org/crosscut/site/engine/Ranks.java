@@ -63,6 +63,8 @@ public final class Ranks {
     DataInputStream input = new DataInputStream(System.in);
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), input.readInt());
     socket.getOutputStream().write(input.readNBytes(Child.SECRET_BYTES));
+    // Building the first codec takes a good part of a second.
+    var _ = Json.MAPPER.readerFor(Task.class);
     Pipe pipe = new Pipe(socket);
     pipe.listen(new Ranks(pipe, program).new Orders());
   }
@@ -164,7 +166,7 @@ public final class Ranks {
     Runnable task =
         () -> {
           try {
-            var _ = Json.MAPPER.readerFor(Task.class);
+
             program.rehearse(inTeams);
             LOG.info("rehearsed a round");
           } catch (RuntimeException e) {
