@@ -294,9 +294,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                   c -> voter.recall(c.files().labels(), table -> earlier(voter, spec, c, table)))
               .orElse(null);
       Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
-      briefed =
-          new Briefed(
-              state.attempt(), brief.calledLarge(config.policy().callsLarge(brief.accounts())));
+      briefed = new Briefed(state.attempt(), brief);
     }
     briefed = new Briefed(state.attempt(), briefed.brief);
     return briefed.brief;

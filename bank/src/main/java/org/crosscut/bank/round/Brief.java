@@ -16,15 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param accounts the dictionary's size at the cut
  * @param earlier the bank's last label table, if it has one that can be read
  * @param blocks the files of its {@link KeptBlocks}, or none
- * @param isLarge whether the bank's policy calls the round large, whatever its share's size
  */
 public record Brief(
-    long cut,
-    int accounts,
-    Greeting greeting,
-    @Nullable Earlier earlier,
-    List<String> blocks,
-    boolean isLarge) {
+    long cut, int accounts, Greeting greeting, @Nullable Earlier earlier, List<String> blocks) {
   /**
    * A stored label table, and the round that made it.
    *
@@ -58,17 +52,12 @@ public record Brief(
         accounts,
         Greeting.of(secret, spec.round(), snapshot.position()),
         earlier,
-        blocks,
-        false);
+        blocks);
   }
 
   public Brief forRank(int rank) {
     if (rank == 0 || earlier == null) return this;
     Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0]);
-    return new Brief(cut, accounts, greeting, less, blocks, isLarge);
-  }
-
-  public Brief calledLarge(boolean large) {
-    return new Brief(cut, accounts, greeting, earlier, blocks, large);
+    return new Brief(cut, accounts, greeting, less, blocks);
   }
 }

@@ -49,7 +49,6 @@ public final class InProcessRound {
   private IntFunction<List<byte[]>> previousBlocks = _ -> List.of();
 
   private IntFunction<@Nullable RoundInput> previousInput = _ -> null;
-  private boolean isLarge;
 
   private record Node(int site, int rank) {}
 
@@ -95,12 +94,6 @@ public final class InProcessRound {
     previousBlocks = bank -> earlier.banks.get(bank).blocks();
     previousInput = bank -> earlier.banks.get(bank).input();
     return after(Outcome.decode(earlier.hub.outcome()), _ -> earlier);
-  }
-
-  /** Has the banks send early pairs, however small their shares are. */
-  public InProcessRound calledLarge() {
-    isLarge = true;
-    return this;
   }
 
   /** Forgets what one node has kept, as a restart would. */
@@ -181,7 +174,7 @@ public final class InProcessRound {
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     new BankRound(spec, bank)
-        .run(team, courier, brief.calledLarge(isLarge).forRank(team.rank()), voters, stages)
+        .run(team, courier, brief.forRank(team.rank()), voters, stages)
         .ifPresent(result -> results.put(bank, files(result, input)));
   }
 

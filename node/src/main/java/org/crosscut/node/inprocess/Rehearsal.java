@@ -81,7 +81,7 @@ public record Rehearsal(boolean hub, boolean team) {
   }
 
   private static InProcessRound.Result inTeams(InProcessRound round) {
-    return round.calledLarge().attempt(new Switchboard(), _ -> TEAM_RANKS);
+    return round.attempt(new Switchboard(), _ -> TEAM_RANKS);
   }
 
   private void rehearseAlone(int k, List<Snapshot> snapshots) {
