@@ -1,13 +1,11 @@
 package org.crosscut.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.crosscut.cluster.ClusterFolder;
-import org.crosscut.cluster.HostList;
 import org.crosscut.cluster.NewStandby;
 import org.crosscut.cluster.SiteKeys;
 import org.crosscut.cluster.Topology;
@@ -45,17 +43,7 @@ final class HostsCommand extends FolderAction {
       description = "Make only this site's keys, secret and tokens. Default: every site's.")
   private @Nullable String site;
 
-  @Option(
-      names = "--voters",
-      paramLabel = "N",
-      description = "Voting nodes at each site. Default: 3.")
-  private int voters = 3;
-
-  @Option(
-      names = "--port",
-      paramLabel = "PORT",
-      description = "The first of a host's ports, and its HTTPS port. Default: 7400.")
-  private int port = 7400;
+  @Mixin private ListFlags layout;
 
   @Option(
       names = "--bind",
@@ -80,7 +68,7 @@ final class HostsCommand extends FolderAction {
 
   @Override
   void run(Terminal terminal) throws IOException {
-    Topology topology = HostList.parse(Files.readAllLines(list), voters, port);
+    Topology topology = layout.read(list);
     String address = Objects.requireNonNullElse(bind, topology.defaultBind());
     ClusterFolder made = new ClusterFolder(folder);
     if (made.isMade() && topology.sites().containsKey(NodeConfig.STANDBY)) {

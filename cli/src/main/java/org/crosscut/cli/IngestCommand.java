@@ -68,7 +68,7 @@ final class IngestCommand extends FolderAction {
     if (resume && asNew) {
       throw new Failure("--resume and --as-new say opposite things of the same rows. Give one.");
     }
-    try (ClusterClient cluster = client()) {
+    try (ClusterClient cluster = client().amongMembers()) {
       Sources stored = new Sources(cluster, source == null ? Ingest.DEFAULT_SOURCE : source);
       TransferInput transfers =
           TransferInput.open(

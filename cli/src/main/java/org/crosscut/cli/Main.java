@@ -50,6 +50,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StartCommand.class,
       LinkCommand.class,
       ReplaceCommand.class,
+      AdmitCommand.class,
+      LeaveCommand.class,
       PromoteCommand.class,
       OverruleCommand.class,
       AcceptLossCommand.class,

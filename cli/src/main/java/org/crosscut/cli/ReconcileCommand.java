@@ -26,7 +26,7 @@ final class ReconcileCommand extends FolderAction {
   @Override
   void run(Terminal terminal) {
     List<Reconciliation> pairs;
-    try (ClusterClient cluster = client()) {
+    try (ClusterClient cluster = client().amongMembers()) {
       if (cluster.ownBanks().isEmpty()) {
         throw new Failure("only banks have transfers, and cluster.json has no bank's token.");
       }

@@ -12,7 +12,7 @@ final class Changes {
   static void check(ClusterSpec old, ClusterSpec wanted, boolean running) {
     if (!old.banks().equals(wanted.banks())) {
       throw new Failure(
-          "this cluster's banks are %s. Others need a new folder."
+          "this cluster's banks are %s. Change them with 'admit' and 'leave', or use a new folder."
               .formatted(String.join(",", old.banks())));
     }
     if (!old.bank().equals(wanted.bank()) || !old.hub().equals(wanted.hub())) {

@@ -12,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosscut.base.files.Disk;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * cluster.json  ca/SITE.pem        all that a client needs
  * authorities/SITE/                the keys that sign nodes; no node reads them
+ * authorities/SITE/banks           once the members have changed, the banks that its nodes list
  * nodes/NODE/node.json  keys/      all that one node needs
  * nodes/NODE/data/  process.log    a local node's disk and output
  * local.json  link/                a local cluster's settings, and its link process's files
@@ -44,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterFolder(Path path) {
   private static final String LOCK = ".lock";
+  private static final String LISTED = "banks";
 
   /** While this file is there, no node has run, so the folder holds nothing of worth. */
   static final String UNFINISHED = "local.json.draft";
@@ -112,6 +116,27 @@ public record ClusterFolder(Path path) {
 
   Path authority(String site) {
     return path.resolve("authorities").resolve(site);
+  }
+
+  /** The banks in a site's configuration, if cluster.json may have others by now. */
+  Optional<List<String>> listedBanks(String site) {
+    return Optional.of(authority(site).resolve(LISTED))
+        .filter(Files::exists)
+        .map(file -> List.of(Folders.readJson(file, String[].class)));
+  }
+
+  /** Notes those, unless it has before, or the site is another's. */
+  void noteListedBanks(String site, List<String> banks) {
+    if (Files.isDirectory(authority(site)) && listedBanks(site).isEmpty()) {
+      Folders.writeJson(authority(site).resolve(LISTED), banks);
+    }
+  }
+
+  /** Replaces cluster.json by one with other banks. */
+  void relist(UnaryOperator<ClusterFile> change) {
+    ClusterFile old = ClusterFile.read(path);
+    old.sites().keySet().forEach(site -> noteListedBanks(site, old.banks()));
+    change.apply(old).write(path);
   }
 
   /**
@@ -254,8 +279,7 @@ public record ClusterFolder(Path path) {
     return new ClusterFile.Site(ca, own.operator(), own.byRole(), voters, workers);
   }
 
-  private static NodeConfig configOf(
-      String site, Member member, Topology topology, Settings settings) {
+  private NodeConfig configOf(String site, Member member, Topology topology, Settings settings) {
     Map<String, List<Address>> gateways = topology.gateways();
     gateways.remove(site);
     return new NodeConfig(
@@ -265,7 +289,7 @@ public record ClusterFolder(Path path) {
         settings.dataRoot == null ? "data" : settings.dataRoot + "/" + member.name(),
         "keys",
         settings.bind,
-        topology.banks(),
+        listedBanks(site).orElse(topology.banks()),
         topology.members(site),
         gateways,
         settings.link,

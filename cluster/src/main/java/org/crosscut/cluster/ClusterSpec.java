@@ -93,6 +93,11 @@ public record ClusterSpec(
         banks, eachBank, theHub, wanMbps, audit, capture, policy, small, apart, standby);
   }
 
+  ClusterSpec withBanks(List<String> others) {
+    return new ClusterSpec(
+        others, bank, hub, wanMbps, audit, capture, policy, small, apart, standby);
+  }
+
   public ClusterSpec withWan(double mbps) {
     return new ClusterSpec(banks, bank, hub, mbps, audit, capture, policy, small, apart, standby);
   }

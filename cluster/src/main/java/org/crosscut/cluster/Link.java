@@ -3,8 +3,11 @@ package org.crosscut.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.cluster.LocalCluster.Lifetime;
@@ -20,12 +23,12 @@ public final class Link {
   public static final String NAME = "link";
 
   private final Path folder;
-  private final List<String> sites;
+  private final Map<Integer, String> sites;
   private final LinkControl control;
 
   Link(Path folder, LocalSettings settings) {
     this.folder = folder;
-    sites = List.copyOf(settings.topology().sites().keySet());
+    sites = settings.sitesByNumber();
     control = new LinkControl(settings.link().socket(), settings.linkToken());
   }
 
@@ -35,11 +38,29 @@ public final class Link {
         new LinkConfig(
             settings.link().port(),
             settings.linkToken(),
-            settings.topology().gateways().values().stream()
-                .map(voters -> voters.stream().map(Address::socket).toList())
-                .toList(),
+            () -> sites(LocalSettings.read(folder)),
             settings.spec().wanMbps(),
             folder.resolve(NAME).resolve("timeline")));
+  }
+
+  private static Map<Integer, LinkConfig.Site> sites(LocalSettings settings) {
+    Map<String, List<Address>> gateways = settings.topology().gateways();
+    List<String> turns =
+        Stream.concat(settings.spec().sites().stream(), settings.banks().stream())
+            .distinct()
+            .toList();
+    Map<Integer, LinkConfig.Site> sites = new HashMap<>();
+    settings
+        .sitesByNumber()
+        .forEach((number, name) ->
+            sites.put(
+                number,
+                new LinkConfig.Site(
+                    turns.indexOf(name),
+                    gateways.getOrDefault(name, List.of()).stream()
+                        .map(Address::socket)
+                        .toList())));
+    return sites;
   }
 
   /** The bytes that crossed the links during a round, if the link process can say. */
@@ -76,7 +97,7 @@ public final class Link {
 
   public List<String> cutSites() {
     try {
-      return control.cutSites().stream().map(sites::get).toList();
+      return control.cutSites().stream().filter(sites::containsKey).map(sites::get).toList();
     } catch (IOException e) {
       throw silent(e);
     }
@@ -98,7 +119,10 @@ public final class Link {
 
   private int number(String site) {
     ClusterFile.read(folder).site(site);
-    return sites.indexOf(site);
+    return sites.keySet().stream()
+        .filter(number -> site.equals(sites.get(number)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static Failure silent(IOException cause) {

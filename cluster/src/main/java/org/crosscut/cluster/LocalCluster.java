@@ -20,10 +20,12 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.ClusterFile.Node;
+import org.crosscut.client.http.MemberChanges;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.Readiness.Goal;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.http.MemberList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration PORT_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration MEETING = Duration.ofSeconds(5);
 
   private final ClusterFolder folder;
   private final Lifetime lifetime;
@@ -102,9 +106,12 @@ public final class LocalCluster implements AutoCloseable {
     return folder;
   }
 
-  /** What the cluster was last started as; empty if the folder holds none yet. */
+  /**
+   * What the cluster was last started as, with its present banks; empty if the folder holds none
+   * yet.
+   */
   public Optional<ClusterSpec> spec() {
-    return folder.isMade() ? Optional.of(settings().spec()) : Optional.empty();
+    return folder.isMade() ? Optional.of(settings().presentSpec()) : Optional.empty();
   }
 
   /** A client, which is closed with this object. Ask again after {@link #up}. */
@@ -135,7 +142,11 @@ public final class LocalCluster implements AutoCloseable {
       Readiness readiness = readiness(reporter);
       Tasks.await(Readiness.PATIENCE, () -> linkAnswers(readiness));
       Goal goal = link().cutSites().isEmpty() ? Goal.CONNECTED : Goal.READY;
-      readiness.await(nodes(), goal, Readiness.PATIENCE);
+      readiness.await(nodes(), Goal.READY, Readiness.PATIENCE);
+      // An admission or a departure may have been cut short.
+      List<Node> members = client().amongMembers().file().nodes();
+      readiness.await(members.stream().map(Node::name).toList(), goal, Readiness.PATIENCE);
+      reopenClient();
     } catch (RuntimeException failure) {
       processes.kill(started.stream().map(this::node).toList());
       throw failure;
@@ -178,6 +189,60 @@ public final class LocalCluster implements AutoCloseable {
       readiness(reporter).await(names, Goal.READY, Readiness.PATIENCE);
     }
     return names;
+  }
+
+  /** Makes and starts a bank, has all members admit it, and waits until it is one of them. */
+  public void admit(String bank, Reporter reporter) {
+    Admissions admissions = new Admissions(folder, reporter);
+    MemberList now = admissions.checkNew(bank);
+    for (String other : settings().banks()) {
+      if (!other.equals(bank) && !now.knows(other)) {
+        throw new Failure(
+            "the admission of %s has not ended. Run 'admit' or 'leave' for it first."
+                .formatted(other));
+      }
+    }
+    try (PortBlock block = PortBlock.claimAny(settings().spec().bank().nodes())) {
+      folder.locked(() -> {
+        if (!settings().banks().contains(bank))
+          settings().admitting(bank, block).write(folder.path());
+        LocalSettings settings = settings();
+        if (!file().sites().containsKey(bank))
+          admissions.list(bank, settings.topology(), settings.shared(), settings.banks(), null);
+        file().site(bank).all().map(Node::name).forEach(this::spawn);
+      });
+      reopenClient();
+      List<String> nodes = file().site(bank).all().map(Node::name).toList();
+      readiness(reporter).await(nodes, Goal.READY, Readiness.PATIENCE);
+    }
+    admissions.admit(bank, settings().banks().indexOf(bank));
+    // Its sessions with the other banks follow at once, unless one of those is out.
+    Tasks.await(
+        MEETING,
+        () ->
+            client().statuses().values().stream()
+                .flatMap(Optional::stream)
+                .allMatch(status -> status.unreachable().isEmpty()));
+  }
+
+  /** Has a bank leave, and stops its nodes. Their data stays in the folder. */
+  public void leave(String bank, Reporter reporter) {
+    Admissions admissions = new Admissions(folder, reporter);
+    admissions.release(bank);
+    boolean wasMember = new MemberChanges(client()).current().knows(bank);
+    folder.locked(() -> {
+      if (file().sites().containsKey(bank)) processes.stop(file().site(bank).all().toList());
+      folder.relist(file -> {
+        (wasMember ? settings().leaving(bank) : settings().forgetting(bank)).write(folder.path());
+        return file.withoutBanks(bank::equals);
+      });
+    });
+    reopenClient();
+  }
+
+  /** Has the client, which others may be using, go by cluster.json as it is now. */
+  private synchronized void reopenClient() {
+    if (client != null) client.reread();
   }
 
   /** Starts a node unless it is running, and does not wait. */
@@ -289,16 +354,19 @@ public final class LocalCluster implements AutoCloseable {
     }
     LocalSettings old = settings();
     boolean running = allNodes().stream().anyMatch(node -> processes.find(node).isPresent());
-    Changes.check(old.spec(), spec, running);
+    Changes.check(
+        old.presentSpec(),
+        spec.banks().equals(old.spec().banks()) ? spec.withBanks(old.presentSpec().banks()) : spec,
+        running);
     if (running) {
       return;
     }
-    LocalSettings settings = old.reclaim(spec, claims);
+    LocalSettings settings = old.reclaim(spec.withBanks(old.spec().banks()), claims);
     if (settings.basePort() != old.basePort()) {
       reporter.note("The cluster's ports were taken, so it has new ones: see cluster.json.");
     }
     if (spec.standby() && !old.spec().standby()) {
-      NewStandby.add(folder, settings.topology(), true);
+      NewStandby.add(folder, settings.topology(), settings.banks(), true);
     }
     folder.reconfigure(settings.topology(), settings.shared());
     settings.write(folder.path());

@@ -5,15 +5,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosscut.base.files.Disk;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.protocol.control.HubSite;
+import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.Tokens;
@@ -26,6 +31,8 @@ import org.crosscut.site.Tokens;
  * @param linkToken the secret that commands the link process
  * @param added the workers that joined later, in order
  * @param retired the workers that have left for good; their numbers and ports stay taken
+ * @param admitted the banks beyond the spec's, in order
+ * @param left the banks that have left; their numbers and ports stay taken too
  */
 record LocalSettings(
     int version,
@@ -33,16 +40,23 @@ record LocalSettings(
     int basePort,
     String linkToken,
     List<Added> added,
-    List<String> retired) {
+    List<String> retired,
+    List<Added> admitted,
+    List<String> left) {
   private static final int VERSION = 1;
   private static final String NAME = "local.json";
 
-  /** A worker beyond the spec's. The cluster's block had no room, so its ports lie elsewhere. */
+  /**
+   * A worker or a bank beyond the spec's. The cluster's block had no room, so its ports lie
+   * elsewhere.
+   */
   record Added(String site, int firstPort) {}
 
   LocalSettings {
     added = List.copyOf(Objects.requireNonNullElse(added, List.of()));
     retired = List.copyOf(Objects.requireNonNullElse(retired, List.of()));
+    admitted = List.copyOf(Objects.requireNonNullElse(admitted, List.of()));
+    left = List.copyOf(Objects.requireNonNullElse(left, List.of()));
     if (version != VERSION) {
       throw new IllegalArgumentException("expected version " + VERSION + ", found " + version);
     }
@@ -52,7 +66,8 @@ record LocalSettings(
   static PortBlock makeCluster(ClusterFolder folder, ClusterSpec spec) {
     PortBlock block = PortBlock.claimAny(spec.nodes());
     LocalSettings settings =
-        new LocalSettings(VERSION, spec, block.base(), Tokens.draw(), List.of(), List.of());
+        new LocalSettings(
+            VERSION, spec, block.base(), Tokens.draw(), List.of(), List.of(), List.of(), List.of());
     Path draft = folder.path().resolve(ClusterFolder.UNFINISHED);
     try {
       folder.begin(settings.topology(), settings.shared(), settings.topology().sites().keySet());
@@ -91,6 +106,17 @@ record LocalSettings(
     Topology.onLoopback(spec, PortBlock.firstNodePort(basePort))
         .sites()
         .forEach((site, members) -> sites.put(site, new ArrayList<>(members)));
+    Topology.Placement bank =
+        new Topology.Placement(
+            Collections.nCopies(spec.bank().nodes(), Topology.LOOPBACK),
+            spec.bank().voters(),
+            false);
+    for (Added later : admitted) {
+      sites.put(
+          later.site,
+          new ArrayList<>(
+              Topology.of(Map.of(later.site, bank), later.firstPort).members(later.site)));
+    }
     for (Added worker : added) {
       List<Member> members = Objects.requireNonNull(sites.get(worker.site));
       boolean apart = spec.apart().contains(worker.site);
@@ -99,12 +125,60 @@ record LocalSettings(
               worker.site, members.size() + 1, Topology.LOOPBACK, worker.firstPort, false, apart));
     }
     sites.values().forEach(members -> members.removeIf(node -> retired.contains(node.name())));
+    left.forEach(sites::remove);
     return new Topology(sites);
+  }
+
+  /** All that have ever joined, by number. */
+  List<String> banks() {
+    return Stream.concat(spec.banks().stream(), admitted.stream().map(Added::site)).toList();
+  }
+
+  /** The sites that have not left, by their numbers on the links. */
+  Map<Integer, String> sitesByNumber() {
+    Map<Integer, String> sites = new TreeMap<>();
+    banks().forEach(bank -> sites.put(sites.size(), bank));
+    sites.values().removeAll(left);
+    sites.put(HubSite.HUB.site(), NodeConfig.HUB);
+    if (spec.standby()) sites.put(HubSite.STANDBY.site(), NodeConfig.STANDBY);
+    return sites;
+  }
+
+  /** The spec, with the banks that the cluster has now. */
+  ClusterSpec presentSpec() {
+    return spec.withBanks(topology().banks());
+  }
+
+  LocalSettings admitting(String bank, PortBlock block) {
+    Added newcomer = new Added(bank, PortBlock.firstNodePort(block.base()));
+    return with(Stream.concat(admitted.stream(), Stream.of(newcomer)).toList(), left);
+  }
+
+  LocalSettings leaving(String bank) {
+    return with(admitted, Stream.concat(left.stream(), Stream.of(bank)).distinct().toList());
+  }
+
+  /** Without a bank that never became a member, whose number is free again. */
+  LocalSettings forgetting(String bank) {
+    Predicate<Added> stays = each -> !each.site.equals(bank);
+    return new LocalSettings(
+        version,
+        spec,
+        basePort,
+        linkToken,
+        added.stream().filter(stays).toList(),
+        retired,
+        admitted.stream().filter(stays).toList(),
+        left);
+  }
+
+  private LocalSettings with(List<Added> later, List<String> gone) {
+    return new LocalSettings(version, spec, basePort, linkToken, added, retired, later, gone);
   }
 
   LocalSettings retiring(String worker) {
     List<String> all = Stream.concat(retired.stream(), Stream.of(worker)).distinct().toList();
-    return new LocalSettings(version, spec, basePort, linkToken, added, all);
+    return new LocalSettings(version, spec, basePort, linkToken, added, all, admitted, left);
   }
 
   /**
@@ -117,7 +191,7 @@ record LocalSettings(
       int port = PortBlock.firstNodePort(block.base()) + joined * Topology.PORTS_A_NODE;
       List<Added> all =
           Stream.concat(grown.added.stream(), Stream.of(new Added(site, port))).toList();
-      grown = new LocalSettings(version, spec, basePort, linkToken, all, retired);
+      grown = new LocalSettings(version, spec, basePort, linkToken, all, retired, admitted, left);
     }
     return grown;
   }
@@ -130,19 +204,30 @@ record LocalSettings(
       all.add(new Added(site, port));
       port += Topology.PORTS_A_NODE;
     }
-    return new LocalSettings(version, spec, basePort, linkToken, all, retired);
+    return new LocalSettings(version, spec, basePort, linkToken, all, retired, admitted, left);
   }
 
   /** For a new start, on the same ports where they are free. Adds its claims to {@code claims}. */
   LocalSettings reclaim(ClusterSpec wanted, List<PortBlock> claims) {
+    LocalSettings first = reclaimFirstSites(wanted, claims);
+    List<Added> later = new ArrayList<>();
+    for (Added bank : admitted) {
+      claims.add(
+          PortBlock.reclaim(bank.firstPort - PortBlock.firstNodePort(0), spec.bank().nodes()));
+      later.add(new Added(bank.site, PortBlock.firstNodePort(claims.getLast().base())));
+    }
+    return first.with(later, left);
+  }
+
+  private LocalSettings reclaimFirstSites(ClusterSpec wanted, List<PortBlock> claims) {
     claims.add(PortBlock.reclaim(basePort, wanted.nodes()));
     int base = claims.getLast().base();
     if (base == basePort
         && added.stream().allMatch(worker -> PortBlock.isFreeFrom(worker.firstPort))) {
-      return new LocalSettings(version, wanted, base, linkToken, added, retired);
+      return new LocalSettings(version, wanted, base, linkToken, added, retired, admitted, left);
     }
     claims.add(PortBlock.claimAny(added.size()));
-    return new LocalSettings(version, wanted, base, linkToken, List.of(), retired)
+    return new LocalSettings(version, wanted, base, linkToken, List.of(), retired, admitted, left)
         .adding(added.stream().map(Added::site).toList(), claims.getLast());
   }
 

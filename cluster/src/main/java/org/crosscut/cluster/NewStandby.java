@@ -3,7 +3,6 @@ package org.crosscut.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,19 +35,21 @@ public final class NewStandby {
       throw new Failure(
           folder.path() + " is a local cluster, which gains a standby by 'up --standby'.");
     }
-    if (!file.banks().equals(topology.banks())) {
+    if (!topology.banks().containsAll(file.banks())
+        || (file.sites().keySet().stream().allMatch(site -> folder.listedBanks(site).isEmpty())
+            && !file.banks().equals(topology.banks()))) {
       throw new Failure(
           "the list has the banks %s, but this cluster's are %s."
               .formatted(topology.banks(), file.banks()));
     }
     boolean own =
         file.sites().keySet().stream().allMatch(site -> Files.isDirectory(folder.authority(site)));
-    folder.locked(() -> add(folder, topology, own));
+    folder.locked(() -> add(folder, topology, topology.banks(), own));
     return own;
   }
 
-  /** The lock must be held. */
-  static void add(ClusterFolder folder, Topology topology, boolean withKeys) {
+  /** The lock must be held. {@code banks} are all that have ever joined. */
+  static void add(ClusterFolder folder, Topology topology, List<String> banks, boolean withKeys) {
     ClusterFile file = ClusterFile.read(folder.path());
     List<NodeConfig> configs = NewWorkers.configs(folder, file.nodes()).toList();
     if (configs.isEmpty()) {
@@ -62,32 +63,19 @@ public final class NewStandby {
         List<Address> addresses = Objects.requireNonNull(topology.gateways().get(SITE));
         configs.forEach(
             old -> Folders.writeJson(folder.config(old.name()), reaching(old, addresses)));
-        SiteTokens tokens = withKeys ? makeKeys(folder, topology) : null;
+        SiteTokens tokens = withKeys ? NewSite.makeKeys(folder, SITE, topology, banks) : null;
         NodeConfig like =
             configs.stream()
                 .filter(config -> config.hub().isPresent())
                 .findFirst()
                 .orElse(configs.getFirst());
-        file.withSite(SITE, folder.writeSite(SITE, topology, settingsOf(like), tokens))
+        file.withSite(SITE, folder.writeSite(SITE, topology, NewSite.settingsOf(like), tokens))
             .write(folder.path());
       }
       SiteKeys.trust(folder, List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** No node has run on keys that cluster.json does not list. */
-  private static SiteTokens makeKeys(ClusterFolder folder, Topology topology) throws IOException {
-    if (Files.exists(folder.authority(SITE))) Folders.delete(folder.authority(SITE));
-    return folder.makeSecrets(SITE, topology);
-  }
-
-  private static ClusterFolder.Settings settingsOf(NodeConfig like) {
-    Path data = Path.of(like.data());
-    String root = data.endsWith(like.name()) ? String.valueOf(data.getParent()) : null;
-    return new ClusterFolder.Settings(
-        like.bind(), root, like.link(), like.audit(), like.capture(), like.policy());
   }
 
   private static NodeConfig reaching(NodeConfig old, List<Address> standby) {

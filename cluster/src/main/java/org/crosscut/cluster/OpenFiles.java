@@ -4,11 +4,12 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.crosscut.client.Failure;
+import org.crosscut.protocol.members.Membership;
 
 /** Sees beforehand whether the link process, which holds every link's sockets, may open them. */
 final class OpenFiles {
-  /** Two lanes, each with a socket toward either end. */
-  private static final int SOCKETS_A_CALL = 4;
+  /** One toward either end. */
+  private static final int SOCKETS_A_LANE = 2;
 
   /** Its jars, and the sockets of calls that are being replaced. */
   private static final int SPARE = 256;
@@ -31,10 +32,12 @@ final class OpenFiles {
   /** Each site's leader calls every voter of the sites after it. */
   static long needed(ClusterSpec spec) {
     List<String> sites = spec.sites();
-    long calls = 0;
+    boolean crowd = Membership.isCrowd(spec.banks().size());
+    long lanes = 0;
     for (int callers = 0; callers < sites.size(); callers++) {
-      calls += (long) callers * spec.size(sites.get(callers)).voters();
+      int lanesACall = crowd && callers < spec.banks().size() ? 1 : 2;
+      lanes += (long) lanesACall * callers * spec.size(sites.get(callers)).voters();
     }
-    return SOCKETS_A_CALL * calls + SPARE;
+    return SOCKETS_A_LANE * lanes + SPARE;
   }
 }

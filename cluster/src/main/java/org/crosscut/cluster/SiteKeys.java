@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.net.tls.KeyFolders;
@@ -31,28 +32,48 @@ public final class SiteKeys {
   public static List<String> trust(ClusterFolder folder, List<Path> files) throws IOException {
     ClusterFile cluster = ClusterFile.read(folder.path());
     Map<String, Path> sources = new LinkedHashMap<>();
-    cluster.sites().keySet().forEach(site -> sources.put(site, folder.certificate(site)));
+    for (String site : cluster.sites().keySet()) {
+      sources.put(site, folder.certificate(site));
+      folder
+          .listedBanks(site)
+          .orElse(List.of())
+          .forEach(bank -> sources.put(bank, folder.certificate(bank)));
+    }
     for (Path file : files) {
       KeyFolders.fingerprint(file);
       sources.put(siteOf(file, cluster), file);
     }
-    List<String> sites = List.copyOf(sources.keySet());
+
     List<String> missing = new ArrayList<>();
     sources.forEach((site, file) -> {
       if (!Files.exists(file)) {
         missing.add(site);
       }
     });
-    for (String site : sites) {
+    for (String site : cluster.sites().keySet()) {
       if (missing.isEmpty() && Files.isDirectory(folder.authority(site))) {
-        KeyFolders.trust(
-            presentKeys(folder, cluster, site), sites.indexOf(site), List.copyOf(sources.values()));
+        trust(folder, cluster, site, sources);
       }
     }
     for (Path file : files) {
       KeyFolders.copyAuthority(file, folder.certificate(siteOf(file, cluster)));
     }
     return missing;
+  }
+
+  private static void trust(
+      ClusterFolder folder, ClusterFile cluster, String site, Map<String, Path> sources)
+      throws IOException {
+    KeyFolders.Site keys = presentKeys(folder, cluster, site);
+    List<String> listed =
+        Stream.concat(
+                folder.listedBanks(site).orElse(cluster.banks()).stream(), cluster.hubs().stream())
+            .toList();
+    KeyFolders.trust(keys, listed.indexOf(site), listed.stream().map(sources::get).toList());
+    for (Map.Entry<String, Path> other : sources.entrySet()) {
+      if (!listed.contains(other.getKey()))
+        KeyFolders.trustAdmitted(keys, other.getKey(), other.getValue());
+    }
   }
 
   /** The fingerprint of the certificate that the folder holds for a site. */

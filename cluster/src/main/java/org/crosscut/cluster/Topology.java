@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.NodeConfig.Member;
@@ -17,17 +17,16 @@ import org.crosscut.site.NodeConfig.Member;
 /**
  * Every node's name, host and ports.
  *
- * @param sites the banks in configured order, then the hub and any standby
+ * @param sites the banks in configured order, then the hub and any standby, then the sites that
+ *     joined later
  */
 public record Topology(Map<String, List<Member>> sites) {
-  public static final int MOST_BANKS = 64;
+  public static final int MOST_BANKS = Membership.MOST_BANKS;
 
   static final int PORTS_A_NODE = 3;
   static final String LOOPBACK = "127.0.0.1";
 
   private static final int LAST_PORT = 65_535;
-  private static final Pattern BANK_NAME =
-      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_. &+-]{0,47}");
 
   /**
    * The hosts of one site's nodes, of which the first {@code voters} vote.
@@ -59,7 +58,12 @@ public record Topology(Map<String, List<Member>> sites) {
       throw new Failure("the ports of " + host + " would not lie between 1 and 65535.");
     }
     String name = site + "-" + number;
-    return new Member(name, host, apart ? name : null, voter, port, port + 1, port + 2);
+    return new Member(name, host, apart ? name : null, voter, port, port + 1, gatewayPort(port));
+  }
+
+  /** That of the node whose first port, for HTTPS, this is. */
+  static int gatewayPort(int httpPort) {
+    return httpPort + 2;
   }
 
   static boolean isLoopback(String host) {
@@ -85,7 +89,7 @@ public record Topology(Map<String, List<Member>> sites) {
     List<String> seen = new ArrayList<>();
     for (String bank : banks) {
       String folded = bank.toLowerCase(Locale.ROOT);
-      if (!BANK_NAME.matcher(bank).matches() || folded.equals(NodeConfig.HUB)) {
+      if (!Membership.canName(bank)) {
         throw new Failure(
             "\"%s\" cannot name a bank. Use up to 48 letters, digits, spaces and _ . & + -, and"
                     .formatted(bank)

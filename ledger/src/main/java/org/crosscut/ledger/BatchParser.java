@@ -105,6 +105,9 @@ final class BatchParser {
    * @throws BadBatch if it is wrong
    */
   static Parsed parse(Members members, String key, byte[] csv, Terms terms, Sources.Stored stored) {
+    if (members.left().contains(members.self())) {
+      throw new BadBatch("this bank has left the consortium, and saves no more transfers");
+    }
     try {
       BatchParser parser = new BatchParser(members, csv, terms, stored.profile());
       parser.readRows();
@@ -286,21 +289,26 @@ final class BatchParser {
     if (!meaning.mapsBanks()) {
       if (row.is(field, bankNames[members.self()])) return members.self();
       for (int bank = 0; bank < bankNames.length; bank++) {
-        if (row.is(field, bankNames[bank])) return bank;
+        if (row.is(field, bankNames[bank])) return unlessLeft(bank);
       }
     }
     String name = meaning.bank(row, end);
     int bank = members.names().indexOf(name);
     if (bank >= 0 || (profile.outsiders() && !name.isBlank())) {
-      return bank >= 0 ? bank : OUTSIDER;
+      return bank >= 0 ? unlessLeft(bank) : OUTSIDER;
     }
     throw row.bad(
         "%s %s is not one of the member banks %s%s"
             .formatted(
                 end,
                 Misread.show(name),
-                members.names(),
+                members.present(),
                 name.isBlank() ? "" : ". If it is no member, send the header Outsiders: true"));
+  }
+
+  /** A feed goes on naming a bank that has left, so that needs no declaration. */
+  private int unlessLeft(int bank) {
+    return members.left().contains(bank) ? OUTSIDER : bank;
   }
 
   private void readAmount() {

@@ -286,7 +286,7 @@ public final class Books implements AutoCloseable {
   /** Fills new books from a checkpoint. Of most files it reads only the footer. */
   public void restore(Path folder, ByteReader manifest) throws IOException {
     Members saved = Members.read(manifest);
-    if (!saved.equals(members)) {
+    if (!saved.agreesWith(members)) {
       throw new IllegalArgumentException(
           "this node is configured as " + members + ", but its data belongs to " + saved);
     }

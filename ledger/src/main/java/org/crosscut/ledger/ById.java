@@ -111,8 +111,9 @@ final class ById extends Decision {
   }
 
   private void decideKnown(int slot, Transfer row, Known known) {
-    String difference = known.content.difference(Content.of(row));
     boolean corrects = row.corrects || batch.sender().correct();
+    boolean isResent = !corrects && row.version <= known.version && hasLeft(known.content, row);
+    String difference = isResent ? "" : known.content.difference(Content.of(row));
     switch (Succession.of(difference.isEmpty(), known.version, row.version, corrects)) {
       case REPEATED -> {
         if (row.version > known.version) revise(slot, row, known).version = row.version;
@@ -142,6 +143,15 @@ final class ById extends Decision {
         && known.role().isOutside()
         && !row.role.isOutside()
         && known.difference(Content.outside(row)).isEmpty();
+  }
+
+  /** Whether the row is a saved payment to a bank that was a member then, and is none now. */
+  private static boolean hasLeft(Content known, Transfer row) {
+    return known.payment()
+        && known.role() == Role.OWNED
+        && row.role == Role.TO_OUTSIDER
+        && known.payee().bank() != known.payer().bank()
+        && known.toOutsider().difference(Content.of(row)).isEmpty();
   }
 
   private void leaveOutsideTotal(Transfer mirror) {

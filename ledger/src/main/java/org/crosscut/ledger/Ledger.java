@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteWriter;
@@ -26,9 +28,10 @@ public final class Ledger implements AutoCloseable {
   private static final int MEMTABLE_ROWS = 1 << 18;
 
   private final Path scratchFolder;
-  private final Members members;
+  private final Members configured;
   private final int memtableRows;
   private final Stamper stamper;
+  private volatile Members members;
   private volatile LedgerState state;
   private volatile Consumer<Throwable> onDamage = _ -> {};
 
@@ -45,9 +48,10 @@ public final class Ledger implements AutoCloseable {
   Ledger(Path folder, List<String> banks, int bank, int memtableRows, Stamper stamper) {
     this.stamper = stamper;
     this.scratchFolder = folder.resolve("ledger-scratch");
-    this.members = new Members(banks, bank);
+    this.configured = new Members(banks, bank);
+    this.members = configured;
     this.memtableRows = memtableRows;
-    this.state = new LedgerState(members, newScratch(), memtableRows);
+    this.state = new LedgerState(configured, newScratch(), memtableRows);
   }
 
   /** The stamp for an entry or a cut that this node is about to log. */
@@ -87,6 +91,16 @@ public final class Ledger implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Has batches read by these members from now on. Applying one never depends on this.
+   *
+   * @param banks all that ever were members, by number
+   * @param left the numbers of those that count as non-members again
+   */
+  public void seat(List<String> banks, Set<Integer> left) {
+    members = new Members(banks, configured.self(), left);
   }
 
   Members members() {
@@ -186,7 +200,10 @@ public final class Ledger implements AutoCloseable {
 
   /** The totals as of the last applied batch: one for each bank, in order. */
   public List<PeerTotals> totals() {
-    return state.peers.totals();
+    List<PeerTotals> known = state.peers.totals();
+    return IntStream.range(0, members.names().size())
+        .mapToObj(bank -> bank < known.size() ? known.get(bank) : PeerTotals.zero(bank))
+        .toList();
   }
 
   /** Who was paid in the rows between this bank and that one. */
@@ -230,7 +247,7 @@ public final class Ledger implements AutoCloseable {
   public synchronized void restore(@Nullable Path folder) {
     try {
       Scratch scratch = newScratch();
-      LedgerState restored = new LedgerState(members, scratch, memtableRows);
+      LedgerState restored = new LedgerState(configured, scratch, memtableRows);
       try {
         if (folder != null) {
           restored.restore(folder);

@@ -3,6 +3,8 @@ package org.crosscut.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
@@ -14,8 +16,13 @@ import org.crosscut.base.codec.FormatException;
  * <pre>
  * Roster = self:u8 count:varint (number:u8 name:string){count}
  * </pre>
+ *
+ * <p>That is the configured list, which ties a checkpoint to its bank. Later changes are in the
+ * log's state for rounds.
+ *
+ * @param left the banks that are members no more. Their ids are still in the dictionary.
  */
-record Members(List<String> names, int self) {
+record Members(List<String> names, int self, Set<Integer> left) {
   static final int MAX_BANKS = 256;
 
   Members {
@@ -24,6 +31,24 @@ record Members(List<String> names, int self) {
     }
     Objects.checkIndex(self, names.size());
     names = List.copyOf(names);
+    left = Set.copyOf(left);
+  }
+
+  Members(List<String> names, int self) {
+    this(names, self, Set.of());
+  }
+
+  /** Whether both are of the same bank, and each number that both know means the same. */
+  boolean agreesWith(Members other) {
+    int common = Math.min(names.size(), other.names.size());
+    return self == other.self && names.subList(0, common).equals(other.names.subList(0, common));
+  }
+
+  List<String> present() {
+    return IntStream.range(0, names.size())
+        .filter(bank -> !left.contains(bank))
+        .mapToObj(names::get)
+        .toList();
   }
 
   void write(ByteWriter out) {

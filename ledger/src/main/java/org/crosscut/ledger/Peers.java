@@ -19,7 +19,7 @@ import org.crosscut.ledger.store.Decimal;
  */
 final class Peers {
   private final int self;
-  private final int banks;
+  private int banks;
   private volatile List<PeerTotals> totals = List.of();
   private volatile List<Payees> payees = List.of();
 
@@ -35,11 +35,21 @@ final class Peers {
   }
 
   Payees payees(int bank) {
-    return payees.get(bank);
+    List<Payees> known = payees;
+    return bank < known.size() ? known.get(bank) : Payees.NONE;
+  }
+
+  /** Makes room for a batch that was read when so many banks had joined. */
+  void extendTo(int joined) {
+    if (joined > banks) {
+      banks = joined;
+      set(totals, payees);
+    }
   }
 
   /** Banks beyond the lists have joined since, and have nothing yet. */
   void set(List<PeerTotals> someTotals, List<Payees> somePayees) {
+    banks = Math.max(banks, someTotals.size());
     totals =
         IntStream.range(0, banks)
             .mapToObj(at -> at < someTotals.size() ? someTotals.get(at) : PeerTotals.zero(at))

@@ -63,6 +63,7 @@ final class Postings {
     this.position = position;
     this.stamp = stamp;
     books = state.books;
+    state.peers.extendTo(batch.banks());
     peers = state.peers.new Changes();
   }
 

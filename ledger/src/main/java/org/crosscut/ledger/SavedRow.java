@@ -135,6 +135,12 @@ record SavedRow(
           row.written);
     }
 
+    /** The same of a saved payment that this bank owns. */
+    Content toOutsider() {
+      End tagged = End.tagged(0, Books.payerTag(payee.id, 0, payee.id.length));
+      return new Content(Role.TO_OUTSIDER, payment, day, payer, tagged, amount, written);
+    }
+
     /** The first thing in which another differs, or "" if they are one transfer. */
     String difference(Content other) {
       if (payment != other.payment) return "another standing as a payment";

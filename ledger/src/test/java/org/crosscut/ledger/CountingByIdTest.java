@@ -224,7 +224,7 @@ class CountingByIdTest {
     assertEquals("q<3 x>5", bank.outsideTotals());
     assertCounts("owned 1 mirrored 1", bank.post(before.replace("ZZ", "c")));
     assertCounts("repeated 2", bank.post(before.replace("ZZ", "c")));
-    assertCounts("skipped 2", bank.post(before, "Outsiders", "true"));
+    assertCounts("repeated 1 skipped 1", bank.post(before, "Outsiders", "true"));
     assertEquals(Map.of("x>c:y", 5f), bank.graph());
     assertEquals("", bank.outsideTotals());
   }

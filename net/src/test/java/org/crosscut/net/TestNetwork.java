@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.net.tls.KeyFolders;
+import org.crosscut.protocol.control.HubSite;
 
 /** Keys and loopback addresses for tests. Node {@code n} of site {@code s} is named "s-n". */
 public final class TestNetwork {
@@ -26,10 +28,15 @@ public final class TestNetwork {
   public static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Path folder;
+  private final List<String> banks;
 
-  /** Writes keys for sites with the given numbers of nodes. */
+  /** Writes keys for sites with the given numbers of nodes. The last of several is the hub. */
   public TestNetwork(Path folder, int... nodesOfEachSite) throws IOException {
     this.folder = folder;
+    banks =
+        IntStream.range(0, Math.max(1, nodesOfEachSite.length - 1))
+            .mapToObj(site -> "site" + site)
+            .toList();
     List<KeyFolders.Site> sites = new ArrayList<>();
     for (int site = 0; site < nodesOfEachSite.length; site++) {
       List<KeyFolders.Node> nodes = new ArrayList<>();
@@ -50,7 +57,12 @@ public final class TestNetwork {
   }
 
   public Credentials credentials(int site, int node) throws IOException {
-    return Credentials.load(keyFolder(site, node), List.of());
+    return Credentials.load(keyFolder(site, node), banks);
+  }
+
+  /** The site's number on the links. */
+  public int number(int site) {
+    return site < banks.size() ? site : HubSite.HUB.site();
   }
 
   /** Starts the first nodes of a site, each knowing where the others are. */

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.crosscut.protocol.wire.LogScale;
@@ -89,6 +90,11 @@ public record Manifest(
    * @param stages the hub's stages in the last attempt, in order
    */
   public record Seconds(double total, Map<String, Double> stages) {}
+
+  /** The banks, in the order of their places in the round and of an outcome's counts. */
+  public List<String> banks() {
+    return List.copyOf(cuts.keySet());
+  }
 
   public Cut cutOf(String bank) {
     return Objects.requireNonNull(cuts.get(bank), bank);

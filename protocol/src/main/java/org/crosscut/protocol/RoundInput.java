@@ -12,7 +12,8 @@ public record RoundInput(List<?> settings) {
             spec.seed(),
             spec.method().toString(),
             spec.groupSize(),
-            spec.weights().toString()));
+            spec.weights().toString(),
+            spec.banks()));
   }
 
   public static RoundInput of(Manifest made) {
@@ -23,6 +24,7 @@ public record RoundInput(List<?> settings) {
             made.seed(),
             made.method(),
             made.groupSize(),
-            made.weights()));
+            made.weights(),
+            made.banks()));
   }
 }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
+import org.crosscut.protocol.members.Membership;
 
 /**
  * What a round was asked to do. The same for all its attempts, at every site.
@@ -70,6 +71,21 @@ public record RoundSpec(
       boolean audit,
       Weighting weights) {
     this(round, k, epsilon, seed, method, 1, banks, places(banks), audit, weights);
+  }
+
+  /** The same round, of these members. */
+  public RoundSpec among(Membership members) {
+    return new RoundSpec(
+        round,
+        k,
+        epsilon,
+        seed,
+        method,
+        groupSize,
+        members.names(),
+        members.numbers(),
+        audit,
+        weights);
   }
 
   private static List<Integer> places(List<String> banks) {

@@ -15,6 +15,7 @@ import org.crosscut.base.Weighting;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Charter;
 import org.crosscut.protocol.control.HubSite;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -25,10 +26,11 @@ import tools.jackson.core.JacksonException;
  * @param data this node's own folder; if relative, to the configuration file
  * @param keys the folder with its certificates, {@link Tokens} and, at a bank, {@link #SECRET_FILE}
  * @param bind the address to listen on
- * @param banks the consortium, in the same order at every site
+ * @param banks every bank that had joined when this site was made, in the order of their numbers.
+ *     Later changes are in the log.
  * @param members this site's nodes, this one included
- * @param gateways for each other site, its voters' gateway addresses. There is a standby if it is
- *     listed here, and is no bank.
+ * @param gateways for each other site, its voters' gateway addresses, which come before any with
+ *     which a bank was admitted. There is a standby if it is listed here, and is no bank.
  * @param link the link process through which other sites are reached, on a local cluster
  * @param audit whether to keep what {@code export --audit} needs. That lets {@code verify} measure
  *     the whole sparsifier. It is off because the pseudonym maps that it keeps would undo the hub's
@@ -227,7 +229,7 @@ public record NodeConfig(
         : Optional.of(site.equals(HUB) ? HubSite.HUB : HubSite.STANDBY);
   }
 
-  /** The names of all sites, by their numbers on the links. */
+  /** The names of the configured sites, in the order of their certificates. */
   public List<String> sites() {
     Stream<String> hubs = knowsStandby() ? Stream.of(HUB, STANDBY) : Stream.of(HUB);
     return Stream.concat(banks.stream(), hubs).toList();
@@ -237,17 +239,18 @@ public record NodeConfig(
     return !banks.contains(STANDBY) && (site.equals(STANDBY) || gateways.containsKey(STANDBY));
   }
 
+  /** Its number on the links, which at a bank is its permanent number. */
   public int siteNumber() {
-    return sites().indexOf(site);
-  }
-
-  public String siteName(int number) {
-    return number < banks.size() ? banks.get(number) : HubSite.at(number, banks.size()).siteName();
+    return hub().map(HubSite::site).orElseGet(() -> banks.indexOf(site));
   }
 
   /** What this site's leader goes by in rounds. */
   public Charter charter() {
     return new Charter(
-        banks, siteNumber(), knowsStandby(), policy.keptClusterings(), policy.takeoverMillis());
+        Membership.configured(banks),
+        siteNumber(),
+        knowsStandby(),
+        policy.keptClusterings(),
+        policy.takeoverMillis());
   }
 }

@@ -49,7 +49,7 @@ class OpenApiTest {
       for (Description.Operation call : cluster.description().operations()) {
         int usual =
             switch (call.route()) {
-              case "POST /v1/rounds" -> 400;
+              case "POST /v1/rounds", "POST /v1/members/admit", "POST /v1/members/leave" -> 400;
               case "POST /v1/rounds/{id}/cancel", "POST /v1/accept-loss" -> 409;
               case "POST /v1/promote" -> 202;
               default -> 200;

@@ -27,9 +27,6 @@ public final class BankNode {
 
   private static final Duration TIDY_EVERY = Duration.ofSeconds(1);
 
-  /** A round keeps sets of banks in the bits of a long. The ledger would take 256. */
-  private static final int MOST_BANKS = Long.SIZE;
-
   /** The log's cache, the server, and the newest rows, names and ids must fit at any size. */
   private static final long TOO_SMALL_HEAP_BYTES = 88 << 20;
 
@@ -42,7 +39,7 @@ public final class BankNode {
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
-      SharedCurrency currency = new SharedCurrency(config, ledger);
+      SharedCurrency currency = new SharedCurrency(node.consortium()::members, ledger);
       BankRole role = new BankRole(config, ledger, currency, node.path("origin"));
       var voter = Voter.start(node, worker, role);
       voter.log().watch(node.path("ledger"));
@@ -64,6 +61,7 @@ public final class BankNode {
       new AccountRoutes(voter, servedClusterings, tables).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);
+      new MotionRoutes(voter, role).add(api);
       api.start();
     }
     return node;
@@ -94,10 +92,6 @@ public final class BankNode {
   }
 
   private static void checkLimits(NodeConfig config) throws IOException {
-    if (config.banks().size() > MOST_BANKS) {
-      throw new IllegalArgumentException(
-          "at most " + MOST_BANKS + " banks, got " + config.banks().size());
-    }
     long heapBytes = Runtime.getRuntime().maxMemory();
     if (config.self().voter() && heapBytes <= TOO_SMALL_HEAP_BYTES) {
       throw new IOException(

@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
@@ -41,6 +43,7 @@ import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.keys.BankSecret;
@@ -118,6 +121,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     if (after.open() && clocks != null && !ledger.heldRounds().contains(round)) {
       ledger.cut(round, index, logged.stamp(), logged.windowDays(), clocks);
     }
+    if (logged.event() instanceof BankEvent.Seated) seat(after);
     rounds.set(after);
     if (after.latestAttempt().isAfter(before.latestAttempt())) {
       ledger.published(round);
@@ -159,6 +163,17 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public void restore(@Nullable Path folder) throws IOException {
     upgrade.restore(folder);
     rounds.restore(folder);
+    seat(rounds.get());
+  }
+
+  private void seat(BankState state) {
+    Membership members = state.membersOr(Membership.configured(config.banks()));
+    ledger.seat(
+        members.everyName(),
+        IntStream.range(0, members.banks().size())
+            .filter(bank -> !members.has(bank))
+            .boxed()
+            .collect(Collectors.toSet()));
   }
 
   @Override
@@ -190,8 +205,9 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return new Participant(
             config.charter(),
             tenure.id(),
+            rounds.get(),
             tenure,
-            new Handover(files, tenure, config.banks().size()),
+            new Handover(files, tenure),
             round ->
                 ledger.heldRounds().contains(round) ? ledger.snapshot(round).accounts().size() : 0,
             nowMillis)
@@ -332,7 +348,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
           table,
           LabelTable.open(table, voter.files()::get, arena),
           outcome.orElse(null),
-          config.banks().indexOf(config.site()),
+          last.manifest().banks().indexOf(config.site()),
           RoundInput.of(spec).equals(RoundInput.of(last.manifest())));
     }
   }

@@ -17,13 +17,12 @@ import org.crosscut.site.node.Tenure;
  */
 final class Handover extends OutcomeKeeper implements Participant.Outcomes {
   private final Tenure<?, ?, ?> tenure;
-  private final int hub;
+
   private CompletableFuture<?> awaited = CompletableFuture.allOf();
 
-  Handover(FileStore files, Tenure<?, ?, ?> tenure, int hub) {
+  Handover(FileStore files, Tenure<?, ?, ?> tenure) {
     super(files, tenure);
     this.tenure = tenure;
-    this.hub = hub;
   }
 
   @Override
@@ -35,6 +34,7 @@ final class Handover extends OutcomeKeeper implements Participant.Outcomes {
 
   /** If the heap has no room for it, the bank must fetch it later. */
   private byte[] receive(AttemptCourier courier) {
+    int hub = courier.hub();
     // A stay in the room must be short, so it begins only once the message is here.
     courier.locate(hub, Outcome.TOPIC);
     return Room.bounded(() -> courier.receive(hub, Outcome.TOPIC));

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.rows.Cells;
 import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
@@ -94,20 +95,26 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     return tables.read(
         LabelTables.nameIn(picked.clustering()),
         table -> {
-          CaseFile file = caseFile(table, candidate, earlier, merged);
+          CaseFile file = caseFile(picked, table, candidate, earlier, merged);
           return new Asked(picked, rank, trail.orElse(null), table.hasAmounts(), file);
         });
   }
 
   private CaseFile caseFile(
-      LabelTable table, Candidate candidate, @Nullable Set<String> earlier, Set<String> merged) {
-    List<String> banks = servedClusterings.banks();
+      Picked picked,
+      LabelTable table,
+      Candidate candidate,
+      @Nullable Set<String> earlier,
+      Set<String> merged) {
+    List<String> banks = picked.banks();
+    Membership members = servedClusterings.members();
     Set<Integer> others =
         IntStream.range(0, candidate.accountsByBank().size())
             .filter(b -> candidate.accountsByBank().get(b) > 0 && !banks.get(b).equals(bank))
-            .boxed()
+            .mapToObj(place -> members.numberOf(banks.get(place)))
             .collect(Collectors.toSet());
-    return new CaseFile(bank, banks, others, table.ring(candidate.group()), earlier, merged);
+    return new CaseFile(
+        bank, members.everyName(), others, table.ring(candidate.group()), earlier, merged);
   }
 
   /** Read from the earlier clustering, so that no id outlasts the time for which that is kept. */
@@ -189,7 +196,8 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
 
   /** A clustering of a release before 0.3 has none. */
   private void allPayments(Context request) {
-    Clustering clustering = servedClusterings.pick(request).clustering();
+    Picked picked = servedClusterings.pick(request);
+    Clustering clustering = picked.clustering();
     List<Candidate> candidates = servedClusterings.outcome(clustering).candidates();
     List<List<CaseFile.Payment>> payments =
         tables.read(
@@ -197,7 +205,7 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
             table ->
                 candidates.stream()
                     .filter(_ -> table.hasAmounts())
-                    .map(candidate -> caseFile(table, candidate, null, Set.of()).payments())
+                    .map(candidate -> caseFile(picked, table, candidate, null, Set.of()).payments())
                     .toList());
     csv(
         request,

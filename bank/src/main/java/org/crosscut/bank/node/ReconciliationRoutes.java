@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Payees;
 import org.crosscut.ledger.PeerTotals;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.Dealings;
@@ -21,17 +22,19 @@ final class ReconciliationRoutes {
         Api.ADMIN,
         request -> {
           voter.log().awaitCurrent();
+          Membership members = voter.members();
           List<Peer> peers =
               ledger.totals().stream()
-                  .map(totals -> peer(config, totals, ledger.payees(totals.bank())))
+                  .filter(totals -> members.has(totals.bank()))
+                  .map(totals -> peer(members, totals, ledger.payees(totals.bank())))
                   .toList();
           Api.json(request, new Dealings(config.site(), peers));
         });
   }
 
-  private static Peer peer(NodeConfig config, PeerTotals totals, Payees payees) {
+  private static Peer peer(Membership members, PeerTotals totals, Payees payees) {
     return new Peer(
-        config.siteName(totals.bank()),
+        members.nameOf(totals.bank()),
         totals.ownedRows(),
         totals.ownedAmount(),
         totals.mirroredRows(),

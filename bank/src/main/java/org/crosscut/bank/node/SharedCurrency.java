@@ -7,13 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.protocol.control.Participant;
-import org.crosscut.site.NodeConfig;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -36,23 +37,23 @@ final class SharedCurrency implements Participant.Currency {
 
   private record Wish(String code, long sinceNanos) {}
 
-  private final NodeConfig config;
+  private final Supplier<Membership> members;
   private final Ledger ledger;
   private final Map<Integer, String> ofPeers = new ConcurrentSkipListMap<>();
   private volatile @Nullable Wish wish;
   private volatile @Nullable String granted;
 
-  SharedCurrency(NodeConfig config, Ledger ledger) {
-    this.config = config;
+  SharedCurrency(Supplier<Membership> members, Ledger ledger) {
+    this.members = members;
     this.ledger = ledger;
   }
 
   void start(Node node, ReplicatedLog log, Intake intake) {
     node.repeat("currency", ADOPT_EVERY, () -> adopt(log, intake));
     node.troubles().watch("currency", this::clash);
-    if (config.banks().size() > 1) {
-      intake.agreeOnCurrency(code -> await(log, code));
-    }
+    intake.agreeOnCurrency(code -> {
+      if (members.get().numbers().size() > 1) await(log, code);
+    });
   }
 
   static boolean isWish(byte[] entry) {
@@ -131,10 +132,11 @@ final class SharedCurrency implements Participant.Currency {
   public Optional<String> clash() {
     String own = own();
     return ofPeers.entrySet().stream()
-        .filter(peer -> own != null && !own.equals(peer.getValue()))
+        .filter(
+            peer -> members.get().has(peer.getKey()) && own != null && !own.equals(peer.getValue()))
         .findFirst()
         .map(peer ->
             "this bank's amounts are in %s, but %s's are in %s; empty the voters of all banks that keep the wrong one, at the same time, and ingest their files again with --rates"
-                .formatted(own, config.siteName(peer.getKey()), peer.getValue()));
+                .formatted(own, members.get().nameOf(peer.getKey()), peer.getValue()));
   }
 }

@@ -17,6 +17,7 @@ import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Stamp;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.BankEvent;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.RoundState;
 import org.junit.jupiter.api.AfterEach;
@@ -51,7 +52,11 @@ class UpgradeTest {
             NodeConfig.Policy.DEFAULT);
     ledger = new Ledger(folder.resolve("ledger"), BANKS, 0);
     role =
-        new BankRole(config, ledger, new SharedCurrency(config, ledger), folder.resolve("origin"));
+        new BankRole(
+            config,
+            ledger,
+            new SharedCurrency(() -> Membership.configured(config.banks()), ledger),
+            folder.resolve("origin"));
     role.restore(null);
   }
 

@@ -69,6 +69,9 @@ public final class Export {
   private final long id;
   private final Path draft;
 
+  /** The clustering's banks that there is a token for. */
+  private List<String> banks = List.of();
+
   private Export(ClusterClient cluster, LinkCount link, long id, Path draft) {
     this.link = link;
     this.cluster = cluster;
@@ -114,17 +117,15 @@ public final class Export {
       throw new Failure(
           "--audit needs every site's token, and lacks " + String.join(", ", lacking) + ".");
     }
-    if (!cluster.ownBanks().equals(cluster.banks())) {
-      reporter.note(
-          "Only the accounts of %s are exported: there is no token for the other banks."
-              .formatted(String.join(", ", cluster.ownBanks())));
-    }
     reporter.progress("Exporting clustering " + id);
     SiteClient overview = cluster.overview(id);
     ObjectNode manifest = manifest(overview, reporter);
     Files.writeString(draft.resolve(MANIFEST), Json.pretty(manifest));
     if (extras.contains(Extra.AUDIT)) {
-      NamedSparsifier.write(cluster, id, draft, reporter);
+      if (banks.size() < manifest.path("cuts").size()) {
+        throw new Failure("--audit needs all of the clustering's banks, and one has left.");
+      }
+      NamedSparsifier.write(cluster, banks, id, draft, reporter);
     }
     PagedTable clusters = PagedTable.clusters(overview, id);
     PagedTable candidates = PagedTable.candidates(overview, id);
@@ -148,7 +149,16 @@ public final class Export {
   /** The manifest, with each bank's exact cut and the link process's count. */
   private ObjectNode manifest(SiteClient overview, Reporter reporter) {
     Manifest first = cluster.finishedManifest(overview.site(), id);
-    List<String> banks = cluster.ownBanks();
+    banks = first.banks().stream().filter(cluster.ownBanks()::contains).toList();
+    if (banks.isEmpty()) {
+      throw new Failure(
+          "no bank that there is a token for is in clustering " + id + ". Run a round first.");
+    }
+    if (!banks.equals(first.banks())) {
+      reporter.note(
+          "Only the accounts of %s are exported: there is no token for the other banks."
+              .formatted(String.join(", ", banks)));
+    }
     List<Manifest> own = Tasks.map(banks, bank -> cluster.manifest(bank, id));
     Manifest hub = withFigures(first, own);
     ObjectNode manifest = Json.MAPPER.valueToTree(hub);
@@ -187,7 +197,7 @@ public final class Export {
   private void gatherFromBanks(String table, @Nullable PagedTable counts) throws IOException {
     List<Path> parts =
         Tasks.map(
-            cluster.ownBanks(),
+            banks,
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
               cluster.site(bank).download("/v1/clusterings/" + id + "/" + table, part).orFail();

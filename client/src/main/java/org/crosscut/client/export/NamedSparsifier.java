@@ -22,17 +22,16 @@ final class NamedSparsifier {
 
   private NamedSparsifier() {}
 
-  static void write(ClusterClient cluster, long id, Path draft, Reporter reporter)
+  static void write(
+      ClusterClient cluster, List<String> banks, long id, Path draft, Reporter reporter)
       throws IOException {
     Path edges =
         download(
             cluster.hubs().withSparsifier(id).orElseGet(cluster::hub), id, "sparsifier", draft);
     List<List<String>> accounts =
-        Tasks.map(
-            cluster.banks(),
-            bank -> accounts(download(cluster.site(bank), id, "pseudonyms", draft)));
+        Tasks.map(banks, bank -> accounts(download(cluster.site(bank), id, "pseudonyms", draft)));
     Map<String, List<String>> byBank = new HashMap<>();
-    cluster.banks().forEach(bank -> byBank.put(bank, accounts.get(byBank.size())));
+    banks.forEach(bank -> byBank.put(bank, accounts.get(byBank.size())));
     try (CsvReader<CsvRecord> rows = CsvFiles.rows(edges);
         CsvWriter named = CsvFiles.writer(draft.resolve(Export.SPARSIFIER))) {
       named.writeRecord("from_bank", "from_account", "to_bank", "to_account", "weight");

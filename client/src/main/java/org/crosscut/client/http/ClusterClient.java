@@ -32,7 +32,7 @@ public final class ClusterClient implements AutoCloseable {
   private static final int UNAVAILABLE = 503;
 
   private final Path folder;
-  private final ClusterFile file;
+  private volatile ClusterFile file;
   private final Map<String, SiteClient> sites = new ConcurrentHashMap<>();
 
   private final Hubs hubs = new Hubs(this);
@@ -45,6 +45,22 @@ public final class ClusterClient implements AutoCloseable {
   /** Reads {@code folder}'s cluster.json. No site is contacted yet. */
   public static ClusterClient open(Path folder) {
     return new ClusterClient(folder, ClusterFile.read(folder));
+  }
+
+  /**
+   * Forgets the banks that cluster.json lists and that are no members, by what its own banks say:
+   * those that have left, or have yet to be admitted.
+   */
+  public ClusterClient amongMembers() {
+    new MemberChanges(this)
+        .newest()
+        .ifPresent(list -> file = file.withoutBanks(bank -> !list.present().contains(bank)));
+    return this;
+  }
+
+  /** Reads cluster.json again, after a bank has joined or left. */
+  public void reread() {
+    file = ClusterFile.read(folder);
   }
 
   public Path folder() {

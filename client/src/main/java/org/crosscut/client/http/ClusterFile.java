@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code cluster.json}: this record as JSON, with mode 0600.
  *
- * @param sites the banks in configured order, then the hub and any standby
+ * @param sites the banks in configured order, then the hub and any standby, then the sites that
+ *     joined later
  * @param link the link process, which only a local cluster has
  */
 public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
@@ -116,6 +118,13 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
   public ClusterFile withSite(String name, Site site) {
     Map<String, Site> changed = new LinkedHashMap<>(sites);
     changed.put(name, site);
+    return new ClusterFile(changed, link);
+  }
+
+  /** Without the banks of which that holds. */
+  public ClusterFile withoutBanks(Predicate<String> gone) {
+    Map<String, Site> changed = new LinkedHashMap<>(sites);
+    banks().stream().filter(gone).forEach(changed::remove);
     return new ClusterFile(changed, link);
   }
 

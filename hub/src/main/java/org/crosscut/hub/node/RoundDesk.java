@@ -19,9 +19,11 @@ import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.control.Office;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.CatchingUp;
+import org.crosscut.site.http.MembersRoute;
 import org.crosscut.site.node.Bulletin;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Voter;
@@ -151,7 +153,9 @@ final class RoundDesk {
     HubState state = voter.state();
     RoundSpec spec;
     try {
-      spec = ask.request.spec(state.nextRound(), config);
+      spec =
+          ask.request.spec(
+              state.nextRound(), config, state.membersOr(Membership.configured(config.banks())));
     } catch (IllegalArgumentException e) {
       return new Answer(0, 400, String.valueOf(e.getMessage()));
     }
@@ -168,6 +172,10 @@ final class RoundDesk {
     }
     if (state.current() != null) {
       return new Answer(0, 409, "round " + state.attempt().round() + " is running");
+    }
+    Optional<String> discord = MembersRoute.discord(voter);
+    if (discord.isPresent()) {
+      return new Answer(0, 503, discord.get());
     }
     List<Integer> unreachable = List.copyOf(told.get().health().unreachable());
     if (!unreachable.isEmpty()) {
@@ -294,7 +302,8 @@ final class RoundDesk {
   private boolean reachesNoBank() {
     return voter
         .bulletin()
-        .filter(told -> told.health().unreachable().size() == config.banks().size())
+        .filter(
+            told -> told.health().unreachable().size() == voter.node().consortium().peers().size())
         .isPresent();
   }
 

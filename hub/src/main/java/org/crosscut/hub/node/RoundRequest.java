@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -27,19 +28,20 @@ record RoundRequest(
   }
 
   /** Throws {@link IllegalArgumentException} with the cause if a field is missing or wrong. */
-  RoundSpec spec(long round, NodeConfig config) {
+  RoundSpec spec(long round, NodeConfig config, Membership members) {
     if (k == null) {
       throw new IllegalArgumentException("k, the number of clusters, is required");
     }
     RoundSpec.checkNoGroups(requireNonNullElse(groupSize, 1));
     return new RoundSpec(
-        round,
-        k,
-        requireNonNullElse(epsilon, RoundSpec.DEFAULT_EPSILON),
-        requireNonNullElse(seed, DEFAULT_SEED),
-        method == null ? Method.MULTILEVEL : Method.parse(method),
-        config.banks(),
-        config.audit(),
-        weights == null ? config.policy().weights() : Weighting.parse(weights));
+            round,
+            k,
+            requireNonNullElse(epsilon, RoundSpec.DEFAULT_EPSILON),
+            requireNonNullElse(seed, DEFAULT_SEED),
+            method == null ? Method.MULTILEVEL : Method.parse(method),
+            members.names(),
+            config.audit(),
+            weights == null ? config.policy().weights() : Weighting.parse(weights))
+        .among(members);
   }
 }

@@ -38,7 +38,7 @@ final class Scheduler {
     this.nightly = Nightly.of(schedule);
     this.request = RoundRequest.withDefaults(schedule.k());
     // A wrong k must stop the node now, not the round at night.
-    request.spec(1, voter.node().config());
+    request.spec(1, voter.node().config(), voter.node().consortium().members());
     this.sinceFile = voter.node().path("scheduled-since");
     this.upSince = firstStart(sinceFile, Instant.now());
   }

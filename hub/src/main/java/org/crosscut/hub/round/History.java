@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class History {
   private final Graph graph;
   private final long since;
+  private final int banks;
 
   /** The banks that have that round's labels. */
   private final int[] witnesses;
@@ -41,6 +42,7 @@ final class History {
             .mapToLong(
                 bank -> EarlierLabels.decodeRound(courier.receive(bank, EarlierLabels.TOPIC)))
             .toArray();
+    this.banks = rounds.length;
     this.since = Arrays.stream(rounds).max().orElse(Lineage.NO_ROUND);
     this.witnesses = IntStream.range(0, rounds.length).filter(b -> rounds[b] == since).toArray();
     this.earlier = since == Lineage.NO_ROUND ? new int[0] : receive(merged, courier);
@@ -125,6 +127,10 @@ final class History {
       return 0;
     }
     List<Long> byBank = previous.clusters().get(id).accountsByBank();
-    return Arrays.stream(witnesses).filter(b -> b < byBank.size()).mapToLong(byBank::get).sum();
+    // A bank that has left moves the places after it, and its accounts have left the graph.
+    return IntStream.range(0, byBank.size())
+        .filter(b -> b >= banks || Arrays.binarySearch(witnesses, b) >= 0)
+        .mapToLong(byBank::get)
+        .sum();
   }
 }

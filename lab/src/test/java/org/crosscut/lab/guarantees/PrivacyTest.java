@@ -36,6 +36,7 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.net.gateway.Capture;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Signal;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -89,7 +90,7 @@ class PrivacyTest {
           "cluster-sums",
           "tally-sums",
           "ring-overlaps");
-  private static final int HUB = Scene.BANKS.size();
+  private static final int HUB = HubSite.HUB.site();
 
   private static Scene scene;
   private static final List<String> hubReplies = new ArrayList<>();

@@ -35,6 +35,11 @@ public final class AttemptCourier implements Courier {
     this.capture = capture;
   }
 
+  /** The hub's number in the round. */
+  public int hub() {
+    return bySite.size();
+  }
+
   /** Returns once the body is on this node's disk. */
   @Override
   public void send(int site, String topic, byte[] body) {
@@ -61,7 +66,8 @@ public final class AttemptCourier implements Courier {
     Inbox inbox = peer(site).mail().inbox(attempt.round());
     if (inbox == null) throw aborted();
     String porter = inbox.assembler().porterOf(body);
-    return Ticket.of(Detours.NOBODY.equals(porter) ? null : porter, attempt.round(), site, body);
+    return Ticket.of(
+        Detours.NOBODY.equals(porter) ? null : porter, attempt.round(), peer(site).site(), body);
   }
 
   /**

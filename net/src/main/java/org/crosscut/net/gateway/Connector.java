@@ -1,12 +1,19 @@
 package org.crosscut.net.gateway;
 
+import static org.crosscut.protocol.control.HubSite.isHub;
+
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +41,8 @@ import org.slf4j.LoggerFactory;
  * <p>A leader calls every voter of such a site. One that does not lead leaves the call ringing, its
  * TLS greeting unanswered, and takes it up the moment that it does. So a voter that restarts costs
  * the links almost nothing, and a new leader does not wait to be found.
+ *
+ * <p>In a crowd, a session between two banks is <em>light</em>: one lane, on virtual threads.
  */
 final class Connector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
@@ -51,10 +60,12 @@ final class Connector implements AutoCloseable {
   private final Meter meter;
   private final IntFunction<Peer> peers;
   private final Listener listener;
-  private final List<Future<?>> diallers = new ArrayList<>();
+  private final Map<LinkRequest.Dial, Future<?>> diallers = new HashMap<>();
   private final Door toHub = new Door();
   private final Door toBanks = new Door();
   private final Semaphore ringing = new Semaphore(MAX_RINGING_CALLS);
+  private volatile Map<Integer, List<InetSocketAddress>> sites = Map.of();
+  private volatile boolean crowd;
 
   Connector(GatewayConfig config, Credentials credentials, Meter meter, IntFunction<Peer> peers)
       throws IOException {
@@ -63,12 +74,26 @@ final class Connector implements AutoCloseable {
     this.meter = meter;
     this.peers = peers;
     listener = new Listener(config.bind());
-    listener.start(Threads.POOL, this::accept);
-    for (int site = credentials.site() + 1;
-        site < credentials.siteCount() && !isHub(credentials.site());
-        site++) {
-      routesTo(site)
-          .forEach(route -> diallers.add(Threads.POOL.submit(() -> keepConnected(route))));
+    listener.start(task -> threadsFor(credentials.site()).execute(task), this::accept);
+  }
+
+  /** Calls those of these sites that it is for this one to call, and no others. */
+  synchronized void reach(Map<Integer, List<InetSocketAddress>> all, boolean isCrowd) {
+    sites = new TreeMap<>(all);
+    crowd = isCrowd;
+    int own = credentials.site();
+    List<LinkRequest.Dial> routes =
+        sites.keySet().stream()
+            .filter(site -> site > own && !isHub(own))
+            .flatMap(this::routesTo)
+            .toList();
+    diallers.forEach((route, dialler) -> {
+      if (!routes.contains(route)) dialler.cancel(true);
+    });
+    diallers.keySet().retainAll(routes);
+    for (LinkRequest.Dial route : routes) {
+      if (!diallers.containsKey(route))
+        diallers.put(route, threadsFor(route.to()).submit(() -> keepConnected(route)));
     }
   }
 
@@ -78,11 +103,11 @@ final class Connector implements AutoCloseable {
 
   /** From this site to each voter of each bank. */
   List<LinkRequest.Dial> routesToBanks() {
-    return IntStream.range(0, config.banks()).boxed().flatMap(this::routesTo).toList();
+    return sites.keySet().stream().filter(site -> !isHub(site)).flatMap(this::routesTo).toList();
   }
 
   private Stream<LinkRequest.Dial> routesTo(int site) {
-    return IntStream.range(0, config.gateways().get(site).size())
+    return IntStream.range(0, sites.getOrDefault(site, List.of()).size())
         .mapToObj(voter -> new LinkRequest.Dial(credentials.site(), site, voter));
   }
 
@@ -93,21 +118,30 @@ final class Connector implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    diallers.forEach(dialler -> dialler.cancel(true));
+  public synchronized void close() {
+    diallers.values().forEach(dialler -> dialler.cancel(true));
     listener.close();
   }
 
-  private boolean isHub(int site) {
-    return site >= config.banks();
+  private boolean isLight(int site) {
+    return crowd && !isHub(site);
+  }
+
+  private ExecutorService threadsFor(int site) {
+    return isLight(site) ? Threads.LIGHT : Threads.POOL;
+  }
+
+  private static void lighten(RawSocket socket) throws IOException {
+    socket.useSmallBuffers();
+    socket.probeRarely();
   }
 
   private void accept(RawSocket socket) throws IOException, InterruptedException {
+    if (isLight(credentials.site())) lighten(socket);
     if (!letRing(socket)) return;
     if (config.link() != null) LinkRequest.limitBuffers(socket);
     Connection connection =
-        credentials.answer(
-            socket, credentials.consortiumContext(), credentials.betweenSites(Packet.PROTOCOL));
+        credentials.answer(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int site = credentials.siteOf(connection.peer());
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
@@ -142,34 +176,39 @@ final class Connector implements AutoCloseable {
   }
 
   private void keepConnected(LinkRequest.Dial route) {
-    boolean striped = config.link() == null && isHub(route.to());
-    int lanes = 1 + (striped ? BULK_LANES_TO_HUB : 1);
+
     try {
       while (true) {
         (isHub(route.to()) ? toHub : toBanks).await();
         // A handshake costs kilobytes, so wrong keys must not be retried at full speed.
-        Thread.sleep(runSession(route, lanes) ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
+        Thread.sleep(runSession(route) ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
+  private int[] lanesTo(int site) {
+    if (isLight(site)) return new int[] {Session.ONLY_LANE};
+    boolean striped = config.link() == null && isHub(site);
+    return IntStream.rangeClosed(0, striped ? BULK_LANES_TO_HUB : 1).toArray();
+  }
+
   /** Returns whether one end would not accept the other. */
-  private boolean runSession(LinkRequest.Dial route, int lanes) throws InterruptedException {
+  private boolean runSession(LinkRequest.Dial route) throws InterruptedException {
     Peer peer = peers.apply(route.to());
     Session session = peer.call();
     List<Callable<Boolean>> work = new ArrayList<>();
-    for (int lane = 0; lane < lanes; lane++) {
+    for (int lane : lanesTo(route.to())) {
       Packet.Hello hello = new Packet.Hello(session.id(), lane);
       work.add(() -> {
         // Each lane's handshake costs a round two kilobytes, which only bulk is worth.
-        if (hello.lane() > Session.CONTROL_LANE + 1) session.awaitBulk();
+        if (isHub(route.to()) && hello.lane() > Session.CONTROL_LANE + 1) session.awaitBulk();
         return runLane(route, session, hello);
       });
     }
     try {
-      return Threads.POOL.invokeAll(work).stream()
+      return threadsFor(route.to()).invokeAll(work).stream()
           .anyMatch(lane -> lane.state() != Future.State.SUCCESS || lane.resultNow());
     } finally {
       peer.forget(session);
@@ -217,18 +256,21 @@ final class Connector implements AutoCloseable {
   /** Returns once the voter answers, which it does when it leads. */
   Connection dial(LinkRequest.Dial route, RawSocket socket, long session) throws IOException {
     if (config.link() == null) {
-      socket.dial(config.gateways().get(route.to()).get(route.voter()));
+      List<InetSocketAddress> voters = sites.getOrDefault(route.to(), List.of());
+      if (route.voter() >= voters.size()) throw new ConnectException("the site has left");
+      socket.dial(voters.get(route.voter()));
     } else {
       route.open(socket, config.link());
     }
+    if (isLight(route.to()) && !isHub(route.from())) lighten(socket);
     meter.watch(socket, route.to(), session);
     Connection connection =
-        Connection.patientClient(
-            socket, credentials.consortiumContext(), credentials.betweenSites(Packet.PROTOCOL));
+        Connection.patientClient(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int answered = credentials.siteOf(connection.peer());
     if (answered != route.to()) {
       throw new SSLPeerUnverifiedException("site " + answered + " answered in its place");
     }
+    credentials.handshakes().accepted(answered);
     return connection;
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -18,6 +19,7 @@ import org.crosscut.base.Periodic;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.HubSite;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +37,9 @@ public final class Gateway implements AutoCloseable {
     void onSignal(int site, byte[] body);
   }
 
-  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
   private final Allowance allowance = new Allowance();
-  private final int banks;
+
   private final int ownSite;
   private final Path folder;
   private final Meter meter;
@@ -47,6 +49,7 @@ public final class Gateway implements AutoCloseable {
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
 
+  private List<Integer> banks = List.of();
   private HubSite publisher = HubSite.HUB;
   private boolean active;
   private boolean banksAdmitted = true;
@@ -58,15 +61,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Starts to listen and to dial. The credentials say which site this is. */
   public Gateway(GatewayConfig config, Credentials credentials) throws IOException {
-    if (config.gateways().size() != credentials.siteCount()) {
-      throw new IOException(
-          "the keys are for %d sites, but %d are configured"
-              .formatted(credentials.siteCount(), config.gateways().size()));
-    }
-    banks = config.banks();
     ownSite = credentials.site();
-    // A site that is not configured is as one that never answers.
-    int sites = HubSite.STANDBY.site(banks) + 1;
     ThreadFactory threads = Thread.ofPlatform().daemon().name("gateway-", 0).factory();
     dispatcher =
         new ThreadPoolExecutor(
@@ -78,20 +73,14 @@ public final class Gateway implements AutoCloseable {
             threads,
             new ThreadPoolExecutor.DiscardOldestPolicy());
     dispatcher.prestartCoreThread();
-    meter = new Meter(credentials.site(), sites, () -> System.nanoTime() / 1_000_000);
+    meter = new Meter(credentials.site(), HubSite.SITES, () -> System.nanoTime() / 1_000_000);
     folder = config.spool();
     capture = new Capture(config.capture());
-    for (int site = 0; site < sites; site++) {
-      if (site == credentials.site()) continue;
-      int from = site;
-      Mail mail =
-          new Mail(
-              config.spool(),
-              allowance,
-              (attempt, topic, body) -> capture.message(false, from, attempt, topic, body));
-      peers.put(site, new Peer(site, mail, new Dispatch(), capture));
-    }
+    addPeer(HubSite.HUB.site());
+    // A standby that is not configured is as one that never answers.
+    addPeer(HubSite.STANDBY.site());
     connector = new Connector(config, credentials, meter, this::peer);
+    seat(config.sites());
     Runnable tick =
         () -> {
           for (Peer peer : peers.values()) {
@@ -104,6 +93,31 @@ public final class Gateway implements AutoCloseable {
         List.of(
             new Periodic("gateway-tick", Duration.ofMillis(Peer.TICK_MILLIS), tick, note),
             new Periodic("gateway-meter", Duration.ofSeconds(1), meter::tidy, note));
+  }
+
+  /**
+   * Says which sites there are now. Sessions with any other end.
+   *
+   * @param sites by number, the gateway address of each voter; this site's may be empty
+   */
+  public synchronized void seat(Map<Integer, List<InetSocketAddress>> sites) {
+    sites.keySet().forEach(this::addPeer);
+    peers.forEach((site, peer) -> peer.setMember(sites.containsKey(site)));
+    banks = sites.keySet().stream().filter(site -> !HubSite.isHub(site)).sorted().toList();
+    connector.reach(sites, Membership.isCrowd(banks.size()));
+  }
+
+  private void addPeer(int site) {
+    if (site == ownSite || peers.containsKey(site)) return;
+    Mail mail =
+        new Mail(
+            folder,
+            allowance,
+            (attempt, topic, body) -> capture.message(false, site, attempt, topic, body));
+    mail.release(roundsOver);
+    Peer peer = new Peer(site, mail, new Dispatch(), capture);
+    peer.setActive(active, term);
+    peers.put(site, peer);
   }
 
   /** Where this gateway listens. */
@@ -176,7 +190,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Whether the site has a leader that is connected and, if this node is active, answering. */
   public boolean reachable(int site) {
-    return peer(site).reachable();
+    return peers.containsKey(site) && peer(site).reachable();
   }
 
   /** How many lanes to the site's porters are ready for parcels. */
@@ -198,7 +212,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * Begins an attempt and aborts the one before. It can receive all that has come in its round.
+   * Begins an attempt and aborts the one before. It can receive all that has come in its round. Its
+   * courier knows the banks by their places among those that are seated.
    *
    * @param since the number of the oldest attempt, at any site, whose messages are not void
    * @throws Aborted if this node is not active, or has opened this attempt or a later one
@@ -210,9 +225,11 @@ public final class Gateway implements AutoCloseable {
     }
     if (courier != null) courier.abort("replaced by attempt " + attempt);
     newest = attempt;
-    Map<Integer, Peer> inRound = new TreeMap<>(peers);
-    inRound.keySet().removeIf(site -> site >= banks);
-    if (ownSite < banks) inRound.put(banks, peer(publisher.site(banks)));
+    Map<Integer, Peer> inRound = new TreeMap<>();
+    for (int place = 0; place < banks.size(); place++) {
+      if (banks.get(place) != ownSite) inRound.put(place, peer(banks.get(place)));
+    }
+    if (!HubSite.isHub(ownSite)) inRound.put(banks.size(), peer(publisher.site()));
     inRound.values().forEach(peer -> peer.open(attempt, since));
     courier = new AttemptCourier(attempt, inRound, capture);
     return courier;

@@ -3,25 +3,20 @@ package org.crosscut.net.gateway;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a gateway listens and whom it dials.
  *
- * @param gateways for each site, banks first, the gateway address of each of its voters
- * @param standby whether the last site is a second hub
+ * @param sites at first, as for {@link Gateway#seat}
  * @param link the link process to dial through, on a local cluster
  * @param spool a folder for the messages of a round
  * @param capture a file for the decrypted traffic, under audit only
  */
 public record GatewayConfig(
     InetSocketAddress bind,
-    List<List<InetSocketAddress>> gateways,
-    boolean standby,
+    Map<Integer, List<InetSocketAddress>> sites,
     @Nullable InetSocketAddress link,
     Path spool,
-    @Nullable Path capture) {
-  int banks() {
-    return gateways.size() - (standby ? 2 : 1);
-  }
-}
+    @Nullable Path capture) {}

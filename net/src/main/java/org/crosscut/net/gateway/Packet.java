@@ -12,7 +12,7 @@ import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.socket.Connection;
 
 /**
- * A frame between two sites, version 6. The fields below are the frame's head. Signals, chunks and
+ * A frame between two sites, version 7. The fields below are the frame's head. Signals, chunks and
  * parcels have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
@@ -38,11 +38,12 @@ import org.crosscut.net.socket.Connection;
  *
  * <p>Lane 0 of a session carries all but chunks, so that nothing waits behind bulk data. Chunks
  * take any other lane and are put back in sequence by the receiver. Signals may come by those lanes
- * too. A {@link Porter}'s lanes belong to no session. They carry parcels one way, and the other way
- * the {@code Terms}, a {@code Holding} at first and one for each parcel.
+ * too. A session may instead have one lane for all. A {@link Porter}'s lanes belong to no session.
+ * They carry parcels one way, and the other way the {@code Terms}, a {@code Holding} at first and
+ * one for each parcel.
  */
 sealed interface Packet {
-  String PROTOCOL = "crosscut-gateway/6";
+  String PROTOCOL = "crosscut-gateway/7";
   int MAX_BODY_BYTES = 1 << 20;
 
   int MAX_PARCEL_BYTES = 8 << 20;

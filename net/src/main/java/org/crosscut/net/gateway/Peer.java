@@ -48,6 +48,9 @@ final class Peer {
    */
   private static final int BELIEVE_LOW_TERM_AFTER_TICKS = 30_000 / TICK_MILLIS;
 
+  /** Time for the news of its departure to leave for a bank. */
+  private static final int FAREWELL_TICKS = 1_000 / TICK_MILLIS;
+
   /** What a peer tells the gateway. These must not block. */
   interface Events {
     void signal(int site, byte[] body);
@@ -66,6 +69,8 @@ final class Peer {
   private long highestTerm;
   private @Nullable Session leader;
   private int unopposedTicks;
+  private boolean member = true;
+  private int departedTicks;
   private long beatMillis = Timing.HEARTBEAT_MILLIS;
 
   /** The far end of a session, and what it last said of itself. */
@@ -194,6 +199,10 @@ final class Peer {
     }
   }
 
+  synchronized void setMember(boolean isMember) {
+    member = isMember;
+  }
+
   synchronized void expectSignalsEvery(long millis) {
     beatMillis = millis;
   }
@@ -203,6 +212,8 @@ final class Peer {
    * sessions and unanswered calls carry nothing, and are left to TCP's keep-alive.
    */
   synchronized void tick() {
+    departedTicks = member ? 0 : Math.min(departedTicks + 1, FAREWELL_TICKS);
+    if (departedTicks == FAREWELL_TICKS) turnAway(_ -> true);
     if (!active) return;
     porters.forEach(PorterLane::tick);
     boolean resting = beatMillis == Long.MAX_VALUE;

@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Threads;
 import org.slf4j.Logger;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /** The connections, or lanes, to one voter of another site. They live and die together. */
 final class Session {
   static final int CONTROL_LANE = 0;
+
+  /** Carries all, where heartbeats are rare and a second handshake is not worth its bytes. */
+  static final int ONLY_LANE = 126;
 
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final int MAX_QUEUED_SIGNALS = 64;
@@ -104,18 +108,21 @@ final class Session {
   /** Reads and writes one lane until the session ends. */
   void run(int lane, Connection connection) throws IOException {
     BulkLane bulk = new BulkLane(this, lane, peer.mail());
-    Source source = lane == CONTROL_LANE ? control::take : bulk::next;
-    var writer = Threads.POOL.submit(() -> writeAll(lane, source, connection));
+    boolean controls = lane == CONTROL_LANE || lane == ONLY_LANE;
     onClose(connection::close);
-    onClose(() -> writer.cancel(true));
+    Writer writer = new Writer(lane, connection);
+    if (controls) writer.drain(control::take);
+    if (lane != CONTROL_LANE) writer.drain(bulk::next);
     Shorthand shorthand = new Shorthand();
     try {
       while (true) {
         Packet packet = shorthand.expand(Packet.readFrom(connection));
         silentTicks.set(0);
-        if (lane == CONTROL_LANE) resetSilence();
+        boolean isChunk = packet instanceof Packet.Chunk;
+        if (controls && !isChunk) resetSilence();
         peer.received(this, packet);
         bulk.received(packet);
+        giveWayAfter(packet);
       }
     } finally {
       close();
@@ -139,14 +146,47 @@ final class Session {
     closers.clear();
   }
 
-  private void writeAll(int lane, Source source, Connection connection) {
-    Shorthand shorthand = new Shorthand();
-    try {
-      while (true) shorthand.shorten(source.next()).writeTo(connection);
-    } catch (IOException | InterruptedException e) {
-      LOG.debug("lane {} to site {} ended: {}", lane, peer.site(), e.toString());
-    } finally {
-      close();
+  /** Writes one lane. Its sources take turns. */
+  private final class Writer {
+    private final int lane;
+    private final Connection connection;
+    private final Shorthand shorthand = new Shorthand();
+    private final ReentrantLock turn = new ReentrantLock(true);
+
+    Writer(int lane, Connection connection) {
+      this.lane = lane;
+      this.connection = connection;
     }
+
+    void drain(Source source) {
+      var task = (lane == ONLY_LANE ? Threads.LIGHT : Threads.POOL).submit(() -> writeAll(source));
+      onClose(() -> task.cancel(true));
+    }
+
+    private void writeAll(Source source) {
+      try {
+        while (true) write(source.next());
+      } catch (IOException | InterruptedException e) {
+        LOG.debug("lane {} to site {} ended: {}", lane, peer.site(), e.toString());
+      } finally {
+        close();
+      }
+    }
+
+    private void write(Packet packet) throws IOException {
+      turn.lock();
+      try {
+        shorthand.shorten(packet).writeTo(connection);
+      } finally {
+        turn.unlock();
+      }
+      giveWayAfter(packet);
+    }
+  }
+
+  /** Nothing preempts a virtual thread, and a lane that is never idle would keep its carrier. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private static void giveWayAfter(Packet packet) {
+    if (packet instanceof Packet.Chunk && Thread.currentThread().isVirtual()) Thread.yield();
   }
 }

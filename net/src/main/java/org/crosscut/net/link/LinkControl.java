@@ -9,7 +9,7 @@ import java.util.List;
 import org.crosscut.net.link.LinkRequest.Verb;
 import org.crosscut.net.socket.RawSocket;
 
-/** Cuts, heals and questions a running {@link LinkProcess}. Sites are numbered, the hub last. */
+/** Cuts, heals and questions a running {@link LinkProcess}. Sites go by their numbers. */
 public final class LinkControl {
   private static final int ANSWER_TIMEOUT_MILLIS = 10_000;
 
@@ -33,9 +33,8 @@ public final class LinkControl {
   /** The sites that are cut off, ascending. */
   public List<Integer> cutSites() throws IOException {
     List<Integer> cut = new ArrayList<>();
-    long sites = ask(Verb.SITES, 0, 0);
-    for (int site = 0; site < sites; site++) {
-      if (ask(Verb.IS_CUT, site, 0) != 0) cut.add(site);
+    for (long site = -1; (site = ask(Verb.NEXT_CUT, site + 1, 0)) >= 0; ) {
+      cut.add((int) site);
     }
     return cut;
   }

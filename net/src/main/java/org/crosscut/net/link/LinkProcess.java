@@ -13,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +27,7 @@ import org.crosscut.base.files.Disk;
 import org.crosscut.net.socket.Listener;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.socket.Threads;
+import org.crosscut.protocol.control.HubSite;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,8 +40,9 @@ public final class LinkProcess implements AutoCloseable {
   private static final int SAVE_EVERY_SECONDS = 5;
 
   private final LinkConfig config;
-  private final Link[][] links;
-  private final boolean[] cut;
+  private final Map<Integer, LinkConfig.Site> sites = new HashMap<>();
+  private final Map<List<Integer>, Link> links = new HashMap<>();
+  private final BitSet cut = new BitSet();
   private final Timeline timeline;
   private final Listener listener;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -45,14 +50,6 @@ public final class LinkProcess implements AutoCloseable {
 
   private LinkProcess(LinkConfig config) throws IOException {
     this.config = config;
-    int sites = config.gateways().size();
-    cut = new boolean[sites];
-    links = new Link[sites][sites];
-    for (int from = 0; from < sites; from++) {
-      for (int to = 0; to < sites; to++) {
-        links[from][to] = new Link(from, to, config.megabitsPerSecond());
-      }
-    }
     timeline = load(config.timelineFile());
     listener = new Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), config.port()));
     saver = Threads.repeat("timeline", Duration.ofSeconds(SAVE_EVERY_SECONDS), this::save);
@@ -79,6 +76,7 @@ public final class LinkProcess implements AutoCloseable {
 
   private void serve(RawSocket socket) throws IOException, InterruptedException {
     LinkRequest.limitBuffers(socket);
+    socket.probeRarely();
     switch (LinkRequest.read(new DataInputStream(socket.uncountedInput()))) {
       case LinkRequest.Dial dial -> forward(socket, dial);
       case LinkRequest.Command command -> answer(socket, command);
@@ -87,9 +85,9 @@ public final class LinkProcess implements AutoCloseable {
 
   private void forward(RawSocket dialler, LinkRequest.Dial dial)
       throws IOException, InterruptedException {
-    Link there = links[site(dial.from())][site(dial.to())];
-    Link back = links[dial.to()][dial.from()];
-    List<InetSocketAddress> voters = config.gateways().get(dial.to());
+    Link there = link(dial.from(), dial.to());
+    Link back = link(dial.to(), dial.from());
+    List<InetSocketAddress> voters = site(dial.to()).gateways();
     if (dial.voter() >= voters.size()) throw new ProtocolException("no such voter: " + dial);
     // Past this the dialler has given up, so closing tells it nothing.
     if (!there.awaitWhole(TimeUnit.MILLISECONDS.toNanos(RawSocket.CONNECT_TIMEOUT_MILLIS))) return;
@@ -98,6 +96,7 @@ public final class LinkProcess implements AutoCloseable {
     try (RawSocket gateway = new RawSocket()) {
       LinkRequest.limitBuffers(gateway);
       gateway.dial(voters.get(dial.voter()));
+      gateway.probeRarely();
       dialler.uncountedOutput().write(LinkRequest.CONNECTED);
       threads.execute(new Pump(gateway, dialler, back, timeline)::run);
       new Pump(dialler, gateway, there, timeline).run();
@@ -123,27 +122,33 @@ public final class LinkProcess implements AutoCloseable {
       throw new ProtocolException("wrong token");
     }
     return switch (command.verb()) {
-      case CUT -> setCut(site(command.first()), true);
-      case HEAL -> setCut(site(command.first()), false);
-      case IS_CUT -> cut[site(command.first())] ? 1 : 0;
-      case SITES -> cut.length;
+      case CUT -> setCut(command.first(), true);
+      case HEAL -> setCut(command.first(), false);
+      case NEXT_CUT -> cut.nextSetBit(Math.clamp(command.first(), 0, HubSite.SITES));
       case BYTES_BETWEEN -> timeline.between(command.first(), command.second());
-      case SENT -> links[site(command.first())][site(command.second())].deliveredBytes().get();
+      case SENT -> link(command.first(), command.second()).deliveredBytes().get();
     };
   }
 
-  private int setCut(int site, boolean nowCut) {
-    cut[site] = nowCut;
-    for (int other = 0; other < cut.length; other++) {
-      links[site][other].setCut(nowCut || cut[other]);
-      links[other][site].setCut(nowCut || cut[other]);
-    }
+  private int setCut(long site, boolean nowCut) throws ProtocolException {
+    site(site);
+    cut.set((int) site, nowCut);
+    links.forEach((ends, link) -> link.setCut(ends.stream().anyMatch(cut::get)));
     return nowCut ? 1 : 0;
   }
 
-  private int site(long number) throws ProtocolException {
-    if (number < 0 || number >= cut.length) throw new ProtocolException("no site " + number);
-    return (int) number;
+  private synchronized Link link(long from, long to) throws ProtocolException {
+    Link fresh = new Link(site(from).turn(), site(to).turn(), config.megabitsPerSecond());
+    fresh.setCut(cut.get((int) from) || cut.get((int) to));
+    return links.computeIfAbsent(List.of((int) from, (int) to), _ -> fresh);
+  }
+
+  private synchronized LinkConfig.Site site(long number) throws ProtocolException {
+    int key = Math.clamp(number, -1, HubSite.SITES);
+    if (!sites.containsKey(key)) sites.putAll(config.sites().get());
+    LinkConfig.Site site = sites.get(key);
+    if (site == null) throw new ProtocolException("no site " + number);
+    return site;
   }
 
   /** The timeline is only a measurement, so losing it must not keep a cluster from starting. */

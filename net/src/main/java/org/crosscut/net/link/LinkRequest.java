@@ -10,12 +10,12 @@ import java.net.ProtocolException;
 import org.crosscut.net.socket.RawSocket;
 
 /**
- * The first bytes of a connection to the link process, version 1. Numbers are big-endian, and a
+ * The first bytes of a connection to the link process, version 2. Numbers are big-endian, and a
  * string is a u16 length and modified UTF-8.
  *
  * <pre>
  * Request = version:u8 (Dial | Command)
- * Dial    = 0:u8 from:u8 to:u8 voter:u8
+ * Dial    = 0:u8 from:u16 to:u16 voter:u8
  * Command = 1:u8 token:string verb:u8 first:i64 second:i64
  *
  * the answer to a Dial    = 1:u8, after which bytes flow both ways; or the connection closes
@@ -23,7 +23,7 @@ import org.crosscut.net.socket.RawSocket;
  * </pre>
  */
 public sealed interface LinkRequest {
-  int VERSION = 1;
+  int VERSION = 2;
   int CONNECTED = 1;
 
   /** Asks to be connected to one voter of another site. */
@@ -46,10 +46,8 @@ public sealed interface LinkRequest {
     CUT,
     /** A site. */
     HEAL,
-    /** A site; the value is 1 if it is cut off. */
-    IS_CUT,
-    /** No numbers. */
-    SITES,
+    /** A number; the value is the first site from there on that is cut off, or -1. */
+    NEXT_CUT,
     /** Two times, in milliseconds since 1970. */
     BYTES_BETWEEN,
     /** A sender and a receiver. */
@@ -72,8 +70,12 @@ public sealed interface LinkRequest {
     DataOutputStream out = new DataOutputStream(bytes);
     out.writeByte(VERSION);
     switch (this) {
-      case Dial dial ->
-          out.write(new byte[] {0, (byte) dial.from(), (byte) dial.to(), (byte) dial.voter()});
+      case Dial dial -> {
+        out.writeByte(0);
+        out.writeShort(dial.from());
+        out.writeShort(dial.to());
+        out.writeByte(dial.voter());
+      }
       case Command command -> {
         out.writeByte(1);
         out.writeUTF(command.token());
@@ -95,7 +97,7 @@ public sealed interface LinkRequest {
       throw new ProtocolException("expected version " + VERSION + ", found " + version);
     }
     if (in.readUnsignedByte() == 0) {
-      return new Dial(in.readUnsignedByte(), in.readUnsignedByte(), in.readUnsignedByte());
+      return new Dial(in.readUnsignedShort(), in.readUnsignedShort(), in.readUnsignedByte());
     }
     String token = in.readUTF();
     int verb = in.readUnsignedByte();

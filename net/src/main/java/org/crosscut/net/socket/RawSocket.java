@@ -24,6 +24,7 @@ public final class RawSocket extends Socket {
   /** TLS would otherwise make a system call for each 16 KB record, and two to read one. */
   private static final int BUFFER_BYTES = 64 << 10;
 
+  private static final int SMALL_BUFFER_BYTES = 2 << 10;
   private static final int MAX_GREETING_BYTES = 8 << 10;
 
   private static final int KEEPALIVE_SECONDS = 3;
@@ -38,6 +39,7 @@ public final class RawSocket extends Socket {
   private @Nullable InputStream input;
   private @Nullable OutputStream output;
   private volatile boolean corked;
+  private int bufferBytes = BUFFER_BYTES;
 
   /** An unconnected socket. */
   public RawSocket() {
@@ -67,6 +69,11 @@ public final class RawSocket extends Socket {
     if (supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
       setOption(ExtendedSocketOptions.TCP_KEEPIDLE, RARE_KEEPALIVE_SECONDS);
     }
+  }
+
+  /** For such a node too, before the first use: saves 124 KiB, for a system call a record. */
+  public synchronized void useSmallBuffers() {
+    bufferBytes = SMALL_BUFFER_BYTES;
   }
 
   /** Tells the given totals of this socket's bytes, past and future. */
@@ -115,7 +122,7 @@ public final class RawSocket extends Socket {
               return count;
             }
           };
-      input = new BufferedInputStream(counted, BUFFER_BYTES);
+      input = new BufferedInputStream(counted, bufferBytes);
     }
     return input;
   }
@@ -133,7 +140,7 @@ public final class RawSocket extends Socket {
             }
           };
       output =
-          new BufferedOutputStream(counted, BUFFER_BYTES) {
+          new BufferedOutputStream(counted, bufferBytes) {
             @Override
             public void flush() throws IOException {
               if (!corked) super.flush();

@@ -3,6 +3,7 @@ package org.crosscut.net.socket;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
@@ -25,6 +26,17 @@ public final class Threads {
           Thread.ofPlatform()
               .daemon()
               .name("net-", 0)
+              .uncaughtExceptionHandler(Threads::loseTask)
+              .factory());
+
+  /**
+   * Virtual threads, for connections that are many and mostly silent. Each must yield between large
+   * pieces of work.
+   */
+  public static final ExecutorService LIGHT =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofVirtual()
+              .name("light-", 0)
               .uncaughtExceptionHandler(Threads::loseTask)
               .factory());
 

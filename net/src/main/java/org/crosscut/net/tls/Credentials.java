@@ -10,12 +10,14 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.KeyManager;
@@ -29,6 +31,9 @@ import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.OtherRelease;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.tls.Handshakes.Cause;
+import org.crosscut.protocol.control.HubSite;
+import org.crosscut.protocol.members.Contact;
+import org.crosscut.protocol.members.Membership;
 
 /**
  * One node's identity, and the two circles that it trusts.
@@ -41,19 +46,28 @@ public final class Credentials {
   private static final List<String> RENEWED =
       List.of(KeyFolders.AUTHORITY_CERTIFICATE, KeyFolders.NODE_CERTIFICATE, KeyFolders.NODE_KEY);
 
+  /** The sites that are trusted now. A new context resumes no session of an earlier one. */
+  private record Consortium(Map<Integer, X509Certificate> authorities, SSLContext context) {}
+
   private final Path keys;
   private final List<String> banks;
   private final String node;
   private final int site;
-  private final List<X509Certificate> authorities;
+
+  /** By site, as the key folder lists them. */
+  private final Map<Integer, X509Certificate> configured = new TreeMap<>();
+
+  /** By name, the key folder's certificates of banks that joined later. */
+  private final Map<String, X509Certificate> replaced;
+
   private final Handshakes handshakes = new Handshakes();
   private final RenewableKey keyManager;
   private final Trust siteTrust;
   private final SSLContext siteContext;
-  private final SSLContext consortiumContext;
-  private final List<String> authorityIds;
+  private final Map<Integer, String> authorityIds = new ConcurrentHashMap<>();
   private final Set<Revoked> revoked = ConcurrentHashMap.newKeySet();
   private volatile X509Certificate authority;
+  private volatile Consortium consortium;
 
   /** The bytes of {@link #RENEWED} as last found fit. To prove a key again takes a signature. */
   private volatile List<ByteBuffer> provenFiles = List.of();
@@ -67,21 +81,80 @@ public final class Credentials {
           "%s is missing. 'crosscut trust' makes it from the other sites' certificates"
               .formatted(KeyFolders.CONSORTIUM));
     }
-    authorities = Pem.readCertificates(keys.resolve(KeyFolders.CONSORTIUM));
+    List<X509Certificate> authorities = Pem.readCertificates(keys.resolve(KeyFolders.CONSORTIUM));
     List<PublicKey> signers = authorities.stream().map(X509Certificate::getPublicKey).toList();
-    site = signers.indexOf(authority.getPublicKey());
+    site = siteAt(signers.indexOf(authority.getPublicKey()));
     if (site < 0) throw new CertificateException("the consortium does not list this site");
     if (Set.copyOf(signers).size() < signers.size()) {
       throw new CertificateException("two sites of the consortium have the same authority");
     }
-    authorityIds = signers.stream().map(key -> Sha256.hexOf(key.getEncoded())).toList();
-    KeyFolders.retired(keys).forEach(name -> revoke(site, name));
-    siteTrust = Trust.in(List.of(authority), peer -> noteRefused(peer, site));
+    for (int place = 0; place < authorities.size(); place++) {
+      configured.put(siteAt(place), authorities.get(place));
+    }
+    replaced = KeyFolders.admitted(keys);
+    siteTrust = Trust.in(List.of(authority), peer -> noteRefused(peer, site, authority));
     Identity own = readIdentity();
     node = nodeOf(own.certificate());
     keyManager = new RenewableKey(own);
     siteContext = context(keyManager, siteTrust);
-    consortiumContext = context(keyManager, Trust.in(authorities, this::noteRefused));
+    consortium = consortiumOf(configured);
+    KeyFolders.retired(keys).forEach(name -> revoke(site, name));
+  }
+
+  /** The number of the site at this place in {@code consortium.pem}. */
+  private int siteAt(int place) {
+    return place < banks.size() ? place : HubSite.HUB.site() + place - banks.size();
+  }
+
+  private Consortium consortiumOf(Map<Integer, X509Certificate> authorities)
+      throws IOException, GeneralSecurityException {
+    authorities.forEach((number, each) -> authorityIds.put(number, idOf(each)));
+    Trust trust = Trust.in(List.copyOf(authorities.values()), this::noteRefused);
+    return new Consortium(authorities, context(keyManager, trust));
+  }
+
+  private static String idOf(X509Certificate authority) {
+    return Sha256.hexOf(authority.getPublicKey().getEncoded());
+  }
+
+  /**
+   * Trusts the hubs and these members from now on, and no bank that has left. A certificate in the
+   * key folder comes before the one with which a bank was admitted, so that it can be replaced.
+   */
+  public void trust(Membership members) throws IOException {
+    consortium = KeyWork.in(keys, () -> consortiumOf(authoritiesOf(members)));
+  }
+
+  private Map<Integer, X509Certificate> authoritiesOf(Membership members)
+      throws CertificateException {
+    Map<Integer, X509Certificate> trusted = new TreeMap<>(configured);
+    trusted
+        .keySet()
+        .removeIf(other -> other != site && !HubSite.isHub(other) && !members.has(other));
+    for (int bank : members.numbers()) {
+      Contact contact = members.banks().get(bank).contact();
+      if (contact != null && !trusted.containsKey(bank)) {
+        trusted.put(
+            bank, replaced.getOrDefault(members.nameOf(bank), Pem.parse(contact.certificate())));
+      }
+    }
+    return trusted;
+  }
+
+  /**
+   * A newcomer's certificate as it is to be logged, alike at all sites however it was spelled.
+   *
+   * @throws CertificateException unless it is an authority's, and no site has ever had its key
+   */
+  public String vetNewcomer(String pem) throws IOException, CertificateException {
+    X509Certificate certificate = Pem.parse(pem);
+    if (certificate.getBasicConstraints() < 0) {
+      throw new CertificateException("it is not the certificate of an authority");
+    }
+    if (authorityIds.containsValue(idOf(certificate))) {
+      throw new CertificateException("another site has, or had, the same authority");
+    }
+    return Pem.text(certificate);
   }
 
   /**
@@ -96,16 +169,6 @@ public final class Credentials {
   /** The protocol as a site's nodes speak it: only with those that number the banks alike. */
   public String inSite(String protocol) {
     return OtherRelease.onTerms(protocol, banks);
-  }
-
-  /**
-   * The protocol as sites speak it: only with those that also agree on who each bank and the hub
-   * are. A standby is left out, so that sites can learn of one at different times.
-   */
-  public String betweenSites(String protocol) {
-    return OtherRelease.onTerms(
-        protocol,
-        Stream.concat(banks.stream(), authorityIds.stream().limit(banks.size() + 1)).toList());
   }
 
   /**
@@ -147,7 +210,7 @@ public final class Credentials {
 
   /** Turns away a site's node from now on. */
   public void revoke(int ofSite, String name) {
-    revoked.add(new Revoked(authorityIds.get(ofSite), name));
+    revoked.add(new Revoked(Objects.requireNonNull(authorityIds.get(ofSite)), name));
   }
 
   public void revoke(Collection<Revoked> nodes) {
@@ -173,7 +236,8 @@ public final class Credentials {
   }
 
   public boolean isRevoked(int ofSite, String name) {
-    return !revoked.isEmpty() && revoked.contains(new Revoked(authorityIds.get(ofSite), name));
+    return !revoked.isEmpty()
+        && revoked.contains(new Revoked(authorityIds.getOrDefault(ofSite, ""), name));
   }
 
   /** The certificate that this node presents. */
@@ -223,7 +287,7 @@ public final class Credentials {
           Cause.BANKS,
           otherSite,
           "",
-          "and this site do not accept each other's certificates: compare the fingerprints that 'trust' prints, and the clocks");
+          "and this site do not accept each other's certificates: compare the fingerprints that 'trust' prints, and the clocks, and see that both are members");
     }
   }
 
@@ -232,17 +296,14 @@ public final class Credentials {
     return node;
   }
 
-  /**
-   * This node's site: a bank's place in the configured order, and after those the hub and the
-   * standby.
-   */
+  /** This node's site, by its number on the links. */
   public int site() {
     return site;
   }
 
-  /** The number of banks, and of hubs. */
-  public int siteCount() {
-    return authorities.size();
+  /** The numbers of the sites that it trusts, its own included. */
+  public Set<Integer> sites() {
+    return Collections.unmodifiableSet(consortium.authorities.keySet());
   }
 
   /** Presents this node's certificate. */
@@ -262,7 +323,7 @@ public final class Credentials {
 
   /** Presents this node's certificate and trusts the nodes of every site. */
   public SSLContext consortiumContext() {
-    return consortiumContext;
+    return consortium.context;
   }
 
   /**
@@ -270,9 +331,9 @@ public final class Credentials {
    * tell the site, since any can put any name in a certificate.
    */
   public int siteOf(X509Certificate peer) throws SSLPeerUnverifiedException {
-    for (int candidate = 0; candidate < authorities.size(); candidate++) {
-      if (signed(authorities.get(candidate), peer)) {
-        if (!isRevoked(candidate, nameOf(peer))) return candidate;
+    for (Map.Entry<Integer, X509Certificate> candidate : consortium.authorities.entrySet()) {
+      if (signed(candidate.getValue(), peer)) {
+        if (!isRevoked(candidate.getKey(), nameOf(peer))) return candidate.getKey();
         throw new SSLPeerUnverifiedException(nameOf(peer) + " is retired");
       }
     }
@@ -305,7 +366,7 @@ public final class Credentials {
     Identity own = Identity.read(file, keys.resolve(KeyFolders.NODE_KEY));
     Optional<String> lapse = Validity.lapse(own.certificate());
     if (lapse.isPresent()) throw new CertificateException(file + " " + lapse.get());
-    if (!signed(authorities.get(site), own.certificate())) {
+    if (!signed(Objects.requireNonNull(configured.get(site)), own.certificate())) {
       throw new CertificateException(file + " is not signed by this site's authority");
     }
     X509Certificate[] chain = {own.certificate()};
@@ -316,12 +377,12 @@ public final class Credentials {
   }
 
   private void noteRefused(X509Certificate peer) {
-    IntStream.range(0, authorities.size()).forEach(other -> noteRefused(peer, other));
+    consortium.authorities.forEach((other, signer) -> noteRefused(peer, other, signer));
   }
 
   /** A certificate that the site did not sign is a stranger's, and no trouble of the site's. */
-  private void noteRefused(X509Certificate peer, int ofSite) {
-    if (signed(authorities.get(ofSite), peer)) {
+  private void noteRefused(X509Certificate peer, int ofSite, X509Certificate signer) {
+    if (signed(signer, peer)) {
       String why = Validity.lapse(peer).orElse("is not fit for both ends of a connection");
       handshakes.refuse(Cause.CERTIFICATE, ofSite, nameOf(peer), why);
     }

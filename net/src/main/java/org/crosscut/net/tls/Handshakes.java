@@ -31,6 +31,13 @@ public final class Handshakes {
     refusedAtNanos.put(new Refusal(cause, site, node, detail), System.nanoTime());
   }
 
+  /** A call to the site has gone through, so the two have come to accept each other. */
+  public void accepted(int site) {
+    refusedAtNanos
+        .keySet()
+        .removeIf(old -> old.site == site && old.cause == Cause.BANKS && old.node.isEmpty());
+  }
+
   /** The refusals of the last few seconds. */
   public List<Refusal> refusals(Cause cause) {
     forgetOld();

@@ -38,6 +38,7 @@ import org.crosscut.base.files.Disk;
  * <p>{@code consortium.pem} lists every site's {@code ca.pem} in site order: the banks, the hub,
  * and any standby. No running node needs {@code ca.key}; it only signs new and renewed nodes.
  * {@code retired}, if it is there, has the name of one of the site's retired nodes on each line.
+ * {@code admitted/BANK.pem} replaces the certificate with which a bank joined after this site.
  */
 public final class KeyFolders {
   /** The certificate that verifies a site's nodes, and so its {@code https} addresses. */
@@ -50,6 +51,8 @@ public final class KeyFolders {
   static final String NODE_CERTIFICATE = "node.pem";
   static final String NODE_KEY = "node.key";
 
+  private static final String ADMITTED = "admitted";
+  private static final String PEM = ".pem";
   private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
 
   /** A node, and the host names or IP addresses at which it is reached besides loopback. */
@@ -137,8 +140,40 @@ public final class KeyFolders {
                 node.keyFolder().resolve(CONSORTIUM), Pem.readCertificates(consortium));
           }
           writeRetired(node.keyFolder(), retired(authorityFolder));
+          for (Map.Entry<String, X509Certificate> bank : admitted(authorityFolder).entrySet()) {
+            writeAdmitted(node.keyFolder(), bank.getKey(), bank.getValue());
+          }
           return writeNode(node, authority);
         });
+  }
+
+  /** Gives a site's nodes another certificate for a bank that joined after the site did. */
+  public static void trustAdmitted(Site site, String bank, Path certificate) throws IOException {
+    X509Certificate authority = readAuthority(certificate);
+    writeAdmitted(site.authorityFolder(), bank, authority);
+    for (Node node : site.nodes()) writeAdmitted(node.keyFolder(), bank, authority);
+  }
+
+  private static void writeAdmitted(Path folder, String bank, X509Certificate authority)
+      throws IOException {
+    Pem.writeCertificates(folder.resolve(ADMITTED).resolve(bank + PEM), List.of(authority));
+  }
+
+  /** Those certificates, by bank. */
+  static Map<String, X509Certificate> admitted(Path folder) throws IOException {
+    Map<String, X509Certificate> byBank = new HashMap<>();
+    for (Path file : Disk.list(folder.resolve(ADMITTED))) {
+      String name = String.valueOf(file.getFileName());
+      if (name.endsWith(PEM))
+        byBank.put(name.substring(0, name.length() - PEM.length()), readAuthority(file));
+    }
+    return byBank;
+  }
+
+  /** An authority's certificate as PEM, and nothing else that its file may hold. */
+  public static String textOfAuthority(Path file) throws IOException {
+    X509Certificate authority = readAuthority(file);
+    return KeyWork.in(file, () -> Pem.text(authority));
   }
 
   /** Adds a name to the authority's list of retired nodes, and gives the site's nodes that list. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -77,14 +78,28 @@ final class Pem {
     return certificates;
   }
 
-  private static void write(Path file, List<PemObject> blocks) throws IOException {
+  /** The first certificate in the text. */
+  static X509Certificate parse(String text) throws CertificateException {
+    InputStream in = new ByteArrayInputStream(text.getBytes(US_ASCII));
+    return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+  }
+
+  static String text(X509Certificate certificate) throws IOException, CertificateException {
+    return text(List.of(new PemObject("CERTIFICATE", certificate.getEncoded())));
+  }
+
+  private static String text(List<PemObject> blocks) throws IOException {
     StringWriter text = new StringWriter();
     try (PemWriter writer = new PemWriter(text)) {
       for (PemObject block : blocks) writer.writeObject(block);
     }
+    return text.toString();
+  }
+
+  private static void write(Path file, List<PemObject> blocks) throws IOException {
     Path folder = Disk.parent(file);
     Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
     Path draft = Files.createTempFile(folder, "pem", "", asFileAttribute(fromString("rw-------")));
-    Disk.publish(Files.writeString(draft, text.toString(), US_ASCII), file);
+    Disk.publish(Files.writeString(draft, text(blocks), US_ASCII), file);
   }
 }

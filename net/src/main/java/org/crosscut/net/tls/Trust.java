@@ -41,9 +41,10 @@ record Trust(X509TrustManager judge, Consumer<X509Certificate> witness)
     witnessed(chain[0], () -> judge.checkServerTrusted(chain, type));
   }
 
+  /** None, or each handshake would carry every site's name. A node has only one certificate. */
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return judge.getAcceptedIssuers();
+    return new X509Certificate[0];
   }
 
   private void witnessed(X509Certificate certificate, Check check) throws CertificateException {

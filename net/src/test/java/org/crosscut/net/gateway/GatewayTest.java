@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Basis;
+import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Motion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,10 +67,10 @@ class GatewayTest {
       open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       open(sites.leader(1), 1, 1).receive(0, "upload");
 
-      long observed = link.sent(0, 1);
+      long observed = link.sent(0, Sites.HUB);
       assertTrue(observed > UPLOAD.length && observed < 1.01 * UPLOAD.length, "" + observed);
       await("both ends agree", () -> sameCount(sites, link, 0, 1) && sameCount(sites, link, 1, 0));
-      long total = observed + link.sent(1, 0);
+      long total = observed + link.sent(Sites.HUB, 0);
       sites.restartLink();
       assertEquals(total, link.bytesBetween(Instant.EPOCH, Instant.now()), 0.01 * total);
       assertEquals(0, link.bytesBetween(Instant.EPOCH, Instant.now().minusSeconds(3600)));
@@ -113,8 +116,8 @@ class GatewayTest {
       link.cut(2);
       Sites.awaitReachable(sites.leader(0), 2, false);
       long before = link.sent(0, 1) + link.sent(1, 0);
-      link.cut(3);
-      Sites.awaitReachable(sites.leader(0), 3, false);
+      link.cut(Sites.HUB);
+      Sites.awaitReachable(sites.leader(0), Sites.HUB, false);
       assertEquals(before, link.sent(0, 1) + link.sent(1, 0));
       assertTrue(sites.leader(0).reachable(1));
     }
@@ -127,13 +130,13 @@ class GatewayTest {
       sites.leader(1).close();
       for (int site : List.of(0, 2, 3)) Sites.awaitReachable(sites.leader(site), 1, false);
       long toBanks = link.sent(1, 0) + link.sent(1, 2);
-      long toHub = link.sent(1, 3);
+      long toHub = link.sent(1, Sites.HUB);
       Gateway restarted = sites.restart(1, 1);
       // Noticing a cut takes five seconds, in which any handshake would have shown.
       link.cut(2);
       Sites.awaitReachable(sites.leader(0), 2, false);
       link.heal(2);
-      assertEquals(toHub, link.sent(1, 3));
+      assertEquals(toHub, link.sent(1, Sites.HUB));
 
       restarted.admitBanks(false);
       restarted.setActive(true, 2);
@@ -169,7 +172,7 @@ class GatewayTest {
       BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
       open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       await("the link is busy", () -> meter.received(0) > 20_000);
-      sites.leader(0).signal(1, new byte[] {5});
+      sites.leader(0).signal(Sites.HUB, new byte[] {5});
       assertArrayEquals(new byte[] {5}, heard.take());
       assertTrue(meter.received(0) < UPLOAD.length / 10, "received " + meter.received(0));
     }
@@ -240,7 +243,7 @@ class GatewayTest {
       open(bank, 1, 1).send(1, "upload", UPLOAD);
       long held = UPLOAD.length - 10L * Outbox.CHUNK_BYTES;
       await("ten chunks leave", () -> bank.unsentBytes() == held);
-      bank.signal(1, new byte[0]);
+      bank.signal(Sites.HUB, new byte[0]);
       heard.take();
       assertEquals(held, bank.unsentBytes());
       told.await();
@@ -270,10 +273,10 @@ class GatewayTest {
       Gateway successor = promote(sites, hub);
       BlockingQueue<byte[]> heard = signalsAt(hub);
 
-      sites.leader(0).signal(1, new byte[] {1});
+      sites.leader(0).signal(Sites.HUB, new byte[] {1});
       open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       await("the old leader's bytes arrive", () -> hub.meter().received(0) > UPLOAD.length);
-      successor.signal(1, new byte[] {2});
+      successor.signal(Sites.HUB, new byte[] {2});
       open(successor, 1, 1).send(1, "upload", new byte[] {2});
 
       assertArrayEquals(new byte[] {2}, heard.take());
@@ -293,7 +296,7 @@ class GatewayTest {
       bank.setActive(false, 1);
 
       Gateway rebuilt = sites.restart(1, 0);
-      Sites.awaitReachable(bank, 1, false);
+      Sites.awaitReachable(bank, Sites.HUB, false);
       rebuilt.setActive(true, 1);
       bank.setActive(true, 3);
       rebuilt.signal(0, new byte[] {2});
@@ -308,7 +311,7 @@ class GatewayTest {
       open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       open(sites.leader(1), 1, 1).receive(0, "upload");
       sites.leader(1).close();
-      Sites.awaitReachable(sites.leader(0), 1, false);
+      Sites.awaitReachable(sites.leader(0), Sites.HUB, false);
       sites.voter(1, 1).setActive(true, 2);
       assertArrayEquals(UPLOAD, open(sites.voter(1, 1), 1, 1).receive(0, "upload"));
     }
@@ -340,13 +343,14 @@ class GatewayTest {
       var swapped = new ArrayList<>(sites.addresses());
       Collections.swap(swapped, 1, other);
       GatewayConfig config =
-          new GatewayConfig(TestNetwork.ANY_PORT, swapped, false, null, folder, null);
-      try (Gateway misled =
-          new Gateway(config, Credentials.load(folder.resolve("0-0"), List.of()))) {
+          new GatewayConfig(TestNetwork.ANY_PORT, sites.byNumber(swapped), null, folder, null);
+      try (Gateway misled = new Gateway(config, sites.network().credentials(0, 0))) {
         misled.setActive(true, 2);
         // More than the handshakes of one try, so that try has been refused.
-        await("it has tried twice", () -> misled.meter().received(other) > 4_000);
-        assertFalse(misled.reachable(1) || misled.reachable(other));
+        await(
+            "it has tried twice",
+            () -> misled.meter().received(sites.network().number(other)) > 4_000);
+        assertFalse(misled.reachable(1) || misled.reachable(sites.network().number(other)));
       }
     }
   }
@@ -358,12 +362,11 @@ class GatewayTest {
       GatewayConfig config =
           new GatewayConfig(
               sites.addresses().get(1).getFirst(),
-              sites.addresses(),
-              false,
+              sites.byNumber(sites.addresses()),
               null,
               folder.resolve("spool"),
               null);
-      Credentials keys = Credentials.load(folder.resolve("1-0"), List.of());
+      Credentials keys = sites.network().credentials(1, 0);
       try (Gateway hub = new Gateway(config, keys)) {
         hub.setActive(true, 2);
         Sites.awaitReachable(hub, 0, true);
@@ -374,10 +377,57 @@ class GatewayTest {
   }
 
   @Test
+  void aBankThatHasLeftLosesItsSessionsAndGetsNoNewOne() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1)) {
+      sites.leader(2).close();
+      var addresses = sites.byNumber(sites.addresses());
+      GatewayConfig config =
+          new GatewayConfig(sites.addresses().get(2).getFirst(), addresses, null, folder, null);
+      Credentials keys = sites.network().credentials(2, 0);
+      try (Gateway hub = new Gateway(config, keys)) {
+        hub.setActive(true, 2);
+        Sites.awaitReachable(hub, 0, true);
+
+        keys.trust(Membership.configured(List.of("a", "b")).after(new Motion(0, "a", null)));
+        addresses.remove(0);
+        hub.seat(addresses);
+        sites.leader(1).seat(addresses);
+
+        Sites.awaitReachable(hub, 0, false);
+        Meter leaver = sites.leader(0).meter();
+        long before = leaver.received(Sites.HUB);
+        await("it has tried twice", () -> leaver.received(Sites.HUB) > before + 2_500);
+        assertFalse(hub.reachable(0));
+        open(sites.leader(1), 1, 1).send(1, "upload", UPLOAD);
+        assertArrayEquals(UPLOAD, open(hub, 1, 1).receive(0, "upload"));
+      }
+    }
+  }
+
+  @Test
+  void aCrowdNeedsNoThreadsForItsPairsAndStillCarriesBulkAndSignals() throws Exception {
+    int banks = 20;
+    int[] voters = new int[banks + 1];
+    Arrays.fill(voters, 1);
+    int before = Thread.getAllStackTraces().size();
+    try (Sites sites = new Sites(folder, Sites.DIRECT, voters)) {
+      int more =
+          Thread.getAllStackTraces().size() - before - Runtime.getRuntime().availableProcessors();
+      assertTrue(more < 18 * banks, more + " threads");
+
+      BlockingQueue<byte[]> heard = signalsAt(sites.leader(11));
+      open(sites.leader(3), 1, 1).send(11, "upload", UPLOAD);
+      sites.leader(3).signal(11, new byte[] {7});
+      assertArrayEquals(UPLOAD, open(sites.leader(11), 1, 1).receive(3, "upload"));
+      assertArrayEquals(new byte[] {7}, heard.take());
+    }
+  }
+
+  @Test
   void theCaptureHoldsWhatCrossed() throws Exception {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
-      sites.leader(0).signal(1, new byte[] {9});
+      sites.leader(0).signal(Sites.HUB, new byte[] {9});
       heard.take();
       open(sites.leader(0), 4, 2).send(1, "upload", UPLOAD);
       open(sites.leader(1), 4, 2).receive(0, "upload");
@@ -388,7 +438,7 @@ class GatewayTest {
               .filter(entry -> !entry.topic().equals(Capture.GATEWAY))
               .toList();
       assertEquals(
-          List.of("true 1 0 0 (signal)", "true 1 4 2 upload"),
+          List.of("true 256 0 0 (signal)", "true 256 4 2 upload"),
           entries.stream().map(GatewayTest::describe).toList());
       assertArrayEquals(UPLOAD, entries.getLast().body());
     }
@@ -408,16 +458,18 @@ class GatewayTest {
     BlockingQueue<byte[]> heard = signalsAt(witness);
     Gateway successor = sites.voter(0, 1);
     successor.setActive(true, 2);
-    successor.signal(1, new byte[0]);
+    successor.signal(Sites.HUB, new byte[0]);
     heard.take();
     return successor;
   }
 
   private static boolean sameCount(Sites sites, LinkControl link, int from, int to) {
     try {
-      long observed = link.sent(from, to);
-      return sites.leader(from).meter().sent(to) == observed
-          && sites.leader(to).meter().received(from) == observed;
+      int sender = sites.network().number(from);
+      int receiver = sites.network().number(to);
+      long observed = link.sent(sender, receiver);
+      return sites.leader(from).meter().sent(receiver) == observed
+          && sites.leader(to).meter().received(sender) == observed;
     } catch (IOException e) {
       throw new AssertionError(e);
     }

@@ -40,7 +40,7 @@ class PorterTest {
     sites = new Sites(folder, 400, 2, 3);
     sites.voter(HUB, 1).carry(1, ACCOUNTS);
     sites.voter(HUB, 2).carry(1, ACCOUNTS);
-    await("all six lanes are up", () -> sites.leader(0).porterLanes(HUB) == 2 * Porter.LANES);
+    await("all six lanes are up", () -> sites.leader(0).porterLanes(Sites.HUB) == 2 * Porter.LANES);
   }
 
   @AfterEach
@@ -58,7 +58,9 @@ class PorterTest {
     }
     assertEquals(UPLOAD_BYTES, receivedInAll(), 0.01 * UPLOAD_BYTES);
     assertEquals(
-        sites.control(Sites.TOKEN).sent(0, HUB), sites.leader(0).meter().sent(HUB), 1000.0);
+        sites.control(Sites.TOKEN).sent(0, Sites.HUB),
+        sites.leader(0).meter().sent(Sites.HUB),
+        1000.0);
   }
 
   @Test
@@ -108,7 +110,7 @@ class PorterTest {
     Gateway successor = sites.voter(0, 1);
     BlockingQueue<byte[]> heard = Sites.signalsAt(successor);
     successor.setActive(true, 2);
-    await("all six lanes are up", () -> successor.porterLanes(HUB) == 2 * Porter.LANES);
+    await("all six lanes are up", () -> successor.porterLanes(Sites.HUB) == 2 * Porter.LANES);
     sites.leader(HUB).signal(0, new byte[0]);
     heard.take();
     upload(successor, 2);

@@ -6,13 +6,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkConfig;
 import org.crosscut.net.link.LinkControl;
 import org.crosscut.net.link.LinkProcess;
 import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.HubSite;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways of several sites on loopback. Voter 0 of each starts as its leader, in term 1. */
@@ -21,6 +25,9 @@ final class Sites implements AutoCloseable {
   static final double DIRECT = -1;
 
   static final String TOKEN = "test";
+
+  /** The last site's number on the links. */
+  static final int HUB = HubSite.HUB.site();
 
   private final Path folder;
   private final double megabitsPerSecond;
@@ -49,7 +56,7 @@ final class Sites implements AutoCloseable {
     }
     for (int site = 0; site < gateways.length; site++) {
       for (int other = 0; other < gateways.length; other++) {
-        if (other != site) awaitReachable(leader(site), other, true);
+        if (other != site) awaitReachable(leader(site), network.number(other), true);
       }
     }
   }
@@ -68,6 +75,24 @@ final class Sites implements AutoCloseable {
     BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
     gateway.onSignal((_, body) -> heard.add(body));
     return heard;
+  }
+
+  Map<Integer, List<InetSocketAddress>> byNumber(List<List<InetSocketAddress>> inOrder) {
+    return IntStream.range(0, inOrder.size())
+        .boxed()
+        .collect(Collectors.toMap(network::number, inOrder::get));
+  }
+
+  private Map<Integer, LinkConfig.Site> linked() {
+    return IntStream.range(0, addresses.size())
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                network::number, site -> new LinkConfig.Site(site, addresses.get(site))));
+  }
+
+  TestNetwork network() {
+    return network;
   }
 
   Gateway leader(int site) {
@@ -120,8 +145,7 @@ final class Sites implements AutoCloseable {
     GatewayConfig config =
         new GatewayConfig(
             addresses.get(site).get(voter),
-            addresses,
-            false,
+            byNumber(addresses),
             link == null ? null : link.address(),
             spool(site, voter),
             capture(site, voter));
@@ -135,6 +159,6 @@ final class Sites implements AutoCloseable {
 
   private LinkProcess startLink(int port) throws IOException {
     return LinkProcess.start(
-        new LinkConfig(port, TOKEN, addresses, megabitsPerSecond, folder.resolve("timeline")));
+        new LinkConfig(port, TOKEN, this::linked, megabitsPerSecond, folder.resolve("timeline")));
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.net.Relay;
@@ -37,13 +38,13 @@ class StarvedLaneTest {
         Gateway bank = gateway(network, 0, relay.address())) {
       BlockingQueue<byte[]> atHub = Sites.signalsAt(hub);
       BlockingQueue<byte[]> atBank = Sites.signalsAt(bank);
-      Sites.awaitReachable(bank, 1, true);
+      Sites.awaitReachable(bank, Sites.HUB, true);
       Sites.awaitReachable(hub, 0, true);
-      bank.signal(1, MARKER);
+      bank.signal(Sites.HUB, MARKER);
       atHub.take();
 
       relay.starveBusiest();
-      bank.signal(1, new byte[] {1});
+      bank.signal(Sites.HUB, new byte[] {1});
       hub.signal(0, new byte[] {2});
       open(bank, 1, 1).send(1, "upload", UPLOAD);
       assertArrayEquals(new byte[] {1}, atHub.take());
@@ -51,7 +52,7 @@ class StarvedLaneTest {
       assertArrayEquals(UPLOAD, open(hub, 1, 1).receive(0, "upload"));
 
       relay.starveNone();
-      bank.signal(1, MARKER);
+      bank.signal(Sites.HUB, MARKER);
       assertEquals(MARKER.length, atHub.take().length, "the first copy came late, and was dropped");
     }
   }
@@ -64,9 +65,9 @@ class StarvedLaneTest {
         Relay relay = new Relay(hub::address, () -> false);
         Gateway bank = gateway(network, 0, relay.address())) {
       BlockingQueue<byte[]> atHub = Sites.signalsAt(hub);
-      Sites.awaitReachable(bank, 1, true);
+      Sites.awaitReachable(bank, Sites.HUB, true);
       Sites.awaitReachable(hub, 0, true);
-      bank.signal(1, MARKER);
+      bank.signal(Sites.HUB, MARKER);
       atHub.take();
       AttemptCourier sender = open(bank, 1, 1);
       AttemptCourier receiver = open(hub, 1, 1);
@@ -79,7 +80,7 @@ class StarvedLaneTest {
       for (; atHub.poll(250, TimeUnit.MILLISECONDS) == null; sent++) {
         assertTrue(sent < 4 * 10, "data alone has kept the session open");
         sender.send(1, "part/" + sent, randomBytes(100, sent));
-        bank.signal(1, new byte[] {1});
+        bank.signal(Sites.HUB, new byte[] {1});
       }
       for (int part = 0; part < sent; part++) {
         assertArrayEquals(randomBytes(100, part), receiver.receive(0, "part/" + part));
@@ -90,7 +91,7 @@ class StarvedLaneTest {
   private Gateway gateway(TestNetwork network, int site, InetSocketAddress hub) throws IOException {
     GatewayConfig config =
         new GatewayConfig(
-            ANY_PORT, List.of(List.of(ANY_PORT), List.of(hub)), false, null, folder, null);
+            ANY_PORT, Map.of(0, List.of(), Sites.HUB, List.of(hub)), null, folder, null);
     Gateway gateway = new Gateway(config, network.credentials(site, 0));
     gateway.setActive(true, 1);
     return gateway;

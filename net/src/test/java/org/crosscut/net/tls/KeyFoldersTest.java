@@ -99,10 +99,10 @@ class KeyFoldersTest {
     TestNetwork network = new TestNetwork(folder, 1, 1, 1);
     for (int judge = 0; judge < 3; judge++) {
       Credentials credentials = network.credentials(judge, 0);
-      assertEquals(judge, credentials.site());
+      assertEquals(network.number(judge), credentials.site());
       for (int site = 0; site < 3; site++) {
         X509Certificate[] chain = {certificate(network.keyFolder(site, 0))};
-        assertEquals(site, credentials.siteOf(chain[0]));
+        assertEquals(network.number(site), credentials.siteOf(chain[0]));
         if (site == judge) {
           credentials.siteTrust().checkClientTrusted(chain, "EC");
         } else {
@@ -129,7 +129,7 @@ class KeyFoldersTest {
     KeyFolders.issue(network.authorityFolder(1), new KeyFolders.Node("a, b+c", hosts, keys));
 
     assertEquals("a, b+c", Credentials.load(keys, List.of()).node());
-    assertEquals(1, network.credentials(0, 0).siteOf(certificate(keys)));
+    assertEquals(network.number(1), network.credentials(0, 0).siteOf(certificate(keys)));
     List<Object> named =
         certificate(keys).getSubjectAlternativeNames().stream().<Object>map(List::getLast).toList();
     assertTrue(named.containsAll(hosts) && named.contains("127.0.0.1"), named.toString());

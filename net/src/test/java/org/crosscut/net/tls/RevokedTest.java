@@ -51,7 +51,7 @@ class RevokedTest {
   void aSiteRevokesOnlyWhatItSignedAndNoRenewalUndoesThat() throws IOException {
     TestNetwork network = new TestNetwork(folder, 2, 2);
     Credentials peer = network.credentials(1, 0);
-    peer.revoke(1, "0-1");
+    peer.revoke(network.number(1), "0-1");
     assertEquals(0, peer.siteOf(network.credentials(0, 1).certificate()));
 
     peer.revoke(0, "0-1");

@@ -18,6 +18,7 @@ final class Adoption {
   private static final long PATIENCE_MILLIS = 2 * Timing.FETCH_AGAIN_MILLIS;
 
   private final Charter charter;
+  private final Circle circle;
   private final Effects<HubEvent, ?> effects;
   private final OutcomeFiles files;
   private final Download download = new Download();
@@ -27,8 +28,9 @@ final class Adoption {
   private int turn;
   private long answeredMillis;
 
-  Adoption(Charter charter, Effects<HubEvent, ?> effects, OutcomeFiles files) {
+  Adoption(Charter charter, Circle circle, Effects<HubEvent, ?> effects, OutcomeFiles files) {
     this.charter = charter;
+    this.circle = circle;
     this.effects = effects;
     this.files = files;
   }
@@ -77,7 +79,7 @@ final class Adoption {
               .request(known.outcome(), nowMillis)
               .ifPresent(fetch -> effects.signal(bank, fetch)));
       // If no bank has the file, the next round must do without.
-      if (source.isPresent() || byBank.size() < charter.banks().size()) return Optional.empty();
+      if (source.isPresent() || byBank.size() < circle.size()) return Optional.empty();
     } else if (custody != Custody.STORED) {
       return Optional.empty();
     }

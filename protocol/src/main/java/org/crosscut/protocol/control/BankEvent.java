@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Instant;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Motion;
 import org.jspecify.annotations.Nullable;
 
 /** A round's entry in a bank's log. {@link BankState} says when each takes effect. */
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Served", value = BankEvent.Served.class),
   @JsonSubTypes.Type(name = "Closed", value = BankEvent.Closed.class),
   @JsonSubTypes.Type(name = "Fenced", value = BankEvent.Fenced.class),
+  @JsonSubTypes.Type(name = "Moved", value = BankEvent.Moved.class),
+  @JsonSubTypes.Type(name = "Withdrawn", value = BankEvent.Withdrawn.class),
+  @JsonSubTypes.Type(name = "Seated", value = BankEvent.Seated.class),
   @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
   @JsonSubTypes.Type(name = "Lost", value = BankEvent.Lost.class),
   @JsonSubTypes.Type(name = "Doubted", value = BankEvent.Doubted.class),
@@ -67,6 +72,15 @@ public sealed interface BankEvent {
 
   /** Raises the bank's {@link Fence}. */
   record Fenced(Fence fence) implements BankEvent {}
+
+  /** The bank's admin asks for a change of the members. */
+  record Moved(Motion motion) implements BankEvent {}
+
+  /** It takes back its motion about the bank of that name. */
+  record Withdrawn(String name) implements BankEvent {}
+
+  /** These changes of the members have been carried. */
+  record Seated(Membership members) implements BankEvent {}
 
   /** This round was published with a cut that this log lacks: the log is an old copy, or new. */
   record Missed(long round) implements BankEvent {}

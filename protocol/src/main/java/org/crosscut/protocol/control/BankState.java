@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Register;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * any              → the same  Spending, in the newest round joined
  * any              → the same  Fenced, unless its epoch is older
+ * any              → the same  Moved, Withdrawn, Seated
  * </pre>
  *
  * <p>Joined and Served count only in the epoch that is logged, however late they come.
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param loss if the log has ever been found to lack a published cut or a watermark, or been in
  *     doubt
  * @param publishedBy each site's attempt that went into the newest clustering
+ * @param doubted the last round whose labels were prepared here while the members changed. A bank
+ *     that has left may be the only one that served it.
  */
 public record BankState(
     long version,
@@ -42,7 +48,9 @@ public record BankState(
     @Nullable Loss loss,
     Reserved reserved,
     Fence fence,
-    Attempts publishedBy)
+    Attempts publishedBy,
+    Register register,
+    long doubted)
     implements SiteState {
   public static final BankState EMPTY =
       new BankState(
@@ -55,11 +63,14 @@ public record BankState(
           null,
           Reserved.NONE,
           Fence.NONE,
-          Attempts.together(0));
+          Attempts.together(0),
+          Register.EMPTY,
+          0);
 
   /** Older checkpoints have reserved nothing, and know of one hub. */
   public BankState {
     reserved = Objects.requireNonNullElse(reserved, Reserved.NONE);
+    register = Objects.requireNonNullElse(register, Register.EMPTY);
     fence = Objects.requireNonNullElse(fence, Fence.NONE).taking(attempt.round());
     publishedBy = Objects.requireNonNullElse(publishedBy, Attempts.behind(clusterings));
   }
@@ -119,6 +130,11 @@ public record BankState(
     return fence.epoch();
   }
 
+  @Override
+  public Membership membersOr(Membership configured) {
+    return Objects.requireNonNullElse(register.members(), configured);
+  }
+
   boolean isRaisedBy(Fence next) {
     return next.epoch() > epoch() || (next.epoch() == epoch() && next.taken() > fence.taken());
   }
@@ -159,7 +175,9 @@ public record BankState(
               loss,
               reserved,
               fence,
-              publishedBy);
+              publishedBy,
+              register,
+              doubted);
       case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
           new BankState(
               version + 1,
@@ -171,7 +189,9 @@ public record BankState(
               loss,
               reserved,
               fence,
-              publishedBy);
+              publishedBy,
+              register,
+              doubted);
       case BankEvent.Served e when e.epoch() == epoch() -> served(e, bank);
       case BankEvent.Fenced(Fence next) when isRaisedBy(next) ->
           new BankState(
@@ -184,7 +204,9 @@ public record BankState(
               loss,
               reserved,
               next.taking(fence.taken()),
-              publishedBy);
+              publishedBy,
+              register,
+              doubted);
       case BankEvent.Spending e when e.round() == attempt.round() ->
           new BankState(
               version,
@@ -196,9 +218,14 @@ public record BankState(
               loss,
               reserved.with(e.round(), e.process(), e.bytes(), e.vertices()),
               fence,
-              publishedBy);
+              publishedBy,
+              register,
+              doubted);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings, publishedBy);
+      case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
+      case BankEvent.Withdrawn(String name) -> with(register.withdrawing(name));
+      case BankEvent.Seated(Membership members) -> with(register.learning(members));
       case BankEvent.Missed e when missed(e.round()) ->
           with(new Loss(e.round(), false, lostMark(), doubt()));
       case BankEvent.Lost e when !hasLost(e.mark()) ->
@@ -233,7 +260,18 @@ public record BankState(
             new Clustering(e.manifest().withCut(bank, known.manifest().cutOf(bank)), known.files());
         List<Clustering> kept = complete.appendedTo(clusterings, e.kept());
         return new BankState(
-            version + 1, attempt, tenure, open, prepared, kept, loss, reserved, fence, publishedBy);
+            version + 1,
+            attempt,
+            tenure,
+            open,
+            prepared,
+            kept,
+            loss,
+            reserved,
+            fence,
+            publishedBy,
+            register,
+            doubted);
       }
     }
     return this;
@@ -241,7 +279,18 @@ public record BankState(
 
   private BankState closed(List<Clustering> kept, Attempts by) {
     return new BankState(
-        version + 1, attempt, tenure, false, null, kept, loss, reserved, fence, by);
+        version + 1,
+        attempt,
+        tenure,
+        false,
+        null,
+        kept,
+        loss,
+        reserved,
+        fence,
+        by,
+        register,
+        doubted);
   }
 
   private long lostRound() {
@@ -256,6 +305,24 @@ public record BankState(
     return loss == null ? null : loss.mark;
   }
 
+  private BankState with(Register next) {
+    if (next.equals(register)) return this;
+    boolean doubts = prepared != null && !Objects.equals(next.members(), register.members());
+    return new BankState(
+        version + 1,
+        attempt,
+        tenure,
+        open,
+        prepared,
+        clusterings,
+        loss,
+        reserved,
+        fence,
+        publishedBy,
+        next,
+        doubts ? attempt.round() : doubted);
+  }
+
   private BankState with(Loss found) {
     return new BankState(
         version + 1,
@@ -267,6 +334,8 @@ public record BankState(
         found,
         reserved,
         fence,
-        publishedBy);
+        publishedBy,
+        register,
+        doubted);
   }
 }

@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,13 +12,14 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** What the hub's leader has heard from the banks. */
 final class Banks {
-  private final int count;
+  private final Circle circle;
   private final Hearing hearing;
   private final IntToLongFunction millisSinceData;
   private final TreeMap<Integer, Report> newest = new TreeMap<>();
@@ -28,10 +30,16 @@ final class Banks {
   /** From this round on, some bank has been seen without the labels that a publication needs. */
   private long unpreparedFrom = Long.MAX_VALUE;
 
-  Banks(int count, IntToLongFunction millisSinceData, long nowMillis) {
-    this.count = count;
+  Banks(Circle circle, IntToLongFunction millisSinceData, long nowMillis) {
+    this.circle = circle;
     this.millisSinceData = millisSinceData;
-    this.hearing = new Hearing(count, nowMillis);
+    this.hearing = new Hearing(nowMillis);
+  }
+
+  /** Keeps up with the members. */
+  void follow(HubState state, long nowMillis) {
+    circle.follow(state).forEach(newcomer -> hearing.expect(newcomer, nowMillis));
+    newest.keySet().removeIf(bank -> !circle.has(bank));
   }
 
   void hear(int bank, Report report, long nowMillis) {
@@ -49,7 +57,7 @@ final class Banks {
   }
 
   Silence silence(long nowMillis) {
-    return hearing.silence(IntStream.range(0, count), millisSinceData, nowMillis);
+    return hearing.silence(circle.banks(), millisSinceData, nowMillis);
   }
 
   void inherit(Silence silence, long nowMillis) {
@@ -57,37 +65,37 @@ final class Banks {
   }
 
   List<Integer> silent(long nowMillis) {
-    return IntStream.range(0, count)
-        .filter(bank -> hearing.isSilent(bank, millisSinceData, nowMillis))
-        .boxed()
-        .toList();
+    return circle.where(bank -> hearing.isSilent(bank, millisSinceData, nowMillis));
   }
 
   Reach reach(long nowMillis) {
     List<Integer> silent = silent(nowMillis);
     boolean witnessed = newest.keySet().stream().anyMatch(b -> !hearing.unreachable(b, nowMillis));
+    Map<Integer, Long> atPeers = silenceAtPeers(nowMillis);
     return new Reach(
-        silent.stream().filter(bank -> witnessed && silenceAtPeers(bank, nowMillis) < 0).toList(),
-        silent.size() == count);
+        silent.stream().filter(bank -> witnessed && !atPeers.containsKey(bank)).toList(),
+        silent.size() == circle.size());
   }
 
   Optional<Report> report(int bank) {
     return Optional.ofNullable(newest.get(bank));
   }
 
-  /** The reports of the banks that have joined exactly their attempts, by bank. */
-  TreeMap<Integer, Report> in(IntFunction<AttemptId> attemptAt) {
-    TreeMap<Integer, Report> joined = new TreeMap<>(newest);
-    joined
-        .entrySet()
-        .removeIf(bank -> !bank.getValue().attempt().equals(attemptAt.apply(bank.getKey())));
+  /** The reports of the banks that have joined exactly their attempts, by place in the round. */
+  TreeMap<Integer, Report> in(RoundSpec spec, IntFunction<AttemptId> attemptAt) {
+    TreeMap<Integer, Report> joined = new TreeMap<>();
+    for (int place = 0; place < spec.hub(); place++) {
+      Report report = newest.get(spec.numberOf(place));
+      if (report != null && report.attempt().equals(attemptAt.apply(place)))
+        joined.put(place, report);
+    }
     return joined;
   }
 
   /** The accounts that the banks know at the round's cuts, once each has told. */
   OptionalLong accounts(long round) {
     List<Report> cut = newest.values().stream().filter(r -> r.attempt().round() == round).toList();
-    return cut.size() < count
+    return cut.size() < circle.size()
         ? OptionalLong.empty()
         : OptionalLong.of(cut.stream().mapToLong(Report::accounts).sum());
   }
@@ -102,8 +110,18 @@ final class Banks {
     return counting;
   }
 
+  /** The banks that know of a change of the members that the hub does not. */
+  List<Integer> withOtherMembers() {
+    Membership.Edition own = circle.edition();
+    return circle.where(bank ->
+        report(bank)
+            .map(report -> report.stance().edition())
+            .filter(theirs -> !theirs.equals(own) && theirs.changes() >= own.changes())
+            .isPresent());
+  }
+
   boolean allHeard() {
-    return newest.size() == count;
+    return newest.size() == circle.size();
   }
 
   /** Whether the bank serves this round's clustering. */
@@ -147,7 +165,7 @@ final class Banks {
   /** Whether no other hub can ever give a round this number: see {@link Fence}. */
   boolean reserve(long round) {
     return !haveStandby()
-        || newest.values().stream().anyMatch(report -> report.fence().taken() >= round - 1);
+        || newest.values().stream().allMatch(report -> report.fence().taken() >= round - 1);
   }
 
   /** Whether they know more than the hub's log does. */
@@ -220,13 +238,11 @@ final class Banks {
    * is as good as deaf to it.
    */
   List<Integer> unreachable(HubState state, long nowMillis) {
-    return IntStream.range(0, count)
-        .filter(bank ->
-            hearing.unreachable(bank, nowMillis)
-                || silenceAtPeers(bank, nowMillis) >= 0
-                || report(bank).filter(report -> isAhead(report, state)).isPresent())
-        .boxed()
-        .toList();
+    Map<Integer, Long> atPeers = silenceAtPeers(nowMillis);
+    return circle.where(bank ->
+        hearing.unreachable(bank, nowMillis)
+            || atPeers.containsKey(bank)
+            || report(bank).filter(report -> isAhead(report, state)).isPresent());
   }
 
   /**
@@ -236,23 +252,24 @@ final class Banks {
    * it was only what a paused node's kernel still held.
    */
   List<Integer> out(long nowMillis) {
+    if (!hearing.hasListened(nowMillis)) return List.of();
     Silence silence = silence(nowMillis);
-    return IntStream.range(0, hearing.hasListened(nowMillis) ? count : 0)
-        .filter(bank ->
-            silence.millisBySite().getOrDefault(bank, 0L) > Timing.OUTAGE_MILLIS
-                || (hearing.silentMillis(bank, nowMillis) > Timing.OUTAGE_MILLIS
-                    && millisSinceData.applyAsLong(bank) > Timing.DRAINED_MILLIS)
-                || Math.min(silenceAtPeers(bank, nowMillis), millisSinceData.applyAsLong(bank))
-                    > Timing.OUTAGE_MILLIS)
-        .boxed()
-        .toList();
+    Map<Integer, Long> atPeers = silenceAtPeers(nowMillis);
+    return circle.where(bank ->
+        silence.millisBySite().getOrDefault(bank, 0L) > Timing.OUTAGE_MILLIS
+            || (hearing.silentMillis(bank, nowMillis) > Timing.OUTAGE_MILLIS
+                && millisSinceData.applyAsLong(bank) > Timing.DRAINED_MILLIS)
+            || Math.min(atPeers.getOrDefault(bank, 0L), millisSinceData.applyAsLong(bank))
+                > Timing.OUTAGE_MILLIS);
   }
 
-  private long silenceAtPeers(int bank, long nowMillis) {
-    return newest.entrySet().stream()
-        .filter(peer -> !hearing.unreachable(peer.getKey(), nowMillis))
-        .mapToLong(peer -> peer.getValue().silentMillis().getOrDefault(bank, -1L))
-        .max()
-        .orElse(-1);
+  /** For each bank that a bank in reach cannot hear, the longest such silence. */
+  private Map<Integer, Long> silenceAtPeers(long nowMillis) {
+    Map<Integer, Long> longest = new HashMap<>();
+    newest.forEach((peer, report) -> {
+      if (hearing.unreachable(peer, nowMillis)) return;
+      report.silentMillis().forEach((bank, millis) -> longest.merge(bank, millis, Math::max));
+    });
+    return longest;
   }
 }

@@ -3,7 +3,6 @@ package org.crosscut.protocol.control;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.crosscut.protocol.Manifest;
@@ -15,7 +14,7 @@ import org.crosscut.protocol.RoundSpec;
  * allowed, under the bound for the vertices that are sure, and a round whose queued messages do not
  * fit is refused before they leave.
  */
-record Budget(List<String> banks, Tally tally) {
+record Budget(Circle circle, Tally tally) {
   /** For the signals between a bank and the hub after the commit, but for what they list. */
   private static final long COMMIT_BYTES_A_BANK = 8 << 10;
 
@@ -92,23 +91,30 @@ record Budget(List<String> banks, Tally tally) {
   /**
    * The pace that the round can afford, having lasted so long for its size.
    *
-   * @param mayHush whether the round is open, and some site can go on without a message
+   * @param open whether it has yet to be committed
+   * @param moving whether some site can go on without a message
    */
-  Pace pace(RoundSpec spec, Tally.Count count, boolean mayHush) {
-    int size = banks.size();
+  Pace pace(RoundSpec spec, Tally.Count count, boolean open, boolean moving) {
+    if (circle.isCrowd() && open && !moving) return Pace.STALLED;
+    boolean mayHush = open && moving;
+    int size = circle.size();
     long bound = spec.boundBytes(count.leastVertices());
-    long sparedPings = count.ageMillis() / Timing.SPARING_MILLIS * (size - 1);
+    long sparedPings = count.ageMillis() / Timing.SPARING_MILLIS * pingedPeers();
     if (mayHush && size * PING_BYTES * sparedPings > bound / PINGED_PARTS_A_BOUND) {
       return Pace.HUSHED;
     }
-    long pings = count.ageMillis() / Timing.pingMillis(size) * (size - 1);
+    long pings = count.ageMillis() / Timing.HEARTBEAT_MILLIS * pingedPeers();
     long beats = count.ageMillis() / Timing.HEARTBEAT_MILLIS;
     long waitingBytes = size * (PING_BYTES * pings + BEAT_BYTES * beats);
     return waitingBytes > bound / FREE_PARTS_A_BOUND ? Pace.SPARING : Pace.USUAL;
   }
 
+  private int pingedPeers() {
+    return circle.isCrowd() ? 2 : circle.size() - 1;
+  }
+
   private long keptBytes() {
-    return commitBytes() + ELECTION_BYTES_A_BANK * banks.size();
+    return commitBytes() + ELECTION_BYTES_A_BANK * circle.size();
   }
 
   /** Whether a round is committed, and has no room for another election or fetch. */
@@ -119,14 +125,14 @@ record Budget(List<String> banks, Tally tally) {
       return false;
     }
     long used = Math.max(tally.traffic().total(), round.traffic().total());
-    long kept = commitBytes() + ELECTION_BYTES_A_BANK / 2 * banks.size();
+    long kept = commitBytes() + ELECTION_BYTES_A_BANK / 2 * circle.size();
     return used + kept >= state.clusterings().getLast().manifest().bytes().bound();
   }
 
   /** What follows a commit, if a silent bank is waited for as long as it must be. */
   private long commitBytes() {
-    int count = banks.size();
-    long pings = Timing.MARKED_MILLIS / Timing.pingMillis(count) * (count - 1);
+    int count = circle.size();
+    long pings = Timing.MARKED_MILLIS / Timing.HEARTBEAT_MILLIS * pingedPeers();
     return count * (COMMIT_BYTES_A_BANK + LISTED_BYTES * count + PING_BYTES * pings);
   }
 
@@ -141,17 +147,16 @@ record Budget(List<String> banks, Tally tally) {
    * to connect.
    */
   long recoveryBytes(long outcomeBytes, boolean standby) {
-    return (standby ? 2 : 1) * outcomeBytes * 3 / 2 + ELECTION_BYTES_A_BANK * banks.size();
+    return (standby ? 2 : 1) * outcomeBytes * 3 / 2 + ELECTION_BYTES_A_BANK * circle.size();
   }
 
   Manifest.Bytes bytes(long bound) {
     Traffic traffic = tally.traffic();
     Map<String, Long> sentBy = new LinkedHashMap<>();
-    for (int site = 0; site < banks.size(); site++) {
-      sentBy.put(banks.get(site), traffic.sentBy(site));
-    }
+    long[] bySite = traffic.sentBySite();
+    circle.banks().forEach(bank -> sentBy.put(circle.members().nameOf(bank), bySite[bank]));
     for (HubSite hub : HubSite.values()) {
-      long sent = traffic.sentBy(hub.site(banks.size()));
+      long sent = bySite[hub.site()];
       if (hub == HubSite.HUB || sent > 0) sentBy.put(hub.siteName(), sent);
     }
     return new Manifest.Bytes(traffic.total(), null, bound, sentBy);

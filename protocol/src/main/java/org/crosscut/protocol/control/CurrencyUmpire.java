@@ -15,21 +15,23 @@ final class CurrencyUmpire {
   /** How often a bank says where it stands. */
   static final long CLAIM_MILLIS = 3 * Timing.HEARTBEAT_MILLIS;
 
-  private final int banks;
+  private final Circle circle;
   private final long sinceMillis;
   private final Map<Integer, Signal.Claim> claims = new HashMap<>();
 
   /** The answer that has been given, until a bank has logged one. */
   private @Nullable String granted;
 
-  CurrencyUmpire(int banks, long nowMillis) {
-    this.banks = banks;
+  CurrencyUmpire(Circle circle, long nowMillis) {
+    this.circle = circle;
     sinceMillis = nowMillis;
   }
 
   /** The reply, if one is due. */
   Optional<Signal.Claim> hear(int bank, Signal.Claim claim, Witness.Book book, long nowMillis) {
     claims.put(bank, claim);
+    claims.keySet().removeIf(leaver -> !circle.has(leaver));
+    int banks = circle.size();
     String recorded = book.currency();
     String answer =
         claims.values().stream()

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param requestedAt when that round was asked for, by the hub's clock
  * @param count asks for the bytes of a round that is open or being published; it lists none
  * @param allowance how many bytes the bank may have sent in that round before its data must wait
- * @param published the bank's attempt that went into the newest clustering
- * @param lastCut the newest round known to be published, for which every bank has logged a cut
- * @param commit of that clustering, unless the bank is known to have it
+ * @param published the bank's attempt that went into the newest clustering, if any did
+ * @param lastCut the newest round known to be published, for which the bank has logged a cut
+ * @param commit of that clustering, unless the bank is known to have it or was just sent it
  * @param refusal as {@link Health#refusal}
  * @param deafMillis for how long the hub has had nothing from the bank
  * @param silent the banks from which the hub itself has had nothing for long, if there are any
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record Directive(
     Fence fence,
     long version,
+    Membership.Edition members,
     AttemptId attempt,
     int since,
     @Nullable RoundSpec running,

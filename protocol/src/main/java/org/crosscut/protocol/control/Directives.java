@@ -1,9 +1,10 @@
 package org.crosscut.protocol.control;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,18 +14,28 @@ final class Directives {
   /** By then a sparing bank's report is overdue. */
   private static final long UNASKED_MILLIS = Timing.SPARING_MILLIS + Timing.HEARTBEAT_MILLIS / 2;
 
+  /** A crowd's manifest is too long for each heartbeat. */
+  private static final long COMMIT_AGAIN_MILLIS = 5000;
+
+  private final Circle circle;
   private final Banks banks;
   private final Effects<HubEvent, ?> effects;
-  private final List<Pacer> pacers;
-  private final int[] echoed;
+  private final Map<Integer, Line> lines = new HashMap<>();
 
-  Directives(int count, Banks banks, Effects<HubEvent, ?> effects) {
-    this.banks = banks;
-    this.echoed = new int[count];
-    this.effects = effects;
-    this.pacers = Stream.generate(() -> new Pacer(Timing.HEARTBEAT_MILLIS)).limit(count).toList();
+  /** What one bank was last told. */
+  private static final class Line {
+    final Pacer directives = new Pacer(Timing.HEARTBEAT_MILLIS);
+    final Pacer commits = new Pacer(COMMIT_AGAIN_MILLIS);
+    int echoed;
   }
 
+  Directives(Circle circle, Banks banks, Effects<HubEvent, ?> effects) {
+    this.circle = circle;
+    this.banks = banks;
+    this.effects = effects;
+  }
+
+  /** {@code allowance} goes by a bank's place among the members. */
   void send(
       HubState state,
       Health health,
@@ -36,7 +47,9 @@ final class Directives {
     Silence silence = banks.silence(nowMillis);
     long lastCut = Math.max(state.latestAttempt().round(), banks.newestServed());
     List<Integer> silent = banks.silent(nowMillis);
-    for (int bank = 0; bank < pacers.size(); bank++) {
+    for (int place = 0; place < circle.size(); place++) {
+      int bank = circle.banks().get(place);
+      Line line = lines.computeIfAbsent(bank, _ -> new Line());
       Optional<Report> report = banks.report(bank);
       long deafMillis = Hearing.unusual(silence.millisBySite().getOrDefault(bank, 0L), sparing);
       boolean deaf = deafMillis > 0;
@@ -45,30 +58,38 @@ final class Directives {
           List.of(
               state.version(),
               health.unreachable().isEmpty(),
-              allowance.applyAsLong(bank),
+              allowance.applyAsLong(place),
               deaf,
               silent,
               pace,
               report.map(Report::tenure));
       int echo = report.map(Report::stamp).orElse(0);
       // A directive dates itself by its echo, so a rare one follows a report at once.
-      long restMillis = sparing && !deaf && echo == echoed[bank] ? UNASKED_MILLIS : 0;
-      if (pacers.get(bank).due(gist, restMillis, nowMillis)) {
-        echoed[bank] = echo;
+      long restMillis = sparing && !deaf && echo == line.echoed ? UNASKED_MILLIS : 0;
+      if (line.directives.due(gist, restMillis, nowMillis)) {
+        int former = placeIn(state.committed(), bank);
+        boolean wasCut =
+            circle.members().banks().get(bank).contact() == null
+                || placeIn(state.latest(), bank) >= 0;
+        line.echoed = echo;
         effects.signal(
             bank,
             new Directive(
                 new Fence(state.epoch(), state.nextRound() - 1),
                 state.version(),
-                state.attemptAt(bank),
+                circle.edition(),
+                state.attemptAt(place),
                 state.attempts().since(),
                 state.open().map(HubState.Current::spec).orElse(null),
                 state.open().map(HubState.Current::requestedAt).orElse(null),
                 count,
-                allowance.applyAsLong(bank),
-                state.publishedAt(bank),
-                lastCut,
-                report.flatMap(has -> commitFor(has, state)).orElse(null),
+                allowance.applyAsLong(place),
+                former < 0 ? AttemptId.NONE : state.publishedAt(former),
+                wasCut ? lastCut : 0,
+                report
+                    .filter(_ -> former >= 0)
+                    .flatMap(has -> commitFor(has, state, line, nowMillis))
+                    .orElse(null),
                 health.stale(),
                 health.refusal(),
                 health.unreachable(),
@@ -80,13 +101,26 @@ final class Directives {
     }
   }
 
-  private Optional<Directive.Commit> commitFor(Report has, HubState state) {
-    boolean onItsWay = effects.work(state.publishedAt(pacers.size())) instanceof Work.Done;
+  /** It is -1 for a bank that has joined since. */
+  private int placeIn(Optional<Clustering> clustering, int bank) {
+    return clustering
+        .map(c -> c.manifest().banks().indexOf(circle.members().nameOf(bank)))
+        .orElse(-1);
+  }
+
+  private Optional<Directive.Commit> commitFor(
+      Report has, HubState state, Line line, long nowMillis) {
+    int hub = state.committed().map(c -> c.manifest().cuts().size()).orElse(0);
+    boolean onItsWay = effects.work(state.publishedAt(hub)) instanceof Work.Done;
     return state
         .committed()
         .filter(c ->
             c.attempt().isAfter(has.served())
                 || (c.attempt().equals(has.served()) && c.finished() != has.servedFinished()))
+        .filter(c ->
+            !circle.isCrowd()
+                || line.commits.due(
+                    List.of(c.attempt(), c.finished(), onItsWay, has.tenure()), nowMillis))
         .map(c -> new Directive.Commit(c.manifest(), c.outcome(), state.committedBy(), onItsWay));
   }
 }

@@ -14,6 +14,7 @@ import org.crosscut.base.Weighting;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
 
 /**
  * Steers a made-up round between a bank and a hub, in memory and with nothing to compute.
@@ -23,7 +24,7 @@ import org.crosscut.protocol.RoundSpec;
  */
 public final class DryRun {
   private static final List<String> BANKS = List.of("bank");
-  private static final int HUB = 1;
+  private static final int HUB = HubSite.HUB.site();
   private static final long TENURE = 1;
   private static final String FILE = "file";
 
@@ -47,7 +48,7 @@ public final class DryRun {
   }
 
   private static Charter charter(int site) {
-    return new Charter(BANKS, site, false, 1, Long.MAX_VALUE);
+    return new Charter(Membership.configured(BANKS), site, false, 1, Long.MAX_VALUE);
   }
 
   private static <T> T throughJson(T value, Class<T> type) {
@@ -122,6 +123,11 @@ public final class DryRun {
     @Override
     public long millisSinceData(int site) {
       return 0;
+    }
+
+    @Override
+    public boolean isConnected(int site) {
+      return true;
     }
 
     @Override
@@ -220,7 +226,7 @@ public final class DryRun {
   private final class Bank extends Site<BankState, BankEvent, Participant.Result>
       implements Participant.Outcomes {
     private final Participant participant =
-        new Participant(charter(0), TENURE, this, this, _ -> 2, 0);
+        new Participant(charter(0), TENURE, state, this, this, _ -> 2, 0);
 
     Bank() {
       super(

@@ -42,6 +42,9 @@ public interface Effects<E, R> {
   /** How long ago a round's data last came from the site; {@link Long#MAX_VALUE} if never. */
   long millisSinceData(int site);
 
+  /** Whether this node has a session with the site's leader. */
+  boolean isConnected(int site);
+
   /** The bytes of all computations' messages that this node has ever let go. */
   long takenBytes();
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param standbyLost whether some bank cannot hear the hub that stands by
  * @param nextRound at the publishing hub, the number that it may now give a round, or else 0
  * @param promotable at the other hub, whether it may take over on an operator's word
+ * @param disagreeing the sites that list other members than this one
  */
 public record Health(
     boolean stale,
@@ -22,9 +23,29 @@ public record Health(
     String stage,
     boolean standbyLost,
     long nextRound,
-    boolean promotable) {
+    boolean promotable,
+    List<Integer> disagreeing) {
+  /** That of a bank that has left. */
+  static final Health DEPARTED =
+      new Health(true, false, null, List.of(), "", false, 0, false, List.of());
+
   /** That of a hub whose log lacks the banks' epoch. */
   Health overtaken() {
-    return new Health(true, refused, refusal, unreachable, stage, standbyLost, 0, false);
+    return new Health(
+        true, refused, refusal, unreachable, stage, standbyLost, 0, false, disagreeing);
+  }
+
+  /** With what a hub knows of the members. No round opens while they are changing. */
+  Health among(boolean settled, List<Integer> banks) {
+    return new Health(
+        stale || !banks.isEmpty(),
+        refused,
+        refusal,
+        unreachable,
+        stage,
+        standbyLost,
+        settled ? nextRound : 0,
+        promotable,
+        banks);
   }
 }

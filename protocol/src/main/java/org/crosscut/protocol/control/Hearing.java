@@ -1,10 +1,10 @@
 package org.crosscut.protocol.control;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * When each site was last heard in this tenure, and whether it hears this one. One not yet heard
@@ -17,7 +17,8 @@ final class Hearing {
   private long beganMillis;
   private long excusedMillis;
 
-  Hearing(int sites, long nowMillis) {
+  Hearing(long nowMillis) {
+    int sites = HubSite.SITES;
     beganMillis = nowMillis;
     lastMillis = new long[sites];
     deafMillis = new long[sites];
@@ -51,6 +52,11 @@ final class Hearing {
     return deafMillis > Timing.beatMillis(sparing) + Timing.HEARTBEAT_MILLIS ? deafMillis : 0;
   }
 
+  /** Counts a newcomer's silence from now. */
+  void expect(int site, long nowMillis) {
+    lastMillis[site] = nowMillis;
+  }
+
   /** Goes on from an earlier leader's count. */
   void inherit(Silence silence, long nowMillis) {
     silence.millisBySite().forEach((site, millis) -> lastMillis[site] = nowMillis - millis);
@@ -60,7 +66,7 @@ final class Hearing {
   /**
    * Of signals and of data from each of the sites, or of this one's at a site that is deaf to it.
    */
-  Silence silence(IntStream sites, IntToLongFunction millisSinceData, long nowMillis) {
+  Silence silence(List<Integer> sites, IntToLongFunction millisSinceData, long nowMillis) {
     Map<Integer, Long> millis = new TreeMap<>();
     sites.forEach(site -> {
       long unheard = deafMillis[site] > 0 ? silentMillis(site, nowMillis) : 0;

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** An entry in the hub's log. {@link HubState} says when each takes effect. */
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "NewEpoch", value = HubEvent.NewEpoch.class),
   @JsonSubTypes.Type(name = "TookOver", value = HubEvent.TookOver.class),
   @JsonSubTypes.Type(name = "Adopted", value = HubEvent.Adopted.class),
+  @JsonSubTypes.Type(name = "Seated", value = HubEvent.Seated.class),
   @JsonSubTypes.Type(name = "Finished", value = HubEvent.Finished.class),
   @JsonSubTypes.Type(name = "Refused", value = HubEvent.Refused.class),
   @JsonSubTypes.Type(name = "CaughtUp", value = HubEvent.CaughtUp.class)
@@ -93,11 +95,15 @@ public sealed interface HubEvent {
    *
    * @param joined the newest round that a bank has joined
    * @param skipped the number after the last that a bank has taken, which counts as refused
+   * @param doubted a round that only a bank which has left may have served, or 0
    */
-  record TookOver(long epoch, long joined, long skipped) implements HubEvent {}
+  record TookOver(long epoch, long joined, long skipped, long doubted) implements HubEvent {}
 
   /** Takes a clustering that a bank serves, or its times and bytes. */
   record Adopted(Clustering clustering, Attempts by, int kept) implements HubEvent {}
+
+  /** Takes the members that banks have logged. */
+  record Seated(Membership members) implements HubEvent {}
 
   /** Appends times and bytes, once the banks serve the clustering. */
   record Finished(Manifest manifest) implements HubEvent {}

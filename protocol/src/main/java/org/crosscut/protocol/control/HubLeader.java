@@ -2,12 +2,13 @@ package org.crosscut.protocol.control;
 
 import java.time.InstantSource;
 import java.util.function.IntToLongFunction;
+import org.crosscut.protocol.members.Membership;
 
 /**
  * A hub leader's logic. It is a {@link Coordinator} while its log says that it publishes, and
- * otherwise an {@link Understudy}. Either way it follows the banks' epoch, and keeps their
- * watermarks and their currency. The two hubs never talk: all that one knows of the other comes
- * from the banks.
+ * otherwise an {@link Understudy}. Either way it follows the banks' epoch and members, and keeps
+ * their watermarks and their currency. The two hubs never talk: all that one knows of the other
+ * comes from the banks.
  */
 public final class HubLeader implements Decider<HubState> {
   private final Charter charter;
@@ -16,6 +17,7 @@ public final class HubLeader implements Decider<HubState> {
   private final Coordinator.Errands errands;
   private final Witness.Book book;
   private final InstantSource clock;
+  private final Registrar registrar;
   private final CurrencyUmpire umpire;
   private final Adoption adoption;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
@@ -39,22 +41,25 @@ public final class HubLeader implements Decider<HubState> {
     this.errands = errands;
     this.book = book;
     this.clock = clock;
-    this.umpire = new CurrencyUmpire(charter.banks().size(), nowMillis);
-    this.adoption = new Adoption(charter, effects, errands);
+    this.registrar = new Registrar(charter.configured(), effects);
+    registrar.follow(state);
+    this.umpire = new CurrencyUmpire(registrar.circle(), nowMillis);
+    this.adoption = new Adoption(charter, registrar.circle(), effects, errands);
     this.office = state.office();
-    this.acting = deciderFor(office, nowMillis);
+    this.acting = deciderFor(state, nowMillis);
   }
 
-  private Decider<HubState> deciderFor(Office held, long nowMillis) {
-    return held.publishes()
-        ? new Coordinator(charter, tenure, effects, errands, adoption, clock, nowMillis)
-        : new Understudy(charter, effects, adoption, clock, nowMillis);
+  private Decider<HubState> deciderFor(HubState state, long nowMillis) {
+    return state.office().publishes()
+        ? new Coordinator(charter, tenure, state, effects, errands, adoption, clock, nowMillis)
+        : new Understudy(charter, state, effects, adoption, clock, nowMillis);
   }
 
   private Decider<HubState> in(HubState state, long nowMillis) {
+    registrar.follow(state);
     Office now = state.office();
     if (!now.equals(office) && (now.publishes() || office.publishes())) {
-      acting = deciderFor(now, nowMillis);
+      acting = deciderFor(state, nowMillis);
     }
     office = now;
     return acting;
@@ -62,7 +67,9 @@ public final class HubLeader implements Decider<HubState> {
 
   @Override
   public void hear(int bank, Signal message, long nowMillis) {
+    if (!registrar.circle().has(bank)) return;
     switch (message) {
+      case Signal.Members(Membership logged) -> registrar.learn(logged);
       case Signal.Mark mark ->
           book.answer(bank, mark).ifPresent(kept -> effects.signal(bank, kept));
       case Signal.Claim claim ->
@@ -70,12 +77,14 @@ public final class HubLeader implements Decider<HubState> {
       case Signal.Copy _, Signal.Piece _, Signal.Lacking _ ->
           adoption.hear(bank, message, nowMillis);
       case Signal.Answer answer -> {
+        registrar.hear(bank, answer.stance(), answer.fence(), nowMillis);
         banksEpoch = Math.max(banksEpoch, answer.fence().epoch());
         if (answer.mark() != null) book.keep(bank, answer.mark());
         if (answer.currency() != null) book.keepCurrency(answer.currency());
         acting.hear(bank, answer, nowMillis);
       }
       case Report report -> {
+        registrar.hear(bank, report.stance(), report.fence(), nowMillis);
         banksEpoch = Math.max(banksEpoch, report.fence().epoch());
         if (report.fence().epoch() == office.epoch()) acting.hear(bank, report, nowMillis);
       }
@@ -95,11 +104,15 @@ public final class HubLeader implements Decider<HubState> {
               : new HubEvent.NewEpoch(banksEpoch, false, clock.instant(), followed));
     }
     in(state, nowMillis).step(state, nowMillis);
+    registrar.step(state, nowMillis);
   }
 
   @Override
   public Health health(HubState state, long nowMillis) {
-    Health health = in(state, nowMillis).health(state, nowMillis);
+    Health health =
+        in(state, nowMillis)
+            .health(state, nowMillis)
+            .among(registrar.isSettled(nowMillis), registrar.disagreeing(nowMillis));
     return banksEpoch > state.epoch() ? health.overtaken() : health;
   }
 

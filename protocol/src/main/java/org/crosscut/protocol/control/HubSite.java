@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.protocol.members.Membership;
+
 /**
  * One of the two sites that can be the hub. They own the <em>epochs</em> in turn, so no two ever
  * claim the same, and an epoch alone says who publishes in it.
@@ -7,6 +9,9 @@ package org.crosscut.protocol.control;
 public enum HubSite {
   HUB("hub"),
   STANDBY("standby");
+
+  /** Above every site's number on the links. */
+  public static final int SITES = Membership.MOST_BANKS + 2;
 
   private final String siteName;
 
@@ -36,12 +41,17 @@ public enum HubSite {
    * Its number on the links between sites. A round's messages go to {@code RoundSpec.hub()}
    * instead, which stands for whichever hub runs that round.
    */
-  public int site(int banks) {
-    return this == HUB ? banks : banks + 1;
+  public int site() {
+    return this == HUB ? Membership.MOST_BANKS : Membership.MOST_BANKS + 1;
+  }
+
+  /** Whether this number on the links is a hub's. A bank's is its permanent number. */
+  public static boolean isHub(int site) {
+    return site >= Membership.MOST_BANKS;
   }
 
   /** The one with this number on the links, which is no bank's. */
-  public static HubSite at(int site, int banks) {
-    return site == HUB.site(banks) ? HUB : STANDBY;
+  public static HubSite at(int site) {
+    return site == HUB.site() ? HUB : STANDBY;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Office.Duty;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * any       → none       NewEpoch, for a later epoch
  * none      → none       Adopted, for a newer clustering; TookOver, in the epoch that it claims
+ * none      → none       Seated, with more changes; so a round has the members throughout
  * </pre>
  *
  * @param attempt the newest attempt at any round
- * @param attempts each site's at that round
+ * @param attempts each site's at that round, by its place in it
  * @param current the round that is open, offered or committed
  * @param ended the latest rounds that are over, oldest first
  * @param publishedBy the attempts that made the newest clustering
+ * @param members absent until they first change
  */
 public record HubState(
     long version,
@@ -43,7 +46,8 @@ public record HubState(
     List<Clustering> clusterings,
     Attempts publishedBy,
     Reserved reserved,
-    Office office)
+    Office office,
+    @Nullable Membership members)
     implements SiteState {
   public static final HubState EMPTY =
       new HubState(
@@ -55,7 +59,8 @@ public record HubState(
           List.of(),
           Attempts.together(0),
           Reserved.NONE,
-          Office.FIRST);
+          Office.FIRST,
+          null);
 
   /** Checkpoints from when sites only ever began together do not list their attempts. */
   public HubState {
@@ -78,7 +83,8 @@ public record HubState(
         List.of(),
         EMPTY.publishedBy,
         Reserved.NONE,
-        office);
+        office,
+        null);
   }
 
   /**
@@ -142,18 +148,23 @@ public record HubState(
   }
 
   @Override
+  public Membership membersOr(Membership configured) {
+    return Objects.requireNonNullElse(members, configured);
+  }
+
+  @Override
   public Set<String> files() {
     Set<String> files = new HashSet<>(SiteState.super.files());
     offered().ifPresent(offer -> offer.files().names().forEach(files::add));
     return files;
   }
 
-  /** The site's newest attempt. */
+  /** The newest attempt of the site with this place in the newest round. */
   AttemptId attemptAt(int site) {
     return new AttemptId(attempt.round(), attempts.at(site));
   }
 
-  /** The site's attempt that went into the {@link #committed} clustering. */
+  /** The attempt that went into the {@link #committed} clustering, by a site's place in that. */
   AttemptId publishedAt(int site) {
     return new AttemptId(
         committed().map(c -> c.manifest().id()).orElse(0L), committedBy().at(site));
@@ -218,7 +229,10 @@ public record HubState(
 
   private HubState betweenRounds(HubEvent event) {
     return switch (event) {
-      case HubEvent.Requested e when office.publishes() && e.spec().round() == nextRound() ->
+      case HubEvent.Requested e
+          when office.publishes()
+              && e.spec().round() == nextRound()
+              && (members == null || members.numbers().equals(e.spec().numbers())) ->
           next(
               new AttemptId(e.spec().round(), 1),
               Attempts.together(1),
@@ -229,6 +243,19 @@ public record HubState(
           adopted(e);
       case HubEvent.TookOver e when e.epoch() == epoch() && office.duty() == Duty.TAKING_OVER ->
           tookOver(e);
+      case HubEvent.Seated(Membership next)
+          when members == null || next.changes() > members.changes() ->
+          new HubState(
+              version + 1,
+              attempt,
+              attempts,
+              null,
+              ended,
+              clusterings,
+              publishedBy,
+              reserved,
+              office,
+              next);
       default -> this;
     };
   }
@@ -248,7 +275,16 @@ public record HubState(
       case HubEvent.Spending e when e.round() == attempt.round() -> {
         Reserved more = reserved.with(e.round(), e.process(), e.bytes(), e.vertices());
         yield new HubState(
-            version, attempt, attempts, round, ended, clusterings, publishedBy, more, office);
+            version,
+            attempt,
+            attempts,
+            round,
+            ended,
+            clusterings,
+            publishedBy,
+            more,
+            office,
+            members);
       }
       case HubEvent.Refused e when open && e.round() == attempt.round() ->
           end(round, e.at(), e.reason(), e.unconfirmed(), clusterings);
@@ -271,7 +307,16 @@ public record HubState(
     Current committed = round.with(round.tenure, e.traffic(), null);
     List<Clustering> kept = e.clustering().appendedTo(clusterings, e.kept());
     return new HubState(
-        version + 1, attempt, attempts, committed, ended, kept, attempts, reserved, office);
+        version + 1,
+        attempt,
+        attempts,
+        committed,
+        ended,
+        kept,
+        attempts,
+        reserved,
+        office,
+        members);
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {
@@ -303,9 +348,12 @@ public record HubState(
   /** All banks are fenced, so no round after the newest clustering's can be published any more. */
   private HubState tookOver(HubEvent.TookOver e) {
     long published = latestAttempt().round();
-    List<Ended> known = Endings.told(ended, round -> round > published, false);
+
+    List<Ended> known =
+        Endings.told(ended, round -> round > published && round != e.doubted(), false);
     if (e.joined() > published) {
-      known = Endings.withUnknown(known, Ended.heardOf(e.joined(), Ended.TAKEN_OVER));
+      String ending = e.joined() == e.doubted() ? Ended.FORGOTTEN : Ended.TAKEN_OVER;
+      known = Endings.withUnknown(known, Ended.heardOf(e.joined(), ending));
     }
     known = Endings.withUnknown(known, Ended.heardOf(e.skipped(), Ended.SKIPPED));
     return idle(
@@ -329,7 +377,8 @@ public record HubState(
         kept,
         e.by(),
         reserved,
-        office);
+        office,
+        members);
   }
 
   /** The rounds that are over, with any that is in progress: refused, unless it is committed. */
@@ -345,12 +394,21 @@ public record HubState(
     AttemptId newest = known.isAfter(attempt) ? known : attempt;
     Attempts all = Attempts.together(newest.number());
     return new HubState(
-        after + 1, newest, all, null, history, clusterings, publishedBy, reserved, held);
+        after + 1, newest, all, null, history, clusterings, publishedBy, reserved, held, members);
   }
 
   private HubState next(AttemptId newest, Attempts bySite, Current round) {
     return new HubState(
-        version + 1, newest, bySite, round, ended, clusterings, publishedBy, reserved, office);
+        version + 1,
+        newest,
+        bySite,
+        round,
+        ended,
+        clusterings,
+        publishedBy,
+        reserved,
+        office,
+        members);
   }
 
   private HubState end(
@@ -370,6 +428,15 @@ public record HubState(
             unconfirmed);
     List<Ended> history = Endings.with(ended, last);
     return new HubState(
-        version + 1, attempt, attempts, null, history, kept, publishedBy, reserved, office);
+        version + 1,
+        attempt,
+        attempts,
+        null,
+        history,
+        kept,
+        publishedBy,
+        reserved,
+        office,
+        members);
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.protocol.control;
 import java.util.List;
 import java.util.function.Supplier;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * not publish. It goes by the newest epoch that it has logged or that either hub has named.
  */
 final class Hubs {
+  /** Where a bank's {@link Hearing} keeps whichever hub publishes. */
+  static final int PUBLISHER = HubSite.HUB.site();
+
   private final Charter charter;
   private final Effects<?, ?> effects;
   private final OutcomeFiles files;
@@ -47,8 +51,8 @@ final class Hubs {
     this.charter = charter;
     this.effects = effects;
     this.files = files;
-    hub = new Line(charter.siteOf(HubSite.HUB), nowMillis);
-    standby = new Line(charter.siteOf(HubSite.STANDBY), nowMillis);
+    hub = new Line(HubSite.HUB.site(), nowMillis);
+    standby = new Line(HubSite.STANDBY.site(), nowMillis);
   }
 
   long epoch() {
@@ -73,9 +77,9 @@ final class Hubs {
     effects.signal(publisher(), message);
   }
 
-  /** As {@link Effects#millisSinceData}, for a site's number in a round. */
+  /** As {@link Effects#millisSinceData}, for a bank or the {@link #PUBLISHER}. */
   long millisSinceData(int site) {
-    return effects.millisSinceData(site == charter.banks().size() ? publisher() : site);
+    return effects.millisSinceData(site == PUBLISHER ? publisher() : site);
   }
 
   /** Takes any message from either hub. */
@@ -109,7 +113,7 @@ final class Hubs {
       Clustering latest = state.latest().orElse(null);
       String outcome = latest == null ? null : latest.files().outcome();
       if (latest != null && outcome != null && line.wanted) {
-        String own = charter.banks().get(charter.site());
+        String own = charter.configured().nameOf(charter.site());
         Manifest rounded = latest.manifest().withCut(own, latest.manifest().cutOf(own).rounded());
         effects.signal(
             line.site,
@@ -126,6 +130,7 @@ final class Hubs {
   /** Tells each hub that does not publish how the bank stands: at once if that is news. */
   void answer(
       BankState state,
+      Stance stance,
       Supplier<Health> health,
       @Nullable String currency,
       @Nullable Witness witness,
@@ -145,6 +150,8 @@ final class Hubs {
               now.refused(),
               now.unreachable(),
               aside,
+              state.doubted(),
+              stance,
               currency,
               null);
       if (line.answers.due(List.of(answer, sealed), nowMillis)) {

@@ -8,7 +8,10 @@ public enum Pace {
   SPARING,
 
   /** Those between banks would fill the bound even so, and stop: see {@link Pings}. */
-  HUSHED;
+  HUSHED,
+
+  /** Every site waits for another, so a crowd tries its links. Heartbeats are sparing. */
+  STALLED;
 
   boolean isSparing() {
     return this != USUAL;

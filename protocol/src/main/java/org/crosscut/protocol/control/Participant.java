@@ -5,9 +5,11 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
 /** A bank leader's side of the round: it brings the bank into line with the newest directive. */
@@ -39,8 +41,11 @@ public final class Participant implements Decider<BankState> {
     Optional<String> clash();
   }
 
+  private static final int HUB = Hubs.PUBLISHER;
+
   private final int bank;
-  private final int hub;
+  private final Circle circle;
+  private final Delegate delegate;
   private final long tenure;
   private final Charter charter;
   private final Effects<BankEvent, Result> effects;
@@ -55,6 +60,7 @@ public final class Participant implements Decider<BankState> {
   private final Pacer claims = new Pacer(CurrencyUmpire.CLAIM_MILLIS);
   private final Download download = new Download();
   private @Nullable Directive directive;
+  private Directive.@Nullable Commit commit;
   private @Nullable String lackedOutcome;
   private @Nullable Currency currency;
   private @Nullable Witness witness;
@@ -64,23 +70,26 @@ public final class Participant implements Decider<BankState> {
   public Participant(
       Charter charter,
       long tenure,
+      BankState state,
       Effects<BankEvent, Result> effects,
       Outcomes outcomes,
       LongUnaryOperator accountsAtCut,
       long nowMillis) {
-    int banks = charter.banks().size();
+
     this.bank = charter.site();
-    this.hub = banks;
+    this.circle = new Circle(charter.configured());
+    circle.follow(state);
+    this.delegate = new Delegate(charter, circle, effects);
     this.tenure = tenure;
     this.charter = charter;
     this.effects = effects;
     this.outcomes = outcomes;
     this.accountsAtCut = accountsAtCut;
     this.hubs = new Hubs(charter, effects, outcomes, nowMillis);
-    this.hearing = new Hearing(banks + 1, nowMillis);
-    this.reports = new Reports(bank, hub, tenure, effects, hubs, hearing, accountsAtCut);
-    this.purse = new Purse<>(bank, banks, effects, BankEvent.Spending::new);
-    this.pings = new Pings(bank, banks, effects, hearing);
+    this.hearing = new Hearing(nowMillis);
+    this.pings = new Pings(bank, circle, effects, hearing);
+    this.reports = new Reports(bank, circle, pings, tenure, effects, hubs, hearing, accountsAtCut);
+    this.purse = new Purse<>(bank, circle, effects, BankEvent.Spending::new);
   }
 
   /** Has the pings between banks carry their currencies. */
@@ -97,7 +106,8 @@ public final class Participant implements Decider<BankState> {
 
   @Override
   public void hear(int site, Signal message, long nowMillis) {
-    if (site < hub) {
+    if (!HubSite.isHub(site)) {
+      if (!circle.has(site)) return;
       hearing.heard(site, 0, nowMillis);
       if (message instanceof Signal.Ping ping) {
         pings.hear(site, ping);
@@ -106,6 +116,7 @@ public final class Participant implements Decider<BankState> {
       return;
     }
     hubs.hear(site, message, nowMillis);
+    if (message instanceof Signal.Members(Membership members)) delegate.hear(site, members);
     dropFencedDirective();
     if (site == hubs.publisher()) hearPublisher(message, nowMillis);
   }
@@ -115,7 +126,7 @@ public final class Participant implements Decider<BankState> {
       witness.hear(message);
     }
     if (message instanceof Signal.Call call) {
-      if (call.epoch() == hubs.epoch() && directive == null) hearing.heard(hub, 0, nowMillis);
+      if (call.epoch() == hubs.epoch() && directive == null) hearing.heard(HUB, 0, nowMillis);
     } else if (message instanceof Signal.Claim answer) {
       if (currency != null && answer.kept() != null) {
         currency.granted(answer.kept());
@@ -124,16 +135,21 @@ public final class Participant implements Decider<BankState> {
       download.accept(piece).ifPresent(outcomes::store);
     } else if (message instanceof Signal.Lacking(String outcome)) {
       lackedOutcome = outcome;
-    } else if (message instanceof Directive heard
-        && heard.fence().epoch() == hubs.epoch()
-        && (directive == null || heard.version() >= directive.version())) {
-      hearing.heard(hub, heard.deafMillis(), nowMillis);
-      directive = heard;
-      effects.tally().learn(heard.count(), nowMillis);
+    } else if (message instanceof Directive heard && heard.fence().epoch() == hubs.epoch()) {
+      if (directive == null || heard.version() >= directive.version()) {
+        hearing.heard(HUB, heard.deafMillis(), nowMillis);
+        if (directive == null || !directive.published().equals(heard.published())) commit = null;
+        directive = heard;
+        effects.tally().learn(heard.count(), nowMillis);
+      }
+      // In a crowd few directives have it, so one that was overtaken counts too.
+      if (heard.commit() != null && heard.published().equals(directive.published()))
+        commit = heard.commit();
     }
   }
 
-  private void follow(BankState state) {
+  private void follow(BankState state, long nowMillis) {
+    circle.follow(state).forEach(newcomer -> hearing.expect(newcomer, nowMillis));
     hubs.learn(state.epoch());
     dropFencedDirective();
   }
@@ -147,7 +163,12 @@ public final class Participant implements Decider<BankState> {
 
   @Override
   public void step(BankState state, long nowMillis) {
-    follow(state);
+    follow(state, nowMillis);
+    if (!circle.has(bank)) {
+      withdraw(state, nowMillis);
+      return;
+    }
+    delegate.step();
     purse.count(state);
     purse.spend(state, directive == null ? 0 : directive.allowance(), nowMillis);
     if (hubs.epoch() > state.epoch()) {
@@ -168,9 +189,10 @@ public final class Participant implements Decider<BankState> {
     }
     String code = currency == null ? null : currency.own();
     pings.step(directive, code, nowMillis);
-    reports.send(state, standing(state, nowMillis), directive, nowMillis);
+    Stance stance = new Stance(circle.edition(), state.register().motions());
+    reports.send(state, standing(state, nowMillis), stance, directive, nowMillis);
     hubs.supply(state);
-    hubs.answer(state, () -> health(state, nowMillis), code, witness, nowMillis);
+    hubs.answer(state, stance, () -> health(state, nowMillis), code, witness, nowMillis);
     if (currency != null) {
       Signal.Claim claim = new Signal.Claim(currency.own(), currency.wanted());
       // It is news to a hub that has just been reached, and one that waits asks more often.
@@ -185,6 +207,13 @@ public final class Participant implements Decider<BankState> {
         hubs.tell(claim);
       }
     }
+  }
+
+  /** A bank that has left frees its cut, and says no more. */
+  private void withdraw(BankState state, long nowMillis) {
+    effects.stop();
+    BankEvent closed = new BankEvent.Closed(state.attempt().round(), AttemptId.NONE);
+    if (state.open() && proposals.due(closed, nowMillis)) effects.propose(closed);
   }
 
   /**
@@ -217,12 +246,13 @@ public final class Participant implements Decider<BankState> {
 
   @Override
   public Health health(BankState state, long nowMillis) {
-    follow(state);
+    follow(state, nowMillis);
+    if (!circle.has(bank)) return Health.DEPARTED;
     TreeSet<Integer> unreachable = new TreeSet<>(reports.silentBanks(nowMillis).keySet());
     boolean behind = true;
     boolean refused = false;
     String stage = "";
-    if (hearing.unreachable(hub, nowMillis)) {
+    if (hearing.unreachable(HUB, nowMillis)) {
       unreachable.add(hubs.publisher());
     } else if (directive != null) {
       unreachable.addAll(directive.unreachable());
@@ -237,40 +267,43 @@ public final class Participant implements Decider<BankState> {
     }
     behind |= pings.inDoubt() || (witness != null && !witness.hasSealed());
     Report.Standby standby = hubs.sighting(nowMillis);
+    boolean disagrees =
+        delegate.disagrees(hearing.unreachable(HUB, nowMillis) ? null : directive, nowMillis);
     return new Health(
-        behind || !unreachable.isEmpty(),
+        behind || disagrees || !unreachable.isEmpty(),
         refused,
         refused && directive != null ? directive.refusal() : null,
         List.copyOf(unreachable),
         stage,
         standby != null && standby.lost(),
         0,
-        false);
+        false,
+        disagrees ? List.of(hubs.publisher()) : List.of());
   }
 
   @Override
   public Reach reach(long nowMillis) {
+    if (!circle.has(bank)) return new Reach(List.of(), false);
+    List<Integer> watched = Stream.concat(pings.watched().stream(), Stream.of(HUB)).toList();
     List<Integer> silent =
-        IntStream.rangeClosed(0, hub)
-            .filter(
-                site -> site != bank && hearing.isSilent(site, hubs::millisSinceData, nowMillis))
-            .boxed()
+        watched.stream()
+            .filter(site -> hearing.isSilent(site, hubs::millisSinceData, nowMillis))
             .toList();
     return new Reach(
         silent.stream()
             .filter(site -> isHeardByOthers(site, nowMillis))
-            .map(site -> site == hub ? hubs.publisher() : site)
+            .map(site -> site == HUB ? hubs.publisher() : site)
             .toList(),
-        silent.size() == hub);
+        silent.size() == watched.size());
   }
 
   private boolean isHeardByOthers(int site, long nowMillis) {
-    if (site == hub) {
+    if (site == HUB) {
       return pings.hearingTheHub().anyMatch(peer -> !hearing.unreachable(peer, nowMillis));
     }
     // While a round is being published, banks do not call each other.
     return directive != null
-        && !hearing.unreachable(hub, nowMillis)
+        && !hearing.unreachable(HUB, nowMillis)
         && (directive.running() != null || directive.count() == null)
         && !directive.misses(site);
   }
@@ -278,7 +311,7 @@ public final class Participant implements Decider<BankState> {
   private void compute(BankState state, Directive wanted, long nowMillis) {
     RoundSpec spec = wanted.running();
     if (state.owes(wanted.published())) {
-      obtainOutcome(wanted.commit(), nowMillis);
+      obtainOutcome(nowMillis);
     } else if (spec == null || !state.open()) {
       effects.stop();
       outcomes.forget();
@@ -293,7 +326,7 @@ public final class Participant implements Decider<BankState> {
   }
 
   /** The computation delivers the outcome only if it is still there at both ends. */
-  private void obtainOutcome(Directive.@Nullable Commit commit, long nowMillis) {
+  private void obtainOutcome(long nowMillis) {
     if (commit == null) {
       return;
     }
@@ -304,10 +337,9 @@ public final class Participant implements Decider<BankState> {
   }
 
   private Optional<BankEvent> nextEvent(BankState state, Directive wanted) {
-    Optional<Directive.Commit> commit = Optional.ofNullable(wanted.commit());
+    Optional<Directive.Commit> told = Optional.ofNullable(commit);
     if (state.owes(wanted.published())) {
-      return commit
-          .filter(c ->
+      return told.filter(c ->
               outcomes.custody(c.outcome()) == Custody.STORED || c.outcome().equals(lackedOutcome))
           .map(c -> served(c, wanted));
     }
@@ -325,7 +357,9 @@ public final class Participant implements Decider<BankState> {
     if (witness != null && !witness.isSettled(state)) {
       return witness.loss(state);
     }
-    if (wanted.running() != null && wanted.attempt().isAfter(state.attempt())) {
+    if (wanted.running() != null
+        && delegate.agrees(wanted)
+        && wanted.attempt().isAfter(state.attempt())) {
       return Optional.of(
           new BankEvent.Joined(
               wanted.attempt(), tenure, wanted.requestedAt(), wanted.fence().epoch()));
@@ -335,8 +369,7 @@ public final class Participant implements Decider<BankState> {
         && effects.work(state.attempt()) instanceof Work.Done<Result>(Result result)) {
       return Optional.of(new BankEvent.Prepared(state.attempt(), result));
     }
-    return commit
-        .filter(c ->
+    return told.filter(c ->
             c.manifest().finishedAt() != null && c.manifest().id() == state.latestAttempt().round())
         .filter(_ -> !state.clusterings().getLast().finished())
         .map(c -> served(c, wanted));

@@ -26,7 +26,7 @@ final class Purse<E> {
   }
 
   private final int site;
-  private final int banks;
+  private final Circle circle;
   private final Effects<E, ?> effects;
   private final Entry<E> entry;
   private final Spell unlogged = new Spell();
@@ -37,9 +37,9 @@ final class Purse<E> {
   private long proposedMillis;
   private boolean stuck;
 
-  Purse(int site, int banks, Effects<E, ?> effects, Entry<E> entry) {
+  Purse(int site, Circle circle, Effects<E, ?> effects, Entry<E> entry) {
     this.site = site;
-    this.banks = banks;
+    this.circle = circle;
     this.effects = effects;
     this.entry = entry;
   }
@@ -76,7 +76,7 @@ final class Purse<E> {
     }
     long room = allowance - Math.max(count.traffic().sentBy(site), byOthers(state) + used);
     long due = Math.clamp(room, 0, effects.unsentBytes());
-    long kept = SLACK_BYTES_A_PEER * banks / 2;
+    long kept = SLACK_BYTES_A_PEER * circle.size() / 2;
     long logged = state.reserved().by(round, tally.process());
     long left = logged - kept - used;
     effects.allow(taken + Math.max(0, Math.min(room, left)));
@@ -103,7 +103,7 @@ final class Purse<E> {
   /** The bound is that for the default epsilon, which a site need not know to be the round's. */
   private long stepBytes(Tally.Count count) {
     long vertices = count.mostVertices() == null ? 0 : count.mostVertices();
-    return STEP_BYTES_A_SITE * (banks + 1)
+    return STEP_BYTES_A_SITE * (circle.size() + 1)
         + RoundSpec.growingBytes(vertices, RoundSpec.DEFAULT_EPSILON) / STEPS_A_BOUND;
   }
 }

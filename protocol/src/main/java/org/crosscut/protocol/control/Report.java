@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.util.Map;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public record Report(
     long wantedBytes,
     long allowance,
     Tally.@Nullable Count count,
+    Stance stance,
     @Nullable Standby standby)
     implements Signal {
   /**

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
+import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the hub what a bank has: at once if that is news, and otherwise as a heartbeat. */
@@ -14,7 +14,8 @@ final class Reports {
   private static final long NEWSWORTHY_BYTES = 4096;
 
   private final int bank;
-  private final int hub;
+  private final Circle circle;
+  private final Pings pings;
   private final long tenure;
   private final Effects<?, ?> effects;
   private final Hubs hubs;
@@ -31,14 +32,16 @@ final class Reports {
 
   Reports(
       int bank,
-      int hub,
+      Circle circle,
+      Pings pings,
       long tenure,
       Effects<?, ?> effects,
       Hubs hubs,
       Hearing hearing,
       LongUnaryOperator accountsAtCut) {
     this.bank = bank;
-    this.hub = hub;
+    this.circle = circle;
+    this.pings = pings;
     this.tenure = tenure;
     this.effects = effects;
     this.hubs = hubs;
@@ -46,7 +49,12 @@ final class Reports {
     this.accountsAtCut = accountsAtCut;
   }
 
-  void send(BankState state, Standing standing, @Nullable Directive heard, long nowMillis) {
+  void send(
+      BankState state,
+      Standing standing,
+      Stance stance,
+      @Nullable Directive heard,
+      long nowMillis) {
     if (effects.sharedVersion() >= state.version()) {
       shared = state;
     }
@@ -58,7 +66,7 @@ final class Reports {
     }
     boolean sparing = heard != null && heard.sparing();
     long deafMillis =
-        Hearing.unusual(hearing.silence(hub, hubs::millisSinceData, nowMillis), sparing);
+        Hearing.unusual(hearing.silence(Hubs.PUBLISHER, hubs::millisSinceData, nowMillis), sparing);
     Traffic traffic = effects.tally().traffic();
     long unsentBytes = effects.unsentBytes();
     long wantedBytes = traffic.sentBy(bank) + unsentBytes;
@@ -107,6 +115,7 @@ final class Reports {
             wantedBytes,
             allowance,
             count == null ? null : toTell(count, List.of(state.version(), hubVersion)),
+            stance,
             standby);
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
@@ -123,8 +132,7 @@ final class Reports {
   }
 
   Silence silenceOfPeers(long nowMillis) {
-    IntStream peers = IntStream.range(0, hub).filter(peer -> peer != bank);
-    return hearing.silence(peers, effects::millisSinceData, nowMillis);
+    return hearing.silence(pings.watched(), effects::millisSinceData, nowMillis);
   }
 
   /** For each other bank that is unreachable, for how long nothing has come from it. */
@@ -136,14 +144,14 @@ final class Reports {
 
   /**
    * The hub needs only the bank's own total, and what the other hub has sent. Each session is told
-   * at the round's steps.
+   * at the round's steps, but in a crowd none with a bank, since the hub would keep all pairs'.
    */
   private Tally.Count toTell(Tally.Count count, List<Long> step) {
-    Traffic told =
-        !step.equals(reportedStep)
-            ? count.traffic()
-            : Traffic.atLeast(bank, count.traffic().sentBy(bank))
-                .with(count.traffic().to(hubs.other()));
+    Traffic all = count.traffic();
+    Traffic told = Traffic.atLeast(bank, all.sentBy(bank)).with(all.to(hubs.other()));
+    if (!step.equals(reportedStep)) {
+      told = circle.isCrowd() ? told.with(all.to(hubs.publisher())) : all;
+    }
     reportedStep = step;
     return new Tally.Count(
         count.round(), count.ageMillis(), told, count.mostVertices(), count.leastVertices());

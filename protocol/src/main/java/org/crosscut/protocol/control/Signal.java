@@ -3,6 +3,8 @@ package org.crosscut.protocol.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
 /** A control message between sites. */
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Answer", value = Signal.Answer.class),
   @JsonSubTypes.Type(name = "Wanted", value = Signal.Wanted.class),
   @JsonSubTypes.Type(name = "Copy", value = Signal.Copy.class),
+  @JsonSubTypes.Type(name = "Members", value = Signal.Members.class),
   @JsonSubTypes.Type(name = "Retired", value = Signal.Retired.class)
 })
 public sealed interface Signal
@@ -35,6 +38,7 @@ public sealed interface Signal
         Signal.Answer,
         Signal.Wanted,
         Signal.Copy,
+        Signal.Members,
         Signal.Retired {
   /**
    * From bank to bank, so that a broken link between two of them shows.
@@ -79,6 +83,7 @@ public sealed interface Signal
    * @param joined the newest round that it has joined
    * @param otherAside whether the hub that does not own its epoch knows that, or has long been
    *     silent
+   * @param doubted as {@link BankState#doubted}
    * @param mark its sealed watermark, now and then
    */
   record Answer(
@@ -89,12 +94,24 @@ public sealed interface Signal
       boolean refused,
       List<Integer> unreachable,
       boolean otherAside,
+      long doubted,
+      Stance stance,
       @Nullable String currency,
       @Nullable String mark)
       implements Signal {
     Answer with(String sealed) {
       return new Answer(
-          fence, joined, held, stale, refused, unreachable, otherAside, currency, sealed);
+          fence,
+          joined,
+          held,
+          stale,
+          refused,
+          unreachable,
+          otherAside,
+          doubted,
+          stance,
+          currency,
+          sealed);
     }
   }
 
@@ -103,6 +120,9 @@ public sealed interface Signal
 
   /** The bank's answer, with its own amount rounded as at the hub that published it. */
   record Copy(Directive.Commit commit) implements Signal {}
+
+  /** From a hub to a bank that lists others, or should; and back, if the bank knows more. */
+  record Members(Membership members) implements Signal {}
 
   /** The sender's nodes whose certificates no longer speak for it. */
   record Retired(List<String> nodes) implements Signal {}

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.crosscut.protocol.members.Membership;
 
 /** What the replicated states of banks and hub have in common. */
 public interface SiteState {
@@ -20,6 +21,9 @@ public interface SiteState {
 
   /** The newest that the site has logged, which says which {@link HubSite} publishes. */
   long epoch();
+
+  /** The members that the site has logged, or else those. */
+  Membership membersOr(Membership configured);
 
   /** The clusterings that are kept, oldest first. */
   List<Clustering> clusterings();

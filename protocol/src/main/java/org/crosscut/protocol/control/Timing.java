@@ -47,13 +47,11 @@ public final class Timing {
   /** How long every site may be starved at once: time for any message to be sent once more. */
   static final long DEADLOCK_MILLIS = 30_000;
 
+  /** How long two sites in touch may list other members, before that is a trouble. */
+  static final long DISCORD_MILLIS = 2500;
+
   static long beatMillis(boolean sparing) {
     return sparing ? SPARING_MILLIS : HEARTBEAT_MILLIS;
-  }
-
-  /** How often banks ping each other. Pairs outgrow the bytes that a round allows each bank. */
-  static long pingMillis(int banks) {
-    return banks > 16 ? 2 * HEARTBEAT_MILLIS : HEARTBEAT_MILLIS;
   }
 
   private Timing() {}

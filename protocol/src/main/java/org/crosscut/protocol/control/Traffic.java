@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,20 +75,24 @@ public record Traffic(List<Flow> flows) {
   }
 
   long sentBy(int site) {
-    long counted = 0;
-    long vouched = 0;
+    return sentBySite()[site];
+  }
+
+  /** By a site's number on the links. */
+  long[] sentBySite() {
+    long[] sent = new long[HubSite.SITES];
     for (Flow flow : flows) {
-      if (flow.low != flow.high) {
-        counted += flow.low == site ? flow.there : flow.high == site ? flow.back : 0;
-      } else if (flow.low == site) {
-        vouched = flow.there;
-      }
+      if (flow.low == flow.high) continue;
+      sent[flow.low] += flow.there;
+      sent[flow.high] += flow.back;
     }
-    return Math.max(counted, vouched);
+    for (Flow flow : flows) {
+      if (flow.low == flow.high) sent[flow.low] = Math.max(sent[flow.low], flow.there);
+    }
+    return sent;
   }
 
   public long total() {
-    int last = flows.stream().mapToInt(Flow::high).max().orElse(0);
-    return IntStream.rangeClosed(0, last).mapToLong(this::sentBy).sum();
+    return LongStream.of(sentBySite()).sum();
   }
 }

@@ -2,17 +2,15 @@ package org.crosscut.protocol.control;
 
 import java.time.InstantSource;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The leader's side of a hub that does not publish. Standing by, it keeps up with the banks, and
@@ -24,10 +22,10 @@ final class Understudy implements Decider<HubState> {
   private final Effects<HubEvent, ?> effects;
   private final Adoption adoption;
   private final InstantSource clock;
-  private final int banks;
+  private final Circle circle;
   private final Hearing hearing;
   private final SortedMap<Integer, Signal.Answer> answers = new TreeMap<>();
-  private final List<Spell> lackingTheHub;
+  private final Map<Integer, Spell> lackingTheHub = new HashMap<>();
   private final Spell allHeard = new Spell();
   private final Spell allFenced = new Spell();
   private final Pacer calls = new Pacer(Timing.STANDBY_MILLIS);
@@ -36,6 +34,7 @@ final class Understudy implements Decider<HubState> {
 
   Understudy(
       Charter charter,
+      HubState state,
       Effects<HubEvent, ?> effects,
       Adoption adoption,
       InstantSource clock,
@@ -44,9 +43,14 @@ final class Understudy implements Decider<HubState> {
     this.effects = effects;
     this.adoption = adoption;
     this.clock = clock;
-    this.banks = charter.banks().size();
-    this.hearing = new Hearing(banks, nowMillis);
-    this.lackingTheHub = Stream.generate(Spell::new).limit(banks).toList();
+    this.circle = new Circle(charter.configured());
+    circle.follow(state);
+    this.hearing = new Hearing(nowMillis);
+  }
+
+  private void follow(HubState state, long nowMillis) {
+    circle.follow(state).forEach(newcomer -> hearing.expect(newcomer, nowMillis));
+    answers.keySet().removeIf(bank -> !circle.has(bank));
   }
 
   @Override
@@ -59,6 +63,7 @@ final class Understudy implements Decider<HubState> {
 
   @Override
   public void step(HubState state, long nowMillis) {
+    follow(state, nowMillis);
     effects.stop();
     SortedMap<Integer, Signal.Answer> heard = heard(nowMillis);
     SortedMap<Integer, Held> held = new TreeMap<>();
@@ -75,8 +80,8 @@ final class Understudy implements Decider<HubState> {
     // The other hub ends its round on this word, and all of this hub's voters must know by then.
     if (effects.sharedVersion() >= state.version()) sharedLatest = state.latestAttempt().round();
     Signal.Call call = new Signal.Call(state.epoch(), sharedLatest);
-    if (calls.due(call, nowMillis)) {
-      IntStream.range(0, banks).forEach(bank -> effects.signal(bank, call));
+    if (calls.due(List.of(call, circle.edition()), nowMillis)) {
+      circle.banks().forEach(bank -> effects.signal(bank, call));
     }
   }
 
@@ -86,24 +91,33 @@ final class Understudy implements Decider<HubState> {
    */
   private Optional<HubEvent> takeover(
       HubState state, Map<Integer, Signal.Answer> heard, long nowMillis) {
-    int publisher = charter.siteOf(HubSite.of(state.epoch()));
+    int publisher = HubSite.of(state.epoch()).site();
     boolean due = false;
-    for (int bank = 0; bank < banks; bank++) {
+    for (int bank : circle.banks()) {
       Signal.Answer answer = heard.get(bank);
       boolean lacks = answer != null && answer.unreachable().contains(publisher);
-      due |= lackingTheHub.get(bank).lasted(lacks, charter.takeoverMillis(), nowMillis);
+      due |=
+          lackingTheHub
+              .computeIfAbsent(bank, _ -> new Spell())
+              .lasted(lacks, charter.takeoverMillis(), nowMillis);
     }
     // A bank that has just come back may be about to reach the other hub too.
-    boolean hearsAll = allHeard.lasted(heard.size() == banks, Timing.MARKED_MILLIS, nowMillis);
+    boolean hearsAll =
+        allHeard.lasted(heard.size() == circle.size(), Timing.MARKED_MILLIS, nowMillis);
     return due && hearsAll
         ? Optional.of(HubEvent.NewEpoch.claim(charter.hub(), state.epoch(), clock.instant()))
         : Optional.empty();
   }
 
   private Optional<HubEvent> settlement(HubState state, long nowMillis) {
-    lackingTheHub.forEach(spell -> spell.lasted(false, 0, nowMillis));
+    lackingTheHub.clear();
     Collection<Signal.Answer> all = answers.values();
-    boolean fenced = unfenced(state).isEmpty();
+    boolean fenced =
+        all.size() == circle.size()
+            && all.stream()
+                .allMatch(answer ->
+                    answer.fence().epoch() == state.epoch()
+                        && answer.stance().edition().equals(circle.edition()));
     // Until the other hub has marked its reads stale, no newer clustering may be published.
     boolean aside =
         allFenced.lasted(fenced, Timing.MARKED_MILLIS, nowMillis)
@@ -111,18 +125,8 @@ final class Understudy implements Decider<HubState> {
     if (!fenced || !aside || isBehind(state)) return Optional.empty();
     long joined = all.stream().mapToLong(Signal.Answer::joined).max().orElseThrow();
     long taken = all.stream().mapToLong(answer -> answer.fence().taken()).max().orElseThrow();
-    return Optional.of(new HubEvent.TookOver(state.epoch(), joined, taken + 1));
-  }
-
-  private List<Integer> unfenced(HubState state) {
-    return IntStream.range(0, banks)
-        .filter(bank -> !answers.containsKey(bank) || epochAt(bank) != state.epoch())
-        .boxed()
-        .toList();
-  }
-
-  private long epochAt(int bank) {
-    return Objects.requireNonNull(answers.get(bank)).fence().epoch();
+    long doubted = all.stream().mapToLong(Signal.Answer::doubted).max().orElseThrow();
+    return Optional.of(new HubEvent.TookOver(state.epoch(), joined, taken + 1, doubted));
   }
 
   private boolean isBehind(HubState state) {
@@ -138,12 +142,13 @@ final class Understudy implements Decider<HubState> {
 
   @Override
   public Health health(HubState state, long nowMillis) {
+    follow(state, nowMillis);
     SortedMap<Integer, Signal.Answer> heard = heard(nowMillis);
     TreeSet<Integer> unreachable = new TreeSet<>();
     heard.values().forEach(answer -> unreachable.addAll(answer.unreachable()));
     // A promotion must not stop rounds that the other hub could run.
-    boolean promotable = heard.size() == banks || !unreachable.isEmpty();
-    IntStream.range(0, banks).filter(bank -> !heard.containsKey(bank)).forEach(unreachable::add);
+    boolean promotable = heard.size() == circle.size() || !unreachable.isEmpty();
+    unreachable.addAll(circle.where(bank -> !heard.containsKey(bank)));
     unreachable.remove(charter.site());
     boolean stale =
         !unreachable.isEmpty()
@@ -151,22 +156,20 @@ final class Understudy implements Decider<HubState> {
             || isBehind(state)
             || heard.values().stream().anyMatch(Signal.Answer::stale);
     boolean refused = heard.values().stream().anyMatch(Signal.Answer::refused);
-    return new Health(stale, refused, null, List.copyOf(unreachable), "", false, 0, promotable);
+    return new Health(
+        stale, refused, null, List.copyOf(unreachable), "", false, 0, promotable, List.of());
   }
 
   @Override
   public Reach reach(long nowMillis) {
     List<Integer> silent =
-        IntStream.range(0, banks)
-            .filter(bank -> hearing.isSilent(bank, effects::millisSinceData, nowMillis))
-            .boxed()
-            .toList();
+        circle.where(bank -> hearing.isSilent(bank, effects::millisSinceData, nowMillis));
     Collection<Signal.Answer> witnesses = heard(nowMillis).values();
     Predicate<Integer> heardByAll =
         bank -> witnesses.stream().noneMatch(answer -> answer.unreachable().contains(bank));
     return new Reach(
         witnesses.isEmpty() ? List.of() : silent.stream().filter(heardByAll).toList(),
-        silent.size() == banks);
+        silent.size() == circle.size());
   }
 
   @Override

@@ -107,7 +107,8 @@ class BrokenLinksTest {
       small.time.runFor(301);
       var leader = small.hub.leaders.getLast();
       if (leader.decider().admitsBanks(small.hub.state)) {
-        var flow = new Traffic.Flow(-election, 0, small.hub.site, 0, 12_000L * small.banks.size());
+        var flow =
+            new Traffic.Flow(-election, 0, HubSite.HUB.site(), 0, 12_000L * small.banks.size());
         leader
             .tally()
             .learn(new Tally.Count(1, 0, new Traffic(List.of(flow)), null, 0), small.time.now());
@@ -143,7 +144,8 @@ class BrokenLinksTest {
     world.parted = Set.of(0, other);
     world.time.runFor(8_000);
     for (int site = 0; site < world.sites(); site++) {
-      List<Integer> ends = site == 0 ? List.of(other) : site == other ? List.of(0) : List.of();
+      List<Integer> ends =
+          site == 0 ? List.of(world.onLinks(other)) : site == other ? List.of(0) : List.of();
       assertEquals(new Reach(ends, false), reachOf(site));
     }
   }

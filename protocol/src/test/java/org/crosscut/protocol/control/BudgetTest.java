@@ -8,6 +8,7 @@ import java.util.List;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
@@ -20,7 +21,7 @@ class BudgetTest {
     long used = spec(1).boundBytes(vertices) - BANKS.size() * 24L * 1024;
     Tally tally = new Tally(_ -> new Traffic(List.of(new Traffic.Flow(1, 0, 2, used, 0))));
     tally.learn(new Tally.Count(1, 0, Traffic.NONE, null, 0), 0);
-    Budget budget = new Budget(BANKS, tally);
+    Budget budget = new Budget(new Circle(Membership.configured(BANKS)), tally);
     assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0, false)).isEmpty());
     assertTrue(
         budget.excess(spec(1), vertices, budget.recoveryBytes(0, false) * 4 / 3).isPresent());
@@ -29,7 +30,8 @@ class BudgetTest {
 
   @Test
   void aCountBeginsBeforeItsRequestButNotBeforeTheLastRoundEnded() {
-    Budget idle = new Budget(BANKS, new Tally(_ -> Traffic.NONE));
+    Budget idle =
+        new Budget(new Circle(Membership.configured(BANKS)), new Tally(_ -> Traffic.NONE));
     HubState first = HubState.EMPTY.apply(new HubEvent.Requested(spec(1), START, "test", 1));
     assertEquals(250, idle.ageMillis(first, first.open().orElseThrow(), START, 0));
 
@@ -48,7 +50,9 @@ class BudgetTest {
     tally.learn(new Tally.Count(1, 250, Traffic.NONE, null, 0), 1000);
     Instant jumped = START.plusSeconds(86_400);
     assertEquals(
-        750, new Budget(BANKS, tally).ageMillis(state, state.open().orElseThrow(), jumped, 1500));
+        750,
+        new Budget(new Circle(Membership.configured(BANKS)), tally)
+            .ageMillis(state, state.open().orElseThrow(), jumped, 1500));
   }
 
   private static RoundSpec spec(long round) {

@@ -3,7 +3,9 @@ package org.crosscut.protocol.control;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +15,8 @@ class CurrencyUmpireTest implements Witness.Book {
 
   private final Map<Integer, String> book = new HashMap<>();
   private String currency = "";
-  private CurrencyUmpire umpire = new CurrencyUmpire(3, 0);
+  private CurrencyUmpire umpire =
+      new CurrencyUmpire(new Circle(Membership.configured(List.of("a", "b", "c"))), 0);
 
   @Test
   void waitsForAllBanksOrAWhileAndThenGivesAllTheSameAnswer() {
@@ -26,7 +29,7 @@ class CurrencyUmpireTest implements Witness.Book {
   @Test
   void aNewLeaderKnowsTheCurrencyOfABankThatItCannotHear() {
     ask(0, "EUR", null, 0);
-    umpire = new CurrencyUmpire(3, 0);
+    umpire = new CurrencyUmpire(new Circle(Membership.configured(List.of("a", "b", "c"))), 0);
     assertEquals("EUR", ask(1, null, "USD", LATE));
   }
 

@@ -67,7 +67,7 @@ class HushedRoundTest extends WaitingRound {
   void bothEndsOfABrokenRouteToTheHubSuspectIt() {
     world.parted = Set.of(0, BANKS);
     world.time.runFor(8_000);
-    assertEquals(new Reach(List.of(BANKS), false), reachOf(0));
+    assertEquals(new Reach(List.of(HubSite.HUB.site()), false), reachOf(0));
     assertEquals(new Reach(List.of(0), false), reachOf(BANKS));
   }
 

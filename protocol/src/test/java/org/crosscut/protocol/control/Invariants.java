@@ -97,14 +97,21 @@ final class Invariants {
 
   /** The outcome is not part of a bank's result: the commit names it by its content. */
   private void nothingMixes(HubState state) {
-    for (int site = 0; site <= world.names.size(); site++) {
-      for (Message taken : takenBy.getOrDefault(new Run(site, state.publishedAt(site)), Set.of())) {
-        Run sender = new Run(taken.from, state.publishedAt(taken.from));
+    List<Integer> sites = new ArrayList<>(banksOf(state.committed().orElseThrow().manifest()));
+    sites.add(world.names.size());
+    for (int site : sites) {
+      for (Message taken :
+          takenBy.getOrDefault(new Run(site, state.publishedAt(sites.indexOf(site))), Set.of())) {
+        Run sender = new Run(taken.from, state.publishedAt(sites.indexOf(taken.from)));
         assertTrue(
             taken.topic.equals("outcome") || sentBy.getOrDefault(sender, Set.of()).contains(taken),
             "NothingMixes");
       }
     }
+  }
+
+  private List<Integer> banksOf(Manifest manifest) {
+    return manifest.banks().stream().map(world.names::indexOf).toList();
   }
 
   void delivered(long round, int from, int to) {
@@ -127,7 +134,11 @@ final class Invariants {
             && hub.open().isEmpty()
             && hub.attempt().round() > restoredAfter;
     assertFalse(
-        publishing && site < world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
+        publishing
+            && hub.current() != null
+            && hub.current().spec().placeOf(world.onLinks(site)) >= 0
+            && admitsBanks,
+        "NoHandshakesWithBanksAfterTheCommit");
   }
 
   private void countedAtCommit(Manifest manifest) {
@@ -199,14 +210,14 @@ final class Invariants {
     oneSnapshot(clustering);
 
     Manifest.Bytes bytes = clustering.manifest().bytes();
-    long oneAttempt = 3L * world.names.size() * Simulation.DATA_BYTES;
+    long oneAttempt = 3L * clustering.manifest().cuts().size() * Simulation.DATA_BYTES;
     assertTrue(bytes.total() <= bytes.bound(), "BytesWithinBound");
     assertTrue(bytes.total() >= oneAttempt, "BytesAreCounted");
   }
 
   private void saved(Manifest manifest) {
     List<Long> acknowledged = Objects.requireNonNull(acknowledgedAtRequest.get(manifest.id()));
-    for (int bank = 0; bank < acknowledged.size(); bank++) {
+    for (int bank : banksOf(manifest)) {
       long cut = manifest.cutOf(world.names.get(bank)).position();
       assertTrue(cut >= acknowledged.get(bank), "CutsCoverAllAcknowledged");
     }
@@ -214,10 +225,11 @@ final class Invariants {
 
   private void oneSnapshot(Clustering clustering) {
     List<String> uploads = List.of(clustering.outcome().split(" "));
-    for (SimulatedBank bank : world.banks) {
+    List<Integer> banks = banksOf(clustering.manifest());
+    for (SimulatedBank bank : banks.stream().map(world.banks::get).toList()) {
       long cut = clustering.manifest().cutOf(world.names.get(bank.site)).position();
       assertEquals(bank.cuts.get(clustering.manifest().id()), cut, "OneCutARound");
-      assertTrue(uploads.get(bank.site).startsWith(cut + "@"), "OneSnapshot");
+      assertTrue(uploads.get(banks.indexOf(bank.site)).startsWith(cut + "@"), "OneSnapshot");
     }
   }
 
@@ -239,7 +251,9 @@ final class Invariants {
           "ServedFilesAreStored");
     }
     HubState hub = world.publisher().state;
-    if (hub.office().publishes() && hub.latestAttempt().round() > restoredAfter) {
+    if (hub.office().publishes()
+        && hub.latestAttempt().round() > restoredAfter
+        && world.admins.stays(bank, hub.clusterings().getLast())) {
       String labels = SimulatedBank.labelsFor(hub.clusterings().getLast().outcome());
       assertTrue(bank.state.files().contains(labels), "CommittedLabelsAreHeld");
     }
@@ -252,9 +266,10 @@ final class Invariants {
     long now = world.time.now();
     long longestCut =
         IntStream.range(0, world.names.size())
+            .filter(site -> site < world.founders && !world.admins.hasLeft(site))
             .mapToLong(site -> world.cutSince[site] < 0 ? 0 : now - world.cutSince[site])
             .max()
-            .orElseThrow();
+            .orElse(0);
     for (int site = 0; site < world.sites(); site++) {
       boolean cutOff = world.cutSince[site] >= 0 && now - world.cutSince[site] > 10_000;
       boolean knows = cutOff || (site >= world.names.size() && longestCut > 10_000);
@@ -271,6 +286,7 @@ final class Invariants {
   /** Once the hub calls a round published, no site passes an older clustering off as current. */
   private void servedOrStale(Clustering published) {
     for (int number = 0; number < world.sites(); number++) {
+      if (number < world.names.size() && !banksOf(published.manifest()).contains(number)) continue;
       SimulatedSite<?, ?, ?> site = world.site(number);
       assertTrue(
           site.stale() || !published.attempt().isAfter(site.state.latestAttempt()),
@@ -281,7 +297,11 @@ final class Invariants {
   void afterCalm(long round) {
     assertEquals(round, world.publisher().state.ended().getLast().round(), "EveryRoundEnds");
     assertNull(world.publisher().state.ended().getLast().refusal(), "PublishesOnceHealed");
-    for (int site = 0; site < world.sites(); site++) {
+    assertEquals(
+        world.members().names(),
+        world.publisher().state.clusterings().getLast().manifest().banks(),
+        "ACutForEachMember");
+    for (int site : world.present().toArray()) {
       assertEquals(round, world.site(site).state.latestAttempt().round(), "AllCatchUp");
       assertTrue(world.site(site).state.clusterings().getLast().finished(), "AllCatchUp");
       assertFalse(world.site(site).stale(), "FreshOnceHealed");

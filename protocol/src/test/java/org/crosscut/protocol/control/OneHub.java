@@ -4,9 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import org.crosscut.protocol.Manifest;
 
 /** The promise "One hub", against a record of all that any site has ever told a client. */
@@ -14,7 +13,7 @@ final class OneHub {
   private final Simulation world;
   private final Map<Long, String> openedBy = new HashMap<>();
   private final Map<Long, String> results = new HashMap<>();
-  private final Set<Long> published = new HashSet<>();
+  private final TreeMap<Long, Clustering> published = new TreeMap<>();
 
   OneHub(Simulation world) {
     this.world = world;
@@ -32,19 +31,19 @@ final class OneHub {
     }
     for (Ended round : state.ended()) {
       if (round.refusal() == null) {
-        assertTrue(published.contains(round.round()), "ABankServesWhatIsPublished");
+        assertTrue(published.containsKey(round.round()), "ABankServesWhatIsPublished");
       } else if (!round.forgotten()) {
         told(round.round(), "refused");
       }
     }
     for (Clustering shown : state.clusterings()) {
-      assertTrue(published.contains(shown.manifest().id()), "ABankServesWhatAHubShows");
+      assertTrue(published.containsKey(shown.manifest().id()), "ABankServesWhatAHubShows");
       told(shown);
     }
   }
 
   void serves(Clustering clustering) {
-    published.add(clustering.manifest().id());
+    published.put(clustering.manifest().id(), clustering);
     told(clustering);
   }
 
@@ -59,8 +58,16 @@ final class OneHub {
 
   /** Whatever one bank serves, each other has served or still can, unless it is in the past. */
   void noBankIsLeftOut() {
-    long newest = published.stream().mapToLong(Long::longValue).max().orElse(0);
+    if (published.isEmpty()) return;
+    long newest = published.lastKey();
+    Clustering last = published.lastEntry().getValue();
+    // A clustering that only leavers serve may go with them.
+    if (world.banks.stream()
+        .noneMatch(
+            bank -> world.admins.stays(bank, last) && bank.state.latestAttempt().round() == newest))
+      return;
     for (SimulatedBank bank : world.banks) {
+      if (!world.admins.stays(bank, last)) continue;
       BankState state = bank.state;
       assertTrue(
           state.latestAttempt().round() == newest

@@ -49,6 +49,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     if (state.open() && !before.open()) {
       cuts.put(state.attempt().round(), position);
     }
+    world.admins.logged(site, state);
     world.invariants.afterCommit();
   }
 
@@ -79,7 +80,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
     private final Participant participant =
         new Participant(
-            world.charter(site, 3), tenure, this, this, _ -> world.accounts, time.now());
+            world.charter(site, 3), tenure, state, this, this, _ -> world.accounts, time.now());
 
     BankLeader() {
       if (history != null) participant.witnessed(new HistoryMarks(history, doubt));
@@ -95,9 +96,9 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
       int hub = world.names.size();
       if (isAt("begun")) {
         work = new Work.Running<>("classified");
-        tally().vouchOwn(computing.round(), world.vertices / hub / 2);
+        tally().vouchOwn(computing.round(), world.vertices / among.size() / 2);
         send(hub, ROW_COUNT, "");
-        for (int peer = 0; peer < hub; peer++) {
+        for (int peer : among) {
           if (peer != site) send(peer, "classes", "c" + team / 2);
         }
       } else if (isAt("classified")) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** A hub whose result is the list of the uploads that it merged. */
@@ -27,11 +28,12 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   boolean losesNextResult;
   String currency = "";
   int offersWithdrawn;
+
   final HubSite identity;
   private long restartedAfter;
 
   SimulatedHub(Simulation world, HubSite identity) {
-    super(world, identity.site(world.names.size()), HubState.empty(identity));
+    super(world, world.siteOf(identity.site()), HubState.empty(identity));
     this.identity = identity;
   }
 
@@ -47,6 +49,10 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
           HubEvent.NewEpoch.claim(identity, state.epoch(), Instant.ofEpochMilli(time.now())));
     }
     return may;
+  }
+
+  Membership members() {
+    return state.membersOr(world.charter(site, 1).configured());
   }
 
   /** It comes back at once, on empty disks. */
@@ -66,7 +72,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     Leader leader = leader();
     long round = state.nextRound();
     if (leader != null && leader.decider().health(state, time.now()).nextRound() == round) {
-      RoundSpec spec = spec(round, world.names);
+      RoundSpec spec = spec(round, world.names).among(members());
       world.invariants.requested(round);
       leader.propose(
           new HubEvent.Requested(
@@ -180,7 +186,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     public void countVertices(RoundSpec spec) {}
 
     private void sendToAll(String topic, String data) {
-      for (int bank = 0; bank < world.names.size(); bank++) {
+      for (int bank : among) {
         send(bank, topic, data);
       }
     }
@@ -194,7 +200,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       sendToAll("outcome", merged);
       List<Long> cuts =
           Stream.of(merged.split(" "))
-              .limit(world.names.size())
+              .limit(among.size())
               .map(u -> Long.valueOf(u.substring(0, u.indexOf('@'))))
               .toList();
       Stored files = new Stored(merged, null, null);

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +145,9 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     AttemptId computing = AttemptId.NONE;
     Work<R> work = new Work.Idle<>();
 
+    /** The banks of the round that it computes. */
+    List<Integer> among = List.of();
+
     abstract Decider<S> decider();
 
     /** Goes on with the computation, given the data that has come for its attempt. */
@@ -166,7 +168,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     /** What each other bank has sent on the topic, once all have. */
     Optional<List<String>> receiveFromBanks(String topic) {
       List<String> all = new ArrayList<>();
-      int[] banks = IntStream.range(0, world.names.size()).filter(bank -> bank != site).toArray();
+      int[] banks = among.stream().mapToInt(bank -> bank).filter(bank -> bank != site).toArray();
       for (int bank : banks) {
         Optional.ofNullable(receive(bank, topic)).ifPresent(all::add);
       }
@@ -175,7 +177,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     /** The site that has this number in the round. */
     private int siteAt(int seat) {
-      return seat < world.names.size() ? seat : HubSite.of(seen.epoch()).site(seat);
+      return seat < world.names.size() ? seat : world.siteOf(HubSite.of(seen.epoch()).site());
     }
 
     void send(int to, String topic, String data) {
@@ -288,7 +290,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     @Override
     public void signal(int to, Signal message) {
-      world.signal(site, to, message);
+      world.signal(site, world.siteOf(to), message);
     }
 
     @Override
@@ -299,12 +301,14 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
         routes.clear();
       }
       computing = attempt;
+      among = spec.numbers();
       since = oldestGood;
       team = world.teamsVary && time.chance(0.4) ? time.between(0, 3) : team;
       work = new Work.Running<>("begun");
       world.invariants.computed(site, attempt);
       for (int other = 0; other <= world.names.size(); other++) {
-        if (other == world.seat(site)) continue;
+        if (other == world.seat(site) || (other < world.names.size() && !among.contains(other)))
+          continue;
         letters(attempt.round(), other).begin(since);
         if (first) world.site(siteAt(other)).resend(site, attempt.round());
       }
@@ -318,7 +322,10 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       }
       byte[] file = asked.outcome().getBytes(UTF_8);
       byte[] bytes =
-          Arrays.copyOfRange(file, asked.offset(), Math.min(file.length, asked.offset() + 20));
+          Arrays.copyOfRange(
+              file,
+              asked.offset(),
+              Math.min(file.length, asked.offset() + (world.founders > 4 ? 2000 : 20)));
       piecesSupplied++;
       signal(to, new Signal.Piece(asked, file.length, bytes));
     }
@@ -352,7 +359,8 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       if (attempt.equals(computing)) {
         inboxes
             .getOrDefault(attempt.round(), Map.of())
-            .forEach((from, l) -> uses.put(from, l.use()));
+            .forEach((from, l) ->
+                uses.put(from < world.names.size() ? among.indexOf(from) : among.size(), l.use()));
       }
       return Basis.of(
           uses,
@@ -383,8 +391,14 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     @Override
     public long millisSinceData(int from) {
-      Long last = dataMillis.get(from);
+      Long last = dataMillis.get(world.siteOf(from));
       return last == null ? Long.MAX_VALUE : time.now() - last;
+    }
+
+    @Override
+    public boolean isConnected(int other) {
+      return world.site(other).leader() != null
+          && (world.brokenUnnoticed || world.linked(site, other));
     }
 
     void receiveData(int from) {
@@ -412,7 +426,10 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private void charge(SimulatedSite<?, ?, ?>.Leader receiver, int to) {
       int session = Math.toIntExact(tenure * receiver.tenure * 1000 + tenure + receiver.tenure);
       Passage passage =
-          new Passage(time.now(), Traffic.Flow.at(site, to, session, Simulation.DATA_BYTES, 0));
+          new Passage(
+              time.now(),
+              Traffic.Flow.at(
+                  world.onLinks(site), world.onLinks(to), session, Simulation.DATA_BYTES, 0));
       passages.add(passage);
       receiver.passages.add(passage);
       receiver.receiveData(site);

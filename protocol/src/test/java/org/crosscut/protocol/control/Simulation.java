@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.crosscut.protocol.members.Membership;
 
 /**
  * Banks and one or two hubs on a network that loses, delays, repeats and reorders, under random
@@ -20,7 +21,11 @@ final class Simulation {
   static final int GOSSIP_MILLIS = 250;
 
   final Scheduler time;
+
+  /** Of all banks, by number, with those that have left or are yet to join. */
   final List<String> names;
+
+  final int founders;
   final long vertices;
 
   /** What each bank knows, which overstates the vertices. */
@@ -37,6 +42,7 @@ final class Simulation {
 
   final long takeoverMillis;
   final Invariants invariants = new Invariants(this);
+  final Admins admins = new Admins(this);
 
   /** For each site, since when it has been cut off, or -1. */
   final long[] cutSince;
@@ -63,6 +69,9 @@ final class Simulation {
   /** More such pairs. */
   final Set<Set<Integer>> broken = new HashSet<>();
 
+  /** Whether the sessions of broken links stay open. */
+  boolean brokenUnnoticed;
+
   /** What a faulty program never sends, if anything. */
   String forgottenTopic = "";
 
@@ -76,9 +85,14 @@ final class Simulation {
   }
 
   Simulation(long seed, boolean standby, long takeoverMillis) {
+    this(seed, standby, takeoverMillis, 0, 0);
+  }
+
+  Simulation(long seed, boolean standby, long takeoverMillis, int moreFounders, int newcomers) {
     this.takeoverMillis = takeoverMillis;
     time = new Scheduler(seed);
-    names = IntStream.range(0, time.between(1, 4)).mapToObj(i -> "bank" + i).toList();
+    founders = time.between(1, 4) + moreFounders;
+    names = IntStream.range(0, founders + newcomers).mapToObj(i -> "bank" + i).toList();
     // On the smaller graph, a few retries use up the byte bound.
     vertices = time.chance(0.3) ? 100 : 1_000_000;
     accounts = vertices + 3000;
@@ -109,7 +123,34 @@ final class Simulation {
   }
 
   Charter charter(int site, int keptClusterings) {
-    return new Charter(names, site, hubs.size() > 1, keptClusterings, takeoverMillis);
+    List<String> listed =
+        names.subList(0, site < names.size() ? Math.max(founders, site + 1) : founders);
+    return new Charter(
+        Membership.configured(listed),
+        onLinks(site),
+        hubs.size() > 1,
+        keptClusterings,
+        takeoverMillis);
+  }
+
+  /** Here the hubs come right after the banks. This is the number by which deciders know a site. */
+  int onLinks(int site) {
+    return site < names.size() ? site : site - names.size() + HubSite.HUB.site();
+  }
+
+  int siteOf(int onLinks) {
+    return HubSite.isHub(onLinks) ? onLinks - HubSite.HUB.site() + names.size() : onLinks;
+  }
+
+  /** By the log of the hub that publishes. */
+  Membership members() {
+    return publisher().members();
+  }
+
+  /** The hubs and those members. */
+  IntStream present() {
+    Membership members = members();
+    return IntStream.range(0, sites()).filter(site -> site >= names.size() || members.has(site));
   }
 
   /** The owner of the newest epoch that a hub has logged. */
@@ -133,6 +174,7 @@ final class Simulation {
     time.every(time.between(500, 6000), this::fault);
     time.every(1300, () -> whileStormy(() -> hubs.forEach(SimulatedHub::request)));
     if (hubs.size() > 1) new HubFaults(this).start();
+    if (founders < names.size()) admins.start();
     time.runFor(60_000);
     stormy = false;
     time.runFor(45_000);
@@ -140,6 +182,7 @@ final class Simulation {
     publisher().request();
     time.runFor(10_000);
     invariants.afterCalm(next);
+    admins.afterCalm();
   }
 
   /** Lets the sites find each other, with no faults to come. */
@@ -205,7 +248,7 @@ final class Simulation {
     invariants.sent(from, to, message);
     signals++;
     if (from == hub.site && deafToTheHub.contains(to)) return;
-    if (to == paused) inSocket.add(new Unread(from, message));
+    if (to == paused) inSocket.add(new Unread(onLinks(from), message));
     for (int copies = linked(from, to) && from != muted && to != deaf ? copies() : 0;
         copies > 0;
         copies--) {
@@ -213,7 +256,7 @@ final class Simulation {
           delayMillis(125),
           () -> {
             for (SimulatedSite<?, ?, ?>.Leader leader : List.copyOf(site(to).leaders)) {
-              leader.decider().hear(from, message, time.now());
+              leader.decider().hear(onLinks(from), message, time.now());
               leader.step();
             }
           });

@@ -32,7 +32,7 @@ class TakeoverTest {
   @ParameterizedTest
   @ValueSource(ints = {7_000, 9_500, 12_000})
   void aLongTimeWithoutALeaderCountsAgainstTheOneBankThatStaysSilent(int leaderlessMillis) {
-    Hearing hearing = new Hearing(2, 0);
+    Hearing hearing = new Hearing(0);
     hearing.inherit(new Silence(Map.of(0, 0L, 1, 0L), 0).after(leaderlessMillis), 0);
     assertEquals(6_500, hearing.silentMillis(0, 0));
     hearing.heard(1, 0, 500);

@@ -40,6 +40,8 @@ public record AuditEntry(
     CANCEL_ROUND,
     PROMOTE,
     ACCEPT_LOSS,
+    ADMIT,
+    LEAVE,
     ROUND_BEGAN,
     ROUND_PUBLISHED,
     ROUND_REFUSED;

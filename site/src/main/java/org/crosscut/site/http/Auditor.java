@@ -27,7 +27,13 @@ import org.slf4j.LoggerFactory;
 public final class Auditor {
   /** These have taken effect by then, and a full disk is just when the log needs reading. */
   private static final Set<Action> ANSWERED_UNRECORDED =
-      Set.of(Action.REQUEST_ROUND, Action.CANCEL_ROUND, Action.ACCEPT_LOSS, Action.READ_AUDIT_LOG);
+      Set.of(
+          Action.REQUEST_ROUND,
+          Action.CANCEL_ROUND,
+          Action.ACCEPT_LOSS,
+          Action.ADMIT,
+          Action.LEAVE,
+          Action.READ_AUDIT_LOG);
 
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
   private static final int OVER_QUOTA = 429;

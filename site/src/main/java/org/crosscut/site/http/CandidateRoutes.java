@@ -154,7 +154,7 @@ public final class CandidateRoutes {
     Paging paging = Paging.of(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
-    int[] places = select(request, outcome);
+    int[] places = select(request, picked, outcome);
     List<Row> rows = paging.rows(places.length, i -> row(picked, outcome, places[i] + 1));
     Api.page(
         request,
@@ -162,14 +162,13 @@ public final class CandidateRoutes {
         new Page(picked.id(), picked.stale(), Summary.since(outcome), places.length, rows));
   }
 
-  private int[] select(Context request, Outcome outcome) {
+  private int[] select(Context request, ServedClusterings.Picked picked, Outcome outcome) {
     List<Candidate> all = outcome.candidates();
     Optional<Set<Trail.Change>> changes =
         Parameters.choice(request, "change", CHANGES.keySet()).map(CHANGES::get);
     Optional<Integer> cluster = Parameters.optionalNumber(request, "cluster");
     Optional<Integer> bank =
-        Parameters.choice(request, "bank", servedClusterings.banks())
-            .map(servedClusterings.banks()::indexOf);
+        Parameters.choice(request, "bank", picked.banks()).map(picked.banks()::indexOf);
     int[] places =
         IntStream.range(0, all.size())
             .filter(place -> cluster.isEmpty() || all.get(place).cluster() == cluster.get())
@@ -219,7 +218,7 @@ public final class CandidateRoutes {
         rank,
         candidate.accounts(),
         candidate.banks(),
-        candidate.accountsByName(servedClusterings.banks()),
+        candidate.accountsByName(picked.banks()),
         candidate.volume(),
         candidate.cut(),
         candidate.nonMembers(),

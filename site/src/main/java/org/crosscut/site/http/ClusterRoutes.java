@@ -82,7 +82,7 @@ final class ClusterRoutes {
                 Parameters.choice(request, "kind", Set.of(CLUSTER, ISLAND)).orElse(null),
                 Parameters.choice(request, "change", Summary.CHANGES).orElse(null),
                 Sorting.of(request, COLUMNS.keySet(), CLUSTER)));
-    List<Row> rows = paging.rows(ids.length, place -> row(outcome, ids[place]));
+    List<Row> rows = paging.rows(ids.length, place -> row(picked, outcome, ids[place]));
     Api.page(
         request,
         rows.size(),
@@ -111,10 +111,11 @@ final class ClusterRoutes {
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     servedClusterings.requireCluster(picked, id);
     Api.json(
-        request, new One(picked.id(), picked.stale(), Summary.since(outcome), row(outcome, id)));
+        request,
+        new One(picked.id(), picked.stale(), Summary.since(outcome), row(picked, outcome, id)));
   }
 
-  private Row row(Outcome outcome, int id) {
+  private Row row(ServedClusterings.Picked picked, Outcome outcome, int id) {
     Cluster cluster = outcome.clusters().get(id);
     return new Row(
         id,
@@ -123,7 +124,7 @@ final class ClusterRoutes {
         cluster.volume(),
         cluster.cut(),
         cluster.conductance(),
-        cluster.accountsByName(servedClusterings.banks()),
+        cluster.accountsByName(picked.banks()),
         Summary.change(outcome, id),
         outcome.lineage().from(id));
   }

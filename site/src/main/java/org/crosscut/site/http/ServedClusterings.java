@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.node.Voter;
 
@@ -22,6 +23,11 @@ public final class ServedClusterings {
   public record Picked(Clustering clustering, boolean stale) {
     public Manifest manifest() {
       return clustering.manifest().withStale(stale);
+    }
+
+    /** Its banks, in the order of its outcome's counts. */
+    public List<String> banks() {
+      return clustering.manifest().banks();
     }
 
     public long id() {
@@ -111,9 +117,9 @@ public final class ServedClusterings {
     }
   }
 
-  /** The members' names, in the order of an outcome's counts. */
-  public List<String> banks() {
-    return voter.node().config().banks();
+  /** By the log, which knows the banks of every clustering in it. */
+  public Membership members() {
+    return voter.members();
   }
 
   public Outcome outcome(Clustering clustering) {

@@ -28,6 +28,7 @@ public final class StatusRoutes {
     voter.node().troubles().watch("disk", voter.log()::diskTrouble);
     voter.node().troubles().watch("disk", voter.log()::optionalFolderTrouble);
     voter.node().troubles().watch("standby", () -> lostStandby(voter));
+    MembersRoute.add(api, voter);
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));
@@ -79,7 +80,7 @@ public final class StatusRoutes {
         "refused".equals(because) ? told.map(b -> b.health().refusal()).orElse(null) : null,
         told.stream()
             .flatMap(b -> b.health().unreachable().stream())
-            .map(config::siteName)
+            .map(voter.node().consortium()::nameOf)
             .toList(),
         voter.node().members().stream().map(NodeConfig.Member::name).toList(),
         voter.tenure().map(Tenure::down).or(() -> told.map(Bulletin::down)).orElse(List.of()),

@@ -37,7 +37,7 @@ final class UnlistedRoutes {
     Paging paging = Paging.of(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
-    List<String> banks = servedClusterings.banks();
+    List<String> banks = picked.banks();
     int bank = Parameters.choice(request, "bank", banks).map(banks::indexOf).orElse(-1);
     String id = request.queryParam("ring");
     List<Listing> chosen =
@@ -47,11 +47,11 @@ final class UnlistedRoutes {
             .toList();
     Map<Trail.Id, String> heirs = new HashMap<>();
     outcome.trails().forEach(heir -> heir.absorbed().forEach(own -> heirs.put(own, heir.id())));
-    List<Row> rows = paging.rows(chosen.size(), i -> row(chosen.get(i), heirs));
+    List<Row> rows = paging.rows(chosen.size(), i -> row(banks, chosen.get(i), heirs));
     Api.page(request, rows.size(), new Page(picked.id(), picked.stale(), chosen.size(), rows));
   }
 
-  private Row row(Listing ring, Map<Trail.Id, String> heirs) {
+  private Row row(List<String> banks, Listing ring, Map<Trail.Id, String> heirs) {
     String heir = heirs.get(ring.trail().ownId());
     return new Row(
         ring.trail().id(),
@@ -59,7 +59,7 @@ final class UnlistedRoutes {
         ring.rank(),
         ring.accounts(),
         ring.banks(),
-        ring.accountsByName(servedClusterings.banks()),
+        ring.accountsByName(banks),
         heir,
         heir == null ? null : ring.lost());
   }

@@ -38,15 +38,15 @@ public final class KeyWatch {
   public static Credentials load(NodeConfig config) throws IOException {
     Credentials credentials = Credentials.load(Path.of(config.keys()), config.banks());
     int sites = config.sites().size();
-    if (credentials.siteCount() != sites || credentials.site() != config.siteNumber()) {
+    if (credentials.sites().size() != sites || credentials.site() != config.siteNumber()) {
       throw new IOException(
           "consortium.pem in %s has this site as number %d of %d, but %s is number %d of %d"
               .formatted(
                   config.keys(),
-                  credentials.site() + 1,
-                  credentials.siteCount(),
+                  List.copyOf(credentials.sites()).indexOf(credentials.site()) + 1,
+                  credentials.sites().size(),
                   config.site(),
-                  config.siteNumber() + 1,
+                  config.sites().indexOf(config.site()) + 1,
                   sites));
     }
     return credentials;
@@ -77,7 +77,7 @@ public final class KeyWatch {
     Stream<String> silent =
         sites.stream()
             .filter(site -> whyRefused(site).isEmpty())
-            .map(node.config()::siteName)
+            .map(node.consortium()::nameOf)
             .reduce((first, second) -> first + ", " + second)
             .map(names -> "cannot reach " + names)
             .stream();
@@ -89,7 +89,7 @@ public final class KeyWatch {
     return Stream.of(Cause.values())
         .flatMap(cause -> node.credentials().handshakes().refusals(cause).stream())
         .filter(refusal -> refusal.site() == site)
-        .map(refusal -> describe(refusal, node.config()))
+        .map(this::describe)
         .findFirst();
   }
 
@@ -125,13 +125,12 @@ public final class KeyWatch {
   }
 
   private Stream<String> refusals(Cause cause) {
-    return node.credentials().handshakes().refusals(cause).stream()
-        .map(refusal -> describe(refusal, node.config()));
+    return node.credentials().handshakes().refusals(cause).stream().map(this::describe);
   }
 
-  private static String describe(Refusal refusal, NodeConfig config) {
-    String site = config.siteName(refusal.site());
-    boolean own = refusal.site() == config.siteNumber();
+  private String describe(Refusal refusal) {
+    String site = node.consortium().nameOf(refusal.site());
+    boolean own = refusal.site() == node.config().siteNumber();
     return switch (refusal.cause()) {
       case CERTIFICATE ->
           "the certificate of %s%s %s"

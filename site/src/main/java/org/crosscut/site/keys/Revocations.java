@@ -74,7 +74,8 @@ public final class Revocations {
    */
   public void announce(IntPredicate connected, BiConsumer<Integer, Signal> send) {
     List<String> own = credentials.retired();
-    for (int site = 0; site < credentials.siteCount() && !own.isEmpty(); site++) {
+    if (own.isEmpty()) return;
+    for (int site : credentials.sites()) {
       if (site != credentials.site()
           && connected.test(site)
           && isDue("site " + site, own.size(), Long.MAX_VALUE)) {

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
@@ -87,16 +86,13 @@ public final class VoterMetrics {
   }
 
   private boolean isReached(int site, Health health) {
-    int standingBy = HubSite.of(voter.state().epoch()).other().site(config.banks().size());
+    int standingBy = HubSite.of(voter.state().epoch()).other().site();
     return !health.unreachable().contains(site) && !(site == standingBy && health.standbyLost());
   }
 
   private Map<String, Long> byPeer(IntToLongFunction value) {
-    return IntStream.range(
-            0, config.hub().isPresent() ? config.banks().size() : config.sites().size())
-        .filter(site -> site != config.siteNumber())
-        .boxed()
-        .collect(Collectors.toMap(config::siteName, value::applyAsLong));
+    return voter.node().consortium().peers().stream()
+        .collect(Collectors.toMap(voter.node().consortium()::nameOf, value::applyAsLong));
   }
 
   private void addDisk() {

@@ -45,11 +45,16 @@ final class DataFolder {
     }
   }
 
+  /** A site that is made again may list banks that have joined since. No name has a comma. */
+  private static boolean begins(String list, String longer) {
+    return longer.equals(list) || longer.startsWith(list.replaceFirst("]$", ", "));
+  }
+
   private static void tie(Path file, String banks) throws IOException {
     if (Files.exists(file)) {
       try {
         String found = Envelope.read(file, BANKS, 1, Disk.salvage(file)).readString();
-        if (found.equals(banks)) return;
+        if (begins(found, banks) || begins(banks, found)) return;
         throw new IOException(
             ("the data in %s numbers the banks as %s, but the configuration has %s. Put the list"
                     + " back, or start all of the site's voters on empty folders and load again")

@@ -44,6 +44,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeConfig config;
   private final Credentials credentials;
+  private final Consortium consortium;
   private final Rpc rpc;
   private final Mesh mesh;
   private final Members members;
@@ -63,6 +64,7 @@ public final class Node implements AutoCloseable {
   public Node(NodeConfig config, Engine.Launch launch) throws IOException {
     this.config = config;
     credentials = KeyWatch.load(config);
+    consortium = new Consortium(config, credentials);
     DataFolder.ready(config);
     rpc =
         own(
@@ -109,6 +111,10 @@ public final class Node implements AutoCloseable {
 
   public Credentials credentials() {
     return credentials;
+  }
+
+  public Consortium consortium() {
+    return consortium;
   }
 
   public KeyWatch keys() {
@@ -199,15 +205,9 @@ public final class Node implements AutoCloseable {
   }
 
   GatewayConfig gatewayConfig() {
-    List<List<InetSocketAddress>> gateways =
-        config.sites().stream()
-            .map(site -> config.gateways().getOrDefault(site, List.of()))
-            .map(addresses -> addresses.stream().map(NodeConfig.Address::socket).toList())
-            .toList();
     return new GatewayConfig(
         new InetSocketAddress(config.bind(), config.self().gatewayPort()),
-        gateways,
-        config.knowsStandby(),
+        consortium.gateways(),
         config.link() == null ? null : config.link().socket(),
         path("messages"),
         config.capture() ? path("link.capture") : null);

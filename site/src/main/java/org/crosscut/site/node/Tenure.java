@@ -167,6 +167,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
+  public boolean isConnected(int site) {
+    return voter.gateway().reachable(site);
+  }
+
+  @Override
   public long takenBytes() {
     return voter.gateway().takenBytes();
   }

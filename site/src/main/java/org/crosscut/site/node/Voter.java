@@ -1,13 +1,10 @@
 package org.crosscut.site.node;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -26,14 +23,12 @@ import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.DryRun;
-import org.crosscut.protocol.control.HubSite;
-import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Stored;
 import org.crosscut.protocol.control.Tally;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.jspecify.annotations.Nullable;
@@ -46,17 +41,13 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private static final long TICK_MILLIS = 100;
 
   private static final long BARRIER_MILLIS = 300;
-  private static final int MOST_WAITING_SIGNALS = 4096;
+
   private static final Duration FILE_GRACE = Duration.ofMinutes(1);
 
   private static final int MOST_TRIES_FOR_ROOM = 3;
   private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
 
-  private record Heard(int site, Signal signal, long atMillis) {}
-
   private record Told(Silence silence, long atMillis) {}
-
-  private record Leading<S extends SiteState, E, R>(Tenure<S, E, R> tenure, Decider<S> decider) {}
 
   private final Node node;
   private final Role<S, E, R> role;
@@ -68,12 +59,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final NewestServed newestServed;
   private final Tally tally;
   private final Porterage porterage;
-  private final StandDown standDown;
+  private final Helm<S, E, R> helm;
   private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
-  private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Loop loop = new Loop("voter", TICK_MILLIS);
-  private volatile @Nullable Leading<S, E, R> leading;
+
   private volatile Told lastSilence = new Told(Silence.NONE, 0);
   private volatile Told recalled = lastSilence;
 
@@ -91,12 +81,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     newestServed = new NewestServed(node.path("served"));
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
-    List<List<InetSocketAddress>> voterGateways = node.gatewayConfig().gateways();
-    standDown =
-        new StandDown(site ->
-            site > config.siteNumber()
-                && site < voterGateways.size()
-                && voterGateways.get(site).size() > 1);
+    helm = new Helm<>(this, node, gateway);
     porterage = new Porterage(node, gateway, tally);
     log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
     log.watch(Path.of(config.data()), FolderUse.SYNCED);
@@ -115,7 +100,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     Threads.POOL.execute(DryRun::run);
     Voter<S, E, R> voter = node.own(new Voter<>(node, role));
     role.rounds().onChange(voter::onChange);
-    voter.gateway.onSignal(voter::receive);
+    voter.gateway.onSignal(voter.helm::receive);
     node.rpc()
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
     worker.serveBeside(new VoterDuties(voter));
@@ -171,6 +156,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     }
   }
 
+  /** As of {@link #state}. */
+  public Membership members() {
+    return state().membersOr(Membership.configured(node.config().banks()));
+  }
+
   public S state() {
     return role.rounds().get();
   }
@@ -201,7 +191,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   /** This node's tenure, while it leads. */
   public Optional<Tenure<S, E, R>> tenure() {
-    return Optional.ofNullable(leading).map(Leading::tenure);
+    return helm.tenure();
   }
 
   private Optional<String> roundTrouble() {
@@ -298,13 +288,6 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     servedState.wake();
   }
 
-  private void receive(int site, byte[] bytes) {
-    // Signals repeat, so one that finds the queue full is as good as lost on the link.
-    if (heard.offer(new Heard(site, Json.read(bytes, Signal.class), Node.monotonicMillis()))) {
-      wake();
-    }
-  }
-
   private byte[] follow(Bulletin.Sent sent) throws InterruptedException {
     Bulletin bulletin = sent.bulletin();
     tally.learn(sent.count(), Node.monotonicMillis());
@@ -334,78 +317,30 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   private void step(long nowMillis) {
-    Leading<S, E, R> leader = updateLeadership(nowMillis);
-    for (Heard next = heard.poll(); next != null; next = heard.poll()) {
-      if (leader != null) {
-        leader.decider.hear(next.site, next.signal, next.atMillis);
-        int site = next.site;
-        node.keys()
-            .revocations()
-            .hear(site, next.signal)
-            .ifPresent(news -> leader.tenure.signal(site, news));
-      }
-    }
+    helm.listen(nowMillis);
     S state = state();
+    node.consortium().follow(state, gateway);
     tally.end(state.newestRoundOver());
     gateway.release(state.newestRoundOver());
-    porterage.step(state, leader != null, nowMillis - lastSilence.atMillis, nowMillis);
-    if (bulletin().filter(told -> told.health().unreachable().isEmpty()).isPresent()) {
-      standDown.allReached();
-    }
-    if (leader != null) {
-      if (standDown.isDue(
-          leader.decider.reach(nowMillis), tally.count(nowMillis) != null, nowMillis)) {
-        log.giveWay("another voter may reach the sites that this one cannot");
-      }
-      gateway.obey(HubSite.of(state.epoch()));
-      gateway.admitBanks(leader.decider.admitsBanks(state));
-      gateway.expectSignalsEvery(leader.decider.beatMillis());
-      gateway.setActive(true, leader.tenure.term());
-      node.keys().revocations().announce(gateway::reachable, leader.tenure::signal);
-      List<String> down = leader.tenure.rollCall();
-      Bulletin bulletin =
-          new Bulletin(
-              leader.tenure.term(),
-              state.version(),
-              state.latestAttempt().round(),
-              state.newestRoundOver(),
-              leader.decider.health(state, nowMillis),
-              down);
-      lastBulletin.hear(bulletin);
-      Silence silence = leader.decider.silence(nowMillis);
-      if (log.unrivalled()) {
-        lastSilence = new Told(silence, nowMillis);
-        lease.renew(lease.ticket(nowMillis), nowMillis);
-      }
-      leader.tenure.announce(bulletin, silence, nowMillis);
-      leader.decider.step(state, nowMillis);
+    porterage.step(state, tenure().isPresent(), nowMillis - lastSilence.atMillis, nowMillis);
+    helm.steer(state, nowMillis);
+  }
+
+  /** Takes what this node, as the leader, is about to tell the others. */
+  void hearOwn(Bulletin bulletin, Silence silence, long nowMillis) {
+    lastBulletin.hear(bulletin);
+    if (log.unrivalled()) {
+      lastSilence = new Told(silence, nowMillis);
+      lease.renew(lease.ticket(nowMillis), nowMillis);
     }
   }
 
-  private @Nullable Leading<S, E, R> updateLeadership(long nowMillis) {
-    long term = log.term();
-    boolean leads = log.isLeader() && log.term() == term;
-    Leading<S, E, R> before = leading;
-    if (before != null && !(leads && before.tenure.term() == term)) {
-      LOG.info("no longer the leader");
-      leading = null;
-      before.tenure.end();
-      standDown.tenureEnded();
-      gateway.setActive(false, before.tenure.term());
-    }
-    if (leads && leading == null) {
-      LOG.info("the leader in term {}", term);
-      Tenure<S, E, R> tenure = new Tenure<>(this, term);
-      Decider<S> decider = role.decider(tenure, files, nowMillis);
-      Told told = lastSilence;
-      decider.inherit(
-          told.silence.equals(Silence.NONE)
-              ? silence()
-              : told.silence.after(nowMillis - told.atMillis),
-          nowMillis);
-      leading = new Leading<>(tenure, decider);
-    }
-    return leading;
+  /** What this node goes on from as it begins to lead. */
+  Silence silenceToInherit(long nowMillis) {
+    Told told = lastSilence;
+    return told.silence.equals(Silence.NONE)
+        ? silence()
+        : told.silence.after(nowMillis - told.atMillis);
   }
 
   @Override

@@ -94,7 +94,7 @@ class LeaseSimulationTest {
                       known,
                       0,
                       0,
-                      new Health(false, false, null, List.of(), "", false, 0, false),
+                      new Health(false, false, null, List.of(), "", false, 0, false, List.of()),
                       List.of())
                   .answer(
                       Optional.of(follower.served).filter(_ -> follower.serving),

@@ -1,0 +1,55 @@
+package org.crosscut.protocol.control;
+
+import java.time.InstantSource;
+import java.util.Optional;
+
+/** Finds what the publishing hub's log lacks, by what the banks report. */
+record Recovery(
+    Charter charter,
+    Circle circle,
+    Banks banks,
+    Adoption adoption,
+    Coordinator.Errands errands,
+    InstantSource clock) {
+  /**
+   * What the log must learn from the banks, because its data was lost or another hub's turn ended.
+   */
+  Optional<HubEvent> catchUp(HubState state, long nowMillis) {
+    if (banks.haveStandby() && banks.areAhead(state)) {
+      // What was lost may have been any part of an epoch, so it takes over from itself.
+      return Optional.of(HubEvent.NewEpoch.claim(charter.hub(), state.epoch(), clock.instant()));
+    }
+    return banks
+        .aheadOf(state, clock.instant())
+        .or(() -> forgotten(state))
+        .or(() -> adoption.step(state, banks.held(nowMillis), nowMillis))
+        .or(() -> leftUnfinished(state));
+  }
+
+  /** A round that was committed by a hub that is gone ends once all banks serve it. */
+  private Optional<HubEvent> leftUnfinished(HubState state) {
+    return state
+        .latest()
+        .filter(last -> state.current() == null && !last.finished())
+        .filter(this::allAwaitFigures)
+        .map(last ->
+            new Clustering(
+                last.finishedWith(last.manifest().bytes(), clock.instant()), last.files()))
+        .map(done -> new HubEvent.Adopted(done, state.publishedBy(), charter.keptClusterings()));
+  }
+
+  /** A round that is open from before an overrule may have ended in the entries that were lost. */
+  private Optional<HubEvent> forgotten(HubState state) {
+    return state
+        .open()
+        .filter(round -> !Optional.ofNullable(round.overrule()).equals(errands.lastOverrule()))
+        .map(
+            _ -> new HubEvent.CaughtUp(state.version(), 0, state.attempt(), clock.instant(), null));
+  }
+
+  private boolean allAwaitFigures(Clustering last) {
+    return circle.banks().stream()
+        .filter(bank -> last.manifest().cuts().containsKey(circle.members().nameOf(bank)))
+        .allMatch(bank -> banks.awaitsFigures(bank, last));
+  }
+}

@@ -1,0 +1,41 @@
+package org.crosscut.protocol.members;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bank has logged of the members.
+ *
+ * @param members absent until they first change
+ * @param motions its admin's, until they are carried, overtaken or withdrawn
+ */
+public record Register(@Nullable Membership members, List<Motion> motions) {
+  public static final Register EMPTY = new Register(null, List.of());
+
+  /** The motion replaces any about the same name or number. */
+  public Register moving(Motion motion) {
+    Stream<Motion> others =
+        withdrawing(motion.name()).motions.stream().filter(m -> m.number() != motion.number());
+    return of(members, Stream.concat(others, Stream.of(motion)));
+  }
+
+  public Register withdrawing(String name) {
+    return of(members, motions.stream().filter(motion -> !motion.name().equals(name)));
+  }
+
+  public Register learning(Membership heard) {
+    return of(members == null ? heard : members.merged(heard), motions.stream());
+  }
+
+  private static Register of(@Nullable Membership members, Stream<Motion> motions) {
+    return new Register(
+        members, motions.filter(motion -> members == null || isOpen(motion, members)).toList());
+  }
+
+  private static boolean isOpen(Motion motion, Membership members) {
+    return motion.admits()
+        ? motion.number() >= members.banks().size() && members.numberOf(motion.name()) < 0
+        : members.has(motion.number());
+  }
+}

@@ -1,0 +1,92 @@
+package org.crosscut.site.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.crosscut.net.gateway.Gateway;
+import org.crosscut.net.tls.Credentials;
+import org.crosscut.protocol.control.HubSite;
+import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.members.Contact;
+import org.crosscut.protocol.members.Membership;
+import org.crosscut.site.NodeConfig;
+import org.slf4j.LoggerFactory;
+
+/** The other sites as a node knows them: by its log where that says, and else as configured. */
+public final class Consortium {
+  private final NodeConfig config;
+  private final Credentials credentials;
+  private final Membership configured;
+  private volatile Membership members;
+
+  Consortium(NodeConfig config, Credentials credentials) {
+    this.config = config;
+    this.credentials = credentials;
+    this.configured = Membership.configured(config.banks());
+    this.members = configured;
+  }
+
+  public Membership members() {
+    return members;
+  }
+
+  /** A follower may hear of a newcomer from its leader before it has applied the admission. */
+  public String nameOf(int site) {
+    if (HubSite.isHub(site)) return HubSite.at(site).siteName();
+    Membership known = members;
+    return site < known.banks().size() ? known.nameOf(site) : "a new bank";
+  }
+
+  /** The numbers of the sites that this one talks to. */
+  public List<Integer> peers() {
+    int own = config.siteNumber();
+    return gateways().keySet().stream()
+        .filter(site -> site != own && !(HubSite.isHub(site) && HubSite.isHub(own)))
+        .toList();
+  }
+
+  /** Has the node trust and call the members of that state, and no others. */
+  void follow(SiteState state, Gateway gateway) {
+    Membership logged = state.membersOr(configured);
+    if (Objects.equals(logged, members)) return;
+    try {
+      credentials.trust(logged);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    members = logged;
+    gateway.seat(gateways());
+    LoggerFactory.getLogger(Consortium.class).info("the members are {}", logged.names());
+  }
+
+  /** Each site's gateway addresses, by its number. A bank that has left knows of none. */
+  Map<Integer, List<InetSocketAddress>> gateways() {
+    Membership now = members;
+    Map<Integer, List<InetSocketAddress>> sites = new TreeMap<>();
+    if (config.hub().isEmpty() && !now.has(config.siteNumber())) return sites;
+    for (int bank : now.numbers()) {
+      Contact contact = now.banks().get(bank).contact();
+      sites.put(
+          bank,
+          contact == null || config.gateways().containsKey(now.nameOf(bank))
+              ? configuredFor(now.nameOf(bank))
+              : contact.gateways().stream()
+                  .map(at -> InetSocketAddress.createUnresolved(at.host(), at.port()))
+                  .toList());
+    }
+    sites.put(HubSite.HUB.site(), configuredFor(NodeConfig.HUB));
+    if (config.knowsStandby()) sites.put(HubSite.STANDBY.site(), configuredFor(NodeConfig.STANDBY));
+    return sites;
+  }
+
+  /** Each call looks its host up afresh. */
+  private List<InetSocketAddress> configuredFor(String site) {
+    return config.gateways().getOrDefault(site, List.of()).stream()
+        .map(at -> InetSocketAddress.createUnresolved(at.host(), at.port()))
+        .toList();
+  }
+}
