@@ -56,14 +56,19 @@ public final class Counts {
         sorted[next[(int) (range.keys[i] >>> rowShift)]++] = range.keys[i];
       }
     }
+    finishRowsInPlace(sorted, start);
+    return sorted;
+  }
+
+  /** Sorts keys that have been dealt to their rows, which begin at these places. */
+  public static void finishRowsInPlace(long[] keys, int[] start) {
     for (int row = 0; row + 1 < start.length; row++) {
       if (start[row + 1] - start[row] > INSERTION_SORT_LIMIT) {
-        Arrays.sort(sorted, start[row], start[row + 1]);
+        Arrays.sort(keys, start[row], start[row + 1]);
       }
     }
     // No key moves further than its short row.
-    finishSortInPlace(sorted);
-    return sorted;
+    finishSortInPlace(keys, 0, start[start.length - 1]);
   }
 
   /** An insertion sort, for keys that dealing has left near their places. */

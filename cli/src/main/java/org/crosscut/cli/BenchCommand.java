@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.lab.bench.BulkBench;
+import org.crosscut.lab.bench.HubBench;
 import org.crosscut.lab.bench.NameBench;
 import org.crosscut.lab.bench.Rig;
 import org.crosscut.lab.bench.RoundBench;
@@ -23,14 +24,16 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  crosscut bench round --verify",
       "  crosscut bench stream --accounts 500000 --k 300",
-      "  crosscut bench bulk --accounts 1000000"
+      "  crosscut bench bulk --accounts 1000000",
+      "  crosscut bench hub --accounts 400000000 --nodes 5"
     })
 final class BenchCommand extends Action {
   private enum Kind {
     ROUND,
     STREAM,
     BULK,
-    NAMES
+    NAMES,
+    HUB
   }
 
   @Parameters(
@@ -39,7 +42,8 @@ final class BenchCommand extends Action {
         "round: the nightly round, over slow links.",
         "stream: live ingest and look-ups, during rounds and a leader's death.",
         "bulk: loading a file into one bank with three voters.",
-        "names: one voter's table of transaction ids, alone, as it grows."
+        "names: one voter's table of transaction ids, alone, as it grows.",
+        "hub: the hub's round alone, in this process, on made-up uploads."
       })
   private Kind kind;
 
@@ -52,7 +56,10 @@ final class BenchCommand extends Action {
   @Option(names = "--seed", description = "Default: a fresh one, which is printed.")
   private @Nullable Long seed;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "round: nodes at each site.")
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "round: nodes at each site. hub: ranks.")
   private int nodesPerSite = 1;
 
   @Option(names = "--nights", paramLabel = "N", description = "round: later rounds to time.")
@@ -96,6 +103,8 @@ final class BenchCommand extends Action {
           }
         }
         case BULK -> new BulkBench(accounts, chosen).run(rig);
+        case HUB ->
+            HubBench.run(accounts, k, nodesPerSite, chosen, line -> terminal.print("%s", line));
         case NAMES -> NameBench.run(names, chosen, line -> terminal.print("%s", line));
       }
     }

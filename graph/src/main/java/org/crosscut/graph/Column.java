@@ -6,6 +6,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 
 /**
@@ -74,6 +76,17 @@ public record Column(Frame frame, MemorySegment bytes) {
     private int mask() {
       return (int) ((1L << bits) - 1);
     }
+  }
+
+  /** Appends it to a message. */
+  public ByteWriter writeTo(ByteWriter out) {
+    out.writeByte(frame.zeros).writeByte(frame.bits).writeInt(frame.base).writeByte(frame.lowBits);
+    return out.writeBytes(bytes.toArray(ValueLayout.JAVA_BYTE));
+  }
+
+  public static Column read(ByteReader in) {
+    Frame frame = new Frame(in.readByte(), in.readByte(), in.readInt(), in.readByte());
+    return new Column(frame, MemorySegment.ofArray(in.readBytes()));
   }
 
   /** One thread's means to read and write columns. */

@@ -10,6 +10,7 @@ import org.crosscut.base.Hoist;
  */
 public final class Distinct {
   private static final int SHIFT = 5;
+  private static final int IDS_AT_ONCE = 256;
   private static final int LANDMARK_SHIFT = 7;
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -29,23 +30,26 @@ public final class Distinct {
   /** Those among the ids, which are all below {@code limit}. */
   public static Distinct of(int[] ids, int limit) {
     Distinct distinct = new Distinct(limit);
-    distinct.addAll(ids, ids.length);
+    distinct.addAll(ids, 0, ids.length);
     distinct.number();
     return distinct;
   }
 
-  /** Adds the first so many ids. Several threads may do so at once. */
-  public void addAll(int[] ids, int length) {
+  /** Adds {@code ids[from..to)}. Several threads may do so at once. */
+  public void addAll(int[] ids, int from, int to) {
     long[] all = words;
+    int[] missing = new int[IDS_AT_ONCE];
     Hoist.arrays(ids, all);
-    for (int i = 0; i < length; ) {
-      int word = ids[i] >> SHIFT;
-      long bits = 0;
-      do {
-        bits |= 1L << (ids[i++] & (Integer.SIZE - 1));
-      } while (i < length && ids[i] >> SHIFT == word);
-      if ((bits & ~all[word]) != 0) {
-        var _ = (long) WORDS.getAndBitwiseOr(all, word, bits);
+    for (int next = from; next < to; ) {
+      // An atomic write waits for its word alone, so plain reads first fetch many at once.
+      int found = 0;
+      for (int end = next + Math.min(to - next, IDS_AT_ONCE); next < end; next++) {
+        missing[found] = ids[next];
+        found += ~(int) all[ids[next] >> SHIFT] >>> ids[next] & 1;
+      }
+      for (int i = 0; i < found; i++) {
+        long bit = 1L << (missing[i] & (Integer.SIZE - 1));
+        var _ = (long) WORDS.getAndBitwiseOr(all, missing[i] >> SHIFT, bit);
       }
     }
   }

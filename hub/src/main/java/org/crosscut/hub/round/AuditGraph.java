@@ -1,12 +1,16 @@
 package org.crosscut.hub.round;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,8 +22,10 @@ import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 
 /**
@@ -76,23 +82,25 @@ public final class AuditGraph {
     Layout layout =
         Layout.of(uploads.stream().map(Upload::header).toList(), b -> uploads.get(b).rosterPages());
     Tiling tiling = new Tiling(layout.rows(), 1);
-    Decoded decoded = new Decoded(Team.SOLO, layout, tiling);
-    List<Runnable> readings = new ArrayList<>();
+    Map<Parts.Part, byte[]> sealed = new HashMap<>();
     forEachPart(
         uploads,
-        (upload, number) -> {
-          Delivery.Part part = new Delivery.Part(upload.stamp().bank(), number);
-          List<byte[]> layers = upload.layersOf(number, in.readBytes());
-          readings.add(() -> layers.forEach(body -> decoded.read(new Delivery.Layer(part, body))));
-        });
-    Parallel.forEach(readings.size(), i -> readings.get(i).run());
-    List<StripEdges> strips = decoded.edges(decoded.tickets());
+        (upload, number) ->
+            sealed.put(new Parts.Part(upload.stamp().bank(), number), in.readBytes()));
+    Function<Parts.Part, List<byte[]>> layers =
+        part -> uploads.get(part.bank()).layersOf(part.number(), requireNonNull(sealed.get(part)));
+    Parts rosters =
+        (parts, reader) ->
+            Parallel.forEach(
+                parts.size(), i -> reader.accept(layers.apply(parts.get(i)).getFirst(), i));
+    int[] ghosts = new int[layout.ghosts().total()];
+    new Ghosts(Team.SOLO, layout, tiling, rosters).fill(ghosts);
+    Lines lines = new Lines(banks, layout, tiling.banks(), ghosts, layers);
     out.write("from_bank,from_pseudonym,to_bank,to_pseudonym,weight\n".getBytes(UTF_8));
-    for (int from = 0; from < strips.size(); from += Parallel.threads()) {
-      List<StripEdges> batch =
-          strips.subList(from, Math.min(strips.size(), from + Parallel.threads()));
-      for (byte[] text :
-          Parallel.map(batch.size(), i -> lines(batch.get(i), tiling.banks(), banks))) {
+    List<Page> pages = tiling.pages(0);
+    for (int from = 0; from < pages.size(); from += Parallel.threads()) {
+      List<Page> batch = pages.subList(from, Math.min(pages.size(), from + Parallel.threads()));
+      for (byte[] text : Parallel.map(batch.size(), i -> lines.of(batch.get(i)))) {
         out.write(text);
       }
     }
@@ -109,15 +117,37 @@ public final class AuditGraph {
     }
   }
 
-  private static byte[] lines(StripEdges edges, Partition ids, List<String> banks) {
-    StringBuilder text = new StringBuilder();
-    edges.forEach((from, to, step) -> {
-      for (int vertex : new int[] {from, to}) {
-        int bank = ids.owner(vertex);
-        text.append(banks.get(bank)).append(',').append(vertex - ids.first(bank)).append(',');
+  /** {@code ghosts} has the vertex of each, by payer. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Lines(
+      List<String> banks,
+      Layout layout,
+      Partition ids,
+      int[] ghosts,
+      Function<Parts.Part, List<byte[]>> layers) {
+    byte[] of(Page page) {
+      int bank = page.bank();
+      List<byte[]> coded = layers.apply(layout.part(page));
+      EdgePage edges = layout.header(bank).page(page.index()).decode(coded, _ -> {});
+      StringBuilder text = new StringBuilder();
+      for (int row = 0; row < page.rows(); row++) {
+        for (int e = edges.start()[row]; e < edges.start()[row + 1]; e++) {
+          name(page.firstVertex() + row, text);
+          name(vertex(bank, edges.target()[e]), text);
+          text.append(WeightCode.weight(edges.step()[e])).append('\n');
+        }
       }
-      text.append(WeightCode.weight(step)).append('\n');
-    });
-    return text.toString().getBytes(UTF_8);
+      return text.toString().getBytes(UTF_8);
+    }
+
+    private int vertex(int bank, int target) {
+      int ghost = target - ids.count(bank);
+      return ghost < 0 ? ids.first(bank) + target : ghosts[layout.ghosts().first(bank) + ghost];
+    }
+
+    private void name(int vertex, StringBuilder text) {
+      int bank = ids.owner(vertex);
+      text.append(banks.get(bank)).append(',').append(vertex - ids.first(bank)).append(',');
+    }
   }
 }

@@ -8,7 +8,7 @@ import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 import org.crosscut.hub.analysis.Descent;
-import org.crosscut.hub.round.Tiling.Strip;
+import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * rounds, the newest counts and the other banks are left out. All methods are collective.
  */
 final class History {
+  private final Merged merged;
   private final Graph graph;
   private final long since;
   private final int banks;
@@ -32,39 +33,46 @@ final class History {
   /** The banks that have that round's labels. */
   private final int[] witnesses;
 
-  /** By owned vertex; empty in a first round. */
-  private final int[] earlier;
+  /** The witnesses' among this rank's pages. */
+  private final int[] told;
+
+  /** Their labels, which stay coded while the solver needs the heap. */
+  private final List<byte[]> coded;
+
+  private int @Nullable [] decoded;
 
   History(Merged merged, Courier courier) {
+    this.merged = merged;
     this.graph = merged.graph();
     long[] rounds =
-        IntStream.range(0, merged.layout().banks())
-            .mapToLong(
-                bank -> EarlierLabels.decodeRound(courier.receive(bank, EarlierLabels.TOPIC)))
+        Banks.hear(courier, merged.layout().banks(), EarlierLabels.TOPIC).stream()
+            .mapToLong(EarlierLabels::decodeRound)
             .toArray();
     this.banks = rounds.length;
     this.since = Arrays.stream(rounds).max().orElse(Lineage.NO_ROUND);
     this.witnesses = IntStream.range(0, rounds.length).filter(b -> rounds[b] == since).toArray();
-    this.earlier = since == Lineage.NO_ROUND ? new int[0] : receive(merged, courier);
-  }
-
-  private int[] receive(Merged merged, Courier courier) {
-    List<Strip> own = merged.strips();
-    int[] told =
-        Indices.where(own.size(), i -> Arrays.binarySearch(witnesses, own.get(i).bank()) >= 0);
-    List<byte[]> pages =
+    List<Page> own = merged.pages();
+    this.told = Indices.where(own.size(), i -> isKnown() && rounds[own.get(i).bank()] == since);
+    this.coded =
         courier.receiveAll(
             Arrays.stream(told).mapToObj(i -> own.get(i).said(EarlierLabels.TOPIC)).toList());
-    int[] labels = new int[graph.owned()];
-    Arrays.fill(labels, Overlaps.UNKNOWN);
-    Parallel.forEach(
-        told.length,
-        i -> {
-          Strip strip = own.get(told[i]);
-          int[] read = EarlierLabels.decodePage(pages.get(i), merged.runsOfPage(told[i]));
-          System.arraycopy(strip.of(read), 0, labels, merged.firstSlot(strip), strip.rows());
-        });
-    return labels;
+  }
+
+  /** By owned vertex. */
+  private int[] earlier() {
+    if (decoded == null) {
+      int[] labels = new int[graph.owned()];
+      Arrays.fill(labels, Overlaps.UNKNOWN);
+      Parallel.forEach(
+          told.length,
+          i -> {
+            Page page = merged.pages().get(told[i]);
+            int[] read = EarlierLabels.decodePage(coded.get(i), merged.runs().get(told[i]));
+            System.arraycopy(read, 0, labels, merged.firstSlot(page), page.rows());
+          });
+      decoded = labels;
+    }
+    return decoded;
   }
 
   /**
@@ -92,11 +100,11 @@ final class History {
     if (since == Lineage.NO_ROUND) {
       return fresh;
     }
-    Solution matched = LastingIds.match(graph, fresh, earlier, spec.k());
+    Solution matched = LastingIds.match(graph, fresh, earlier(), spec.k());
     // Who asks for the textbook method asks for the clusters of tonight's eigenvectors.
     return spec.method() == Method.TEXTBOOK
         ? matched
-        : LastingIds.steady(graph, matched, earlier, spec.k(), spec.seed());
+        : LastingIds.steady(graph, matched, earlier(), spec.k(), spec.seed());
   }
 
   /**
@@ -116,7 +124,7 @@ final class History {
     if (since == Lineage.NO_ROUND) {
       return new Names(IntStream.range(0, limit).toArray(), Lineage.none(limit));
     }
-    Overlaps overlaps = Overlaps.count(graph, refined, earlier);
+    Overlaps overlaps = Overlaps.count(graph, refined, earlier());
     int[] ids = LastingIds.ids(graph.team(), overlaps, k, limit);
     return new Names(
         ids, Descent.of(since, overlaps.renamed(ids), limit, id -> earlierSize(previous, id)));

@@ -20,7 +20,11 @@ public final class HubMemory {
 
   /** Before any upload, from the accounts that the banks know together. */
   public static long expectedBytes(long known, int ranks) {
-    double vertices = known / USUAL_BANKS_AN_ACCOUNT;
+    return bytes(known / USUAL_BANKS_AN_ACCOUNT, ranks);
+  }
+
+  /** From the number of vertices. */
+  public static long bytes(double vertices, int ranks) {
     return bytes(vertices, USUAL_EDGES_A_VERTEX * vertices, ranks);
   }
 

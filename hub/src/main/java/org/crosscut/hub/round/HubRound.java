@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LastingTeam;
@@ -83,9 +82,9 @@ public final class HubRound {
     History.Names names = history.name(refined, k, limit, previous);
     post.sendIds(courier, names.ids());
     RingPost rings = proposing.finish();
-    int[] label = Tables.select(names.ids(), refined);
+    Tables.selectInPlace(names.ids(), refined);
     Lineage lineage = names.lineage();
-    ClusterTotals kept = ClusterTotals.measure(graph, label, k);
+    ClusterTotals kept = ClusterTotals.measure(graph, refined, k);
     if (team.rank() > 0) {
       return Optional.empty();
     }
@@ -99,7 +98,9 @@ public final class HubRound {
             new Trail.Night(spec.round(), requestedAt),
             candidates,
             previous != null && previous.round() == lineage.since() ? previous : null,
-            fromEachBank(courier, RingOverlaps.TOPIC).stream().map(RingOverlaps::decode).toList(),
+            Banks.hear(courier, spec.hub(), RingOverlaps.TOPIC).stream()
+                .map(RingOverlaps::decode)
+                .toList(),
             vertices);
     Outcome outcome =
         new Outcome(spec.round(), k, table, candidates, lineage, past.trails(), past.unlisted());
@@ -107,7 +108,7 @@ public final class HubRound {
   }
 
   private ClusterTable receiveSums(Courier courier, int limit) {
-    List<byte[]> sums = fromEachBank(courier, ClusterSums.TOPIC);
+    List<byte[]> sums = Banks.hear(courier, spec.hub(), ClusterSums.TOPIC);
     return ClusterTable.of(
         limit, sums.stream().map(sum -> ClusterSums.decode(sum, limit)).toList());
   }
@@ -137,9 +138,5 @@ public final class HubRound {
         new HubResult.Figures(accounts, cuts, errors, solver, clock.stop()),
         encoded,
         spec.audit() ? AuditGraph.encode(spec, uploads, courier) : null);
-  }
-
-  private List<byte[]> fromEachBank(Courier courier, String topic) {
-    return IntStream.range(0, spec.hub()).mapToObj(bank -> courier.receive(bank, topic)).toList();
   }
 }

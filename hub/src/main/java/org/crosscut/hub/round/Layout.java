@@ -11,27 +11,21 @@ import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadHeader.Peer;
 
-/**
- * How the banks' uploads fit together. Every rank derives the same layout from their headers.
- *
- * <p>A <em>ticket</em> numbers a ghost: all lists of ghosts stand end to end, by the payee's bank
- * and then the payer's.
- */
+/** How the banks' uploads fit together. Every rank derives the same layout from their headers. */
 final class Layout {
   private static final int MOST_IDS = Integer.MAX_VALUE - 8;
 
   private final List<UploadHeader> headers;
   private final int[] rosterPages;
-  private final Partition tickets;
+  private final Partition ghosts;
 
   private Layout(List<UploadHeader> headers, int[] rosterPages) {
-    int banks = headers.size();
     this.headers = headers;
     this.rosterPages = rosterPages;
-    this.tickets =
+    this.ghosts =
         ranges(
             "accounts paid from other banks",
-            IntStream.range(0, banks * banks).map(list -> peer(list / banks, list % banks).paid()));
+            headers.stream().mapToInt(h -> h.ghostStarts()[h.peers().size()] - h.vertices()));
   }
 
   /**
@@ -98,6 +92,10 @@ final class Layout {
     return rosterPages[bank];
   }
 
+  Parts.Part part(Tiling.Page page) {
+    return new Parts.Part(page.bank(), rosterPages[page.bank()] + page.index());
+  }
+
   /** By bank. */
   int[] rows() {
     return headers.stream().mapToInt(UploadHeader::vertices).toArray();
@@ -115,7 +113,8 @@ final class Layout {
     return upload;
   }
 
-  int firstTicket(int payee, int payer) {
-    return tickets.first(payee * banks() + payer);
+  /** By payer. */
+  Partition ghosts() {
+    return ghosts;
   }
 }

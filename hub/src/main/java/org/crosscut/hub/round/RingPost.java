@@ -2,26 +2,22 @@ package org.crosscut.hub.round;
 
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
 import org.crosscut.hub.analysis.Shortlist;
-import org.crosscut.hub.round.GhostVertices.Stretch;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.TallySums;
-import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
 
 /**
@@ -57,10 +53,7 @@ final class RingPost {
   void send(Courier courier, String topic) {
     BitSet isMember = new BitSet();
     Arrays.stream(members).forEach(isMember::set);
-    List<Stretch> own = members.length == 0 ? List.of() : merged.tickets().own();
-    int[] sightings =
-        Collectives.gather(
-            team, Tables.join(Parallel.map(own.size(), i -> sight(own.get(i), isMember))));
+    int[] sightings = Collectives.gather(team, merged.ghosts().sightings(isMember));
     if (team.rank() > 0) {
       return;
     }
@@ -82,30 +75,8 @@ final class RingPost {
     }
     for (int bank = 0; bank < layout.banks(); bank++) {
       Watchlist list = watchlist(bank, byBank.get(bank).longStream().sorted().toArray());
-      courier.send(bank, topic, list.encode(firstGhostSeat(bank, layout.banks())));
+      courier.send(bank, topic, list.encode(banks.count(bank) + layout.ghosts().count(bank)));
     }
-  }
-
-  /** Triples of the paying bank, one of its ghosts' seats, and the member that the ghost is. */
-  private int[] sight(Stretch stretch, BitSet isMember) {
-    int[] vertices = merged.tickets().vertices();
-    int offset = merged.tickets().offset(stretch);
-    int place = stretch.firstTicket() - layout.firstTicket(stretch.payee(), stretch.payer());
-    int firstSeat = firstGhostSeat(stretch.payer(), stretch.payee()) + place;
-    IntArrayList triples = new IntArrayList();
-    for (int i = 0; i < stretch.ghosts(); i++) {
-      if (isMember.get(vertices[offset + i])) {
-        triples.addAll(IntArrayList.of(stretch.payer(), firstSeat + i, vertices[offset + i]));
-      }
-    }
-    return triples.toIntArray();
-  }
-
-  /** Where the payer's list of ghosts at the payee's bank begins among its seats. */
-  private int firstGhostSeat(int payer, int payee) {
-    UploadHeader header = layout.header(payer);
-    return header.vertices()
-        + header.peers().subList(0, payee).stream().mapToInt(UploadHeader.Peer::ghosts).sum();
   }
 
   /**

@@ -45,11 +45,7 @@ final class Screening {
   }
 
   private int[] withNonMembers() {
-    List<byte[]> told =
-        courier.receiveAll(
-            IntStream.range(0, banks.ranks())
-                .mapToObj(bank -> new Courier.From(bank, Watchlist.NON_MEMBERS_TOPIC))
-                .toList());
+    List<byte[]> told = Banks.hear(courier, banks.ranks(), Watchlist.NON_MEMBERS_TOPIC);
     return Indices.where(told.size(), bank -> Watchlist.decodeHasNonMembers(told.get(bank)));
   }
 

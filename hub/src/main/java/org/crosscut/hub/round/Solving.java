@@ -1,14 +1,12 @@
 package org.crosscut.hub.round;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.RosterPage;
@@ -16,18 +14,15 @@ import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
-import org.crosscut.spectral.components.Islands;
 
 /**
- * From the banks' uploads to a first solution. The hub merges and solves while the banks still
- * measure their samples, and reads the indexes last. If one names a repair that has not been read,
- * it goes again.
+ * From the banks' uploads to a first solution.
  *
- * <p>A later attempt takes the last one's graph and solution for its first try, if the team and the
- * headers are the same. No step depends on when a message came, so a rank can be replayed.
+ * <p>A later attempt takes the last one's graph and solution, if the team is the same and the
+ * indexes name the same parts. No step depends on when a message came, so a rank can be replayed.
  */
 final class Solving {
-  /** The graph of the uploads that passed, its solution, and what the banks said of both. */
+  /** The graph of the uploads, its solution, and what the banks said of both. */
   record Solved(List<Upload> uploads, Merged merged, Solution fresh, History history) {}
 
   private final RoundSpec spec;
@@ -44,67 +39,52 @@ final class Solving {
   Solved run(Courier courier, Progress progress) {
     progress.stage("sparsify");
     List<UploadHeader> headers =
-        IntStream.range(0, spec.hub())
-            .mapToObj(bank -> UploadHeader.decode(courier.receive(bank, UploadHeader.TOPIC)))
+        Banks.hear(courier, spec.hub(), UploadHeader.TOPIC).stream()
+            .map(UploadHeader::decode)
             .toList();
     Layout layout = Layout.of(headers, bank -> RosterPage.count(headers.get(bank).vertices()));
-    Tiling tiling = new Tiling(layout.rows(), team.size());
-    try (Aside<List<Upload>> indexes =
-        new Aside<>("indexes", () -> admit(courier, layout, tiling.banks().total()))) {
-      for (boolean withRepairs : new boolean[] {false, true}) {
-        Delivery delivery =
-            new Delivery(
-                spec.round(), team.rank(), courier, layout, tiling, indexes::await, withRepairs);
-        Optional<Solved> solved = solve(merge(delivery, progress), indexes, courier, progress);
-        if (solved.isPresent()) {
-          return solved.get();
-        }
-        keptMerged.drop();
-        progress.stage("sparsify");
+    try (Aside<List<Upload>> indexes = new Aside<>("indexes", () -> admit(courier, layout))) {
+      Delivery delivery = new Delivery(spec.round(), courier, layout, indexes::await);
+      Merged merged = merge(delivery, indexes, progress);
+      try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
+        Solution fresh =
+            keptSolution.get(
+                team,
+                null,
+                () -> Solver.solve(merged.graph(), spec.k(), spec.method(), spec.seed(), progress));
+        return new Solved(indexes.await(), merged, fresh, history.await());
       }
     }
-    throw new FormatException(
-        "expected the parts that the uploads' indexes name, found another hash");
   }
 
-  private List<Upload> admit(Courier courier, Layout layout, int vertices) {
+  private List<Upload> admit(Courier courier, Layout layout) {
+    List<byte[]> indexes = Banks.hear(courier, spec.hub(), Upload.TOPIC);
     List<Upload> uploads =
         IntStream.range(0, spec.hub())
-            .mapToObj(bank -> layout.open(courier.receive(bank, Upload.TOPIC), spec.round(), bank))
+            .mapToObj(bank -> layout.open(indexes.get(bank), spec.round(), bank))
             .toList();
-    Promises.checkUploads(spec, uploads, vertices);
+    Promises.checkUploads(spec, uploads, IntStream.of(layout.rows()).sum());
     return uploads;
   }
 
-  private Merged merge(Delivery delivery, Progress progress) {
-    return keptMerged.get(
-        team,
-        delivery.layout().headers(),
-        () -> {
-          keptSolution.drop();
-          return new Merging(team, delivery, progress).run(graph -> Islands.split(graph, spec.k()));
-        });
-  }
-
-  /**
-   * Empty if the graph turns out not to be that of the indexes. A refusal for too few vertices need
-   * not wait for them, since a repair changes no component.
-   */
-  private Optional<Solved> solve(
-      Merged merged, Aside<List<Upload>> indexes, Courier courier, Progress progress) {
-    try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-      Solution fresh = keptSolution.get(team, null, () -> cluster(merged, progress));
-      progress.stage("indexes");
-      return merged.isOf(indexes.await())
-          ? Optional.of(new Solved(indexes.await(), merged, fresh, history.await()))
-          : Optional.empty();
+  /** The first try may give the graph of an earlier attempt's uploads. */
+  private Merged merge(Delivery delivery, Aside<List<Upload>> indexes, Progress progress) {
+    for (int tries = 0; tries < 2; tries++) {
+      Merged merged =
+          keptMerged.get(
+              team,
+              delivery.layout().headers(),
+              () -> {
+                keptSolution.drop();
+                return Merged.of(team, delivery, progress);
+              });
+      if (merged.isOf(indexes.await())) {
+        return merged;
+      }
+      keptMerged.drop();
+      merged.discard();
     }
-  }
-
-  private Solution cluster(Merged merged, Progress progress) {
-    Graph graph = merged.graph();
-    Islands known = merged.islands();
-    Islands islands = known == null ? Solver.islands(graph, spec.k(), progress) : known;
-    return Solver.solve(graph, islands, spec.k(), spec.method(), spec.seed(), progress);
+    throw new FormatException(
+        "expected the parts that the uploads' indexes name, found another hash");
   }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -24,25 +24,22 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
-import org.crosscut.spectral.components.Islands;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The merge against the plain sum of the edges that the banks uploaded. */
@@ -58,8 +55,7 @@ class MergedTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final EdgeList all = new EdgeList();
-  private final Map<List<Integer>, Float> amounts = new HashMap<>();
-  private final int[] paidEdges = new int[IntStream.of(ROWS).sum()];
+  private final Map<List<Integer>, Float> paid = new HashMap<>();
   private final Map<String, CompletableFuture<byte[]>> mail = new ConcurrentHashMap<>();
   private final List<Sealed> uploads = uploads();
 
@@ -82,33 +78,20 @@ class MergedTest {
   @ValueSource(ints = {1, 2, 7, 17})
   void anyTeamBuildsTheSumOfTheUploads(int ranks) {
     IntStream.range(0, BANKS).forEach(this::post);
-    assertSumOfUploads(ranks, false);
-  }
-
-  /** Bank 2 sends its weights at once, as a small one does. */
-  @ParameterizedTest
-  @CsvSource({"1, true", "2, true", "7, true", "17, true", "7, false"})
-  void weightsThatFollowTheirPairsGiveTheSameGraph(int ranks, boolean allPairsEarly) {
-    post(2);
-    IntStream.of(0, 1, 3).forEach(bank -> postInLayers(bank, allPairsEarly || bank > 0));
-    assertSumOfUploads(ranks, allPairsEarly);
-  }
-
-  private void assertSumOfUploads(int ranks, boolean builtAhead) {
     LocalTeams.run(
         ranks,
         team -> {
           Merged merged = merge(team);
           Tiling tiling = merged.tiling();
           assertTrue(merged.isOf(indexes(merged.layout())));
-          Graph found = merged.graph();
+          Graph found = merged.graph().inHeap();
           Graph expected =
               Graph.build(team, tiling.vertices(), team.rank() == 0 ? List.of(all) : List.of());
           assertArrayEquals(expected.start(), found.start());
           int entries = expected.entries();
           assertTrue(Arrays.equals(expected.target(), 0, entries, found.target(), 0, entries));
           assertTrue(Arrays.equals(expected.weight(), 0, entries, found.weight(), 0, entries));
-          assertEquals(builtAhead, merged.islands() != null);
+          assertSightings(merged);
           assertPaidByOtherBanks(merged);
           return true;
         });
@@ -119,12 +102,14 @@ class MergedTest {
     IntStream.range(1, BANKS).forEach(this::post);
     int earlyPages = IntStream.of(ROWS).skip(1).map(EdgePage::count).sum();
     AtomicInteger read = new AtomicInteger();
-    delivery(Team.SOLO, () -> {})
-        .pairs(_ -> {
-          if (read.incrementAndGet() == earlyPages) {
-            post(0);
-          }
-        });
+    delivery(() -> {})
+        .fetch(
+            pagesOf(Team.SOLO),
+            (_, _) -> {
+              if (read.incrementAndGet() == earlyPages) {
+                post(0);
+              }
+            });
     assertEquals(earlyPages + EdgePage.count(ROWS[0]), read.get());
   }
 
@@ -136,7 +121,9 @@ class MergedTest {
           throw new Refusal("too large");
         };
     LocalTeams.run(
-        3, team -> assertThrows(Refusal.class, () -> delivery(team, refuse).pairs(_ -> {})));
+        3,
+        team ->
+            assertThrows(Refusal.class, () -> delivery(refuse).fetch(pagesOf(team), (_, _) -> {})));
   }
 
   @Test
@@ -178,19 +165,12 @@ class MergedTest {
   }
 
   @Test
-  void aRankFetchesOnlyThePartsThatItReads() {
+  void eachPartIsFetchedByOneRank() {
     IntStream.range(0, BANKS).forEach(this::post);
-    AtomicInteger fetched = new AtomicInteger();
-    LocalTeams.run(
-        7,
-        team -> {
-          delivery(team, () -> {}).rosters(_ -> fetched.incrementAndGet());
-          delivery(team, () -> {}).pairs(_ -> fetched.incrementAndGet());
-          return true;
-        });
-    int parts = uploads.stream().mapToInt(upload -> upload.parts().size()).sum();
-    // Only a page that lies across two ranks goes to both.
-    assertTrue(fetched.get() >= parts && fetched.get() <= parts + 6, fetched + " of " + parts);
+    List<Integer> fetched = LocalTeams.run(7, team -> merge(team).entries().size());
+    assertEquals(
+        uploads.stream().mapToInt(upload -> upload.parts().size()).sum(),
+        fetched.stream().mapToInt(Integer::intValue).sum());
   }
 
   @Test
@@ -202,36 +182,46 @@ class MergedTest {
 
   private void assertPaidByOtherBanks(Merged merged) {
     Graph graph = merged.graph();
-    int[] counts = new int[graph.owned()];
-    for (EdgeList paid : merged.paid()) {
-      for (int i = 0; i < paid.size(); i++) {
-        counts[paid.to()[i]]++;
-        assertEquals(
-            amounts.get(List.of(graph.globalId(paid.from()[i]), graph.globalId(paid.to()[i]))),
-            paid.weight()[i]);
-        int payer = merged.tiling().banks().owner(graph.globalId(paid.from()[i]));
-        assertTrue(payer != merged.tiling().banks().owner(graph.globalId(paid.to()[i])));
+    graph.forRows((rows, from, to) -> {
+      float[] found = rows.paid();
+      for (int v = from; v < to; v++) {
+        for (int e = rows.start()[v - from]; e < rows.start()[v - from + 1]; e++) {
+          List<Integer> pair = List.of(graph.globalId(rows.target()[e]), graph.globalId(v));
+          assertEquals(paid.getOrDefault(pair, 0f), found[e]);
+        }
       }
-    }
+    });
+  }
+
+  /** Each peer of a vertex's bank has a ghost of it. */
+  private static void assertSightings(Merged merged) {
+    int row = ROWS[0] - 2;
+    BitSet wanted = new BitSet();
+    wanted.set(vertex(0, row));
+    Team team = merged.graph().team();
     assertArrayEquals(
-        Arrays.copyOfRange(paidEdges, graph.first(), graph.first() + graph.owned()), counts);
+        IntStream.range(1, BANKS)
+            .flatMap(payer -> IntStream.of(payer, ROWS[payer] + row, vertex(0, row)))
+            .toArray(),
+        Collectives.allGather(team, merged.ghosts().sightings(wanted)));
   }
 
   private Merged merge(Team team) {
-    return new Merging(team, delivery(team, () -> {}), Progress.NONE)
-        .run(graph -> Islands.split(graph, 2));
+    return Merged.of(team, delivery(() -> {}), Progress.NONE);
   }
 
-  private Delivery delivery(Team team, Runnable admit) {
+  private List<Parts.Part> pagesOf(Team team) {
+    return new Tiling(ROWS, team.size()).pages(team.rank()).stream().map(layout()::part).toList();
+  }
+
+  private Delivery delivery(Runnable admit) {
     Layout layout = layout();
-    Supplier<List<Upload>> admitted =
+    Runnable admission =
         () -> {
-          List<Upload> indexes = indexes(layout);
+          var _ = indexes(layout);
           admit.run();
-          return indexes;
         };
-    return new Delivery(
-        1, team.rank(), courier, layout, new Tiling(ROWS, team.size()), admitted, false);
+    return new Delivery(1, courier, layout, admission);
   }
 
   private Layout layout() {
@@ -258,40 +248,6 @@ class MergedTest {
     for (int number = 0; number < upload.parts().size(); number++) {
       slot(bank, Upload.partTopic(number, 0)).complete(upload.parts().get(number));
     }
-  }
-
-  /** The upload again, with each page as two layers of pairs and one of weights. */
-  private void postInLayers(int bank, boolean allPairsEarly) {
-    Upload whole = Upload.open(uploads.get(bank).index(), 1, bank);
-    int[] blockStarts = {0, ROWS[bank]};
-    List<byte[]> entries = new ArrayList<>();
-    for (int number = 0; number < whole.parts(); number++) {
-      List<byte[]> layers = whole.layersOf(number, uploads.get(bank).parts().get(number));
-      if (number >= whole.rosterPages()) {
-        EdgeLayers coder = whole.header().page(number - whole.rosterPages());
-        EdgePage page = coder.decode(layers, _ -> {});
-        EdgePage first = pairsOfFirstRows(page, page.rows() / 2);
-        EdgePage early = pairsOfFirstRows(page, allPairsEarly ? page.rows() : page.rows() - 1);
-        layers =
-            List.of(
-                coder.encode(List.of(), first, blockStarts),
-                coder.encodePairs(EdgeLayers.added(first, early), blockStarts),
-                coder.encode(early, page, blockStarts));
-      }
-      for (int layer = 0; layer < layers.size(); layer++) {
-        byte[] part = Upload.part(1, bank, 1, number, layers.get(layer), layer + 1 < layers.size());
-        slot(bank, Upload.partTopic(number, layer)).complete(part);
-      }
-      entries.add(Upload.entry(layers));
-    }
-    byte[] joined = Packed.join(entries.toArray(byte[][]::new));
-    slot(bank, Upload.TOPIC).complete(Upload.index(1, bank, whole.header(), joined, 3));
-  }
-
-  private static EdgePage pairsOfFirstRows(EdgePage page, int rows) {
-    int size = page.start()[rows];
-    int[] start = IntStream.of(page.start()).map(at -> Math.min(at, size)).toArray();
-    return new EdgePage(page.firstRow(), start, Arrays.copyOf(page.target(), size), new int[size]);
   }
 
   /** Each bank is one block, so a row is its pseudonym. Every row is on every peer's list. */
@@ -348,8 +304,9 @@ class MergedTest {
           steps.add(step);
           start[i + 1]++;
           all.add(vertex(bank, row), vertex(far, end), WeightCode.weight(step));
-          amounts.put(List.of(vertex(bank, row), vertex(far, end)), WeightCode.weight(step));
-          paidEdges[vertex(far, end)] += list < 0 ? 0 : 1;
+          if (list >= 0) {
+            paid.put(List.of(vertex(bank, row), vertex(far, end)), WeightCode.weight(step));
+          }
         }
       }
     }

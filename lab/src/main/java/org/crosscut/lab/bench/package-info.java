@@ -3,6 +3,7 @@
  * org.crosscut.lab.bench.RoundBench} for the nightly round, {@link
  * org.crosscut.lab.bench.StreamBench} for live ingest and look-ups during rounds, and {@link
  * org.crosscut.lab.bench.BulkBench} for loading a file. {@link org.crosscut.lab.bench.NameBench}
- * times the table of names alone, at sizes that no test cluster reaches.
+ * times the table of names alone, and {@link org.crosscut.lab.bench.HubBench} the hub, at sizes
+ * that no test cluster reaches.
  */
 package org.crosscut.lab.bench;

@@ -1,10 +1,9 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
-import java.util.List;
-import org.crosscut.base.Parallel;
-import org.crosscut.graph.EdgeList;
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
 
 /**
  * How firmly an account is held in its cluster by edges that its bank does not own.
@@ -30,53 +29,48 @@ public final class Holds {
 
   private Holds() {}
 
-  /**
-   * A class for each owned vertex. Collective.
-   *
-   * @param label by slot
-   * @param paid the edges by which other banks pay this rank's vertices, from the payer's slot to
-   *     the payee's; each payee's edges stand together in one list
-   */
-  public static byte[] measure(Graph merged, int[] label, int k, List<EdgeList> paid) {
+  /** A class for each owned vertex. The labels are by slot. Collective. */
+  public static byte[] measure(Graph merged, int[] label, int k) {
+    return measure(merged, label, k, (rows, _, _) -> rows.paid());
+  }
+
+  static byte[] measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
     byte[] hold = new byte[merged.owned()];
     Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
-    Parallel.forEach(paid.size(), i -> classify(merged, label, paid.get(i), hold));
+    merged.forRows(
+        (rows, from, to) -> classify(rows, from, to, paid.run(rows, from, to), label, hold));
     return hold;
   }
 
-  private static void classify(Graph merged, int[] label, EdgeList paid, byte[] hold) {
-    int[] payer = paid.from();
-    int[] payee = paid.to();
-    // A loop of its own lets the reads of payers' labels, which miss the cache, overlap.
-    float[] fromCluster = new float[paid.size()];
-    for (int i = 0; i < fromCluster.length; i++) {
-      fromCluster[i] = ClusterTotals.ifSame(label[payee[i]], label[payer[i]], paid.weight()[i]);
+  private static void classify(
+      Rows rows, int from, int to, float[] paid, int[] label, byte[] hold) {
+    int[] start = rows.start();
+    int[] heard = rows.target();
+    float[] weight = rows.weight();
+    Hoist.arrays(start, heard, weight, paid, label);
+    // A loop of its own lets the reads of payers' labels, which miss the cache, overlap. All other
+    // entries read slot zero.
+    for (int e = 0, size = rows.size(); e < size; e++) {
+      heard[e] = label[heard[e] & -Float.floatToRawIntBits(paid[e]) >> 31];
     }
-    for (int i = 0; i < fromCluster.length; ) {
-      int v = payee[i];
-      int first = i;
+    for (int v = from; v < to; v++) {
+      int payers = 0;
+      double degree = 0;
       double all = 0;
       double inside = 0;
-      for (; i < fromCluster.length && payee[i] == v; i++) {
-        all += paid.weight()[i];
-        inside += fromCluster[i];
+      for (int e = start[v - from], end = start[v - from + 1]; e < end; e++) {
+        payers += -Float.floatToRawIntBits(paid[e]) >>> 31;
+        degree += weight[e];
+        all += paid[e];
+        inside += ClusterTotals.ifSame(label[v], heard[e], paid[e]);
       }
-      if (i - first >= PAYERS_OF_PROCESSOR && 2 * (all - inside) > degree(merged, v)) {
+      if (payers >= PAYERS_OF_PROCESSOR && 2 * (all - inside) > degree) {
         hold[v] = PINNED;
       } else if (inside > 0 && hold[v] != PINNED) {
-        double ratio = inside / Math.max(degree(merged, v) - all, 0);
-        int nearestPower = Math.getExponent(ratio * Math.sqrt(2));
+        int nearestPower = Math.getExponent(inside / Math.max(degree - all, 0) * Math.sqrt(2));
         hold[v] = (byte) Math.clamp(nearestPower + CLASS_OF_EQUAL_WEIGHT, 0, PINNED - 1);
       }
     }
-  }
-
-  private static double degree(Graph graph, int v) {
-    double degree = 0;
-    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-      degree += graph.weight()[e];
-    }
-    return degree;
   }
 
   /** The unseen weight that a class stands for, as a multiple of the weight seen. */

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
@@ -112,16 +111,20 @@ class RefinementTest {
   }
 
   /** The edges whose payees this rank owns, between slots and a list for each payee. */
-  private static List<EdgeList> paidTo(Graph graph, EdgeList boundary) {
-    List<Integer> ids = IntStream.range(0, graph.slots()).mapToObj(graph::globalId).toList();
-    List<EdgeList> lists = Stream.generate(EdgeList::new).limit(graph.owned()).toList();
-    for (int i = 0; i < boundary.size(); i++) {
-      int payee = boundary.to()[i] - graph.first();
-      if (payee >= 0 && payee < graph.owned()) {
-        lists.get(payee).add(ids.indexOf(boundary.from()[i]), payee, boundary.weight()[i]);
+  private static Graph.MappingPass<float[]> paidTo(Graph graph, EdgeList boundary) {
+    return (rows, from, to) -> {
+      float[] paid = new float[rows.size()];
+      for (int i = 0; i < boundary.size(); i++) {
+        int row = boundary.to()[i] - graph.first() - from;
+        if (row < 0 || row >= to - from) continue;
+        for (int e = rows.start()[row]; e < rows.start()[row + 1]; e++) {
+          if (graph.globalId(rows.target()[e]) == boundary.from()[i]) {
+            paid[e] += boundary.weight()[i];
+          }
+        }
       }
-    }
-    return lists;
+      return paid;
+    };
   }
 
   @Test

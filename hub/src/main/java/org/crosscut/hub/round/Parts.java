@@ -1,0 +1,14 @@
+package org.crosscut.hub.round;
+
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+
+/** Where the parts of the uploads come from. */
+@FunctionalInterface
+interface Parts {
+  /** A part of one bank's upload. */
+  record Part(int bank, int number) {}
+
+  /** Gives {@code reader} each part's body and its place in the list, from several threads. */
+  void fetch(List<Part> parts, ObjIntConsumer<byte[]> reader);
+}
