@@ -1,14 +1,14 @@
 package org.crosscut.spectral.sparsify;
 
 import org.crosscut.base.codec.WeightCode;
-import org.crosscut.spectral.sparsify.draw.EdgeRates;
+import org.crosscut.spectral.sparsify.draw.Ends;
 
 /**
  * How one epsilon is spent: the constants that theory leaves open.
  *
  * @param limit the measured error that a bank accepts. The rest of epsilon is left for what the
  *     measurement misses and for the peers' errors at the bank's accounts.
- * @param rowVariance the variance that sampling may add at a vertex; see {@link EdgeRates}
+ * @param rowVariance the variance that sampling may add at a vertex; see {@link Ends}
  * @param single the least rate, in units of the larger of the ends' local resistances. It leaves
  *     each vertex enough edges to be fitted.
  * @param slow the least rate, in units of the slow resistance. Fitting does not correct a weak cut

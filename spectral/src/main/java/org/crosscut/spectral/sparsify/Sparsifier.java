@@ -1,64 +1,122 @@
 package org.crosscut.spectral.sparsify;
 
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Graph;
-import org.jspecify.annotations.Nullable;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.spectral.sparsify.draw.CrossBankBound;
+import org.crosscut.spectral.sparsify.draw.Draw;
+import org.crosscut.spectral.sparsify.draw.Ends;
+import org.crosscut.spectral.sparsify.draw.LocalResistances;
+import org.crosscut.spectral.sparsify.error.Comparison;
+import org.crosscut.spectral.sparsify.error.Measurement;
+import org.crosscut.spectral.sparsify.error.Remoteness;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.slow.Bridges;
+import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
 /**
  * Thins one bank's <em>share</em>, the pairs that it owns, so that the kept edges of all banks
- * together have the whole graph's Laplacian form to within 1 &plusmn; epsilon.
- *
- * <p>Banks exchange resistance classes on the way: {@link #prepare}, then {@link Prepared#classes}
- * for the peers, {@link Prepared#begin} while those travel, and {@link Sampling#finish} with the
- * peers' own.
+ * together have the whole graph's Laplacian form to within 1 &plusmn; epsilon. The sample does not
+ * depend on the number of ranks or threads.
  */
 public final class Sparsifier {
   /** The class of an account whose bank can vouch for no route from it to the bank's bulk. */
   public static final byte NO_CLASS = 0;
 
-  /** In place of a ghost's bank: one of the bank's own accounts. */
-  public static final byte OWN = -1;
-
   /** Rounding alone moves a bridge's weight by up to 9.1%. */
   public static final double MIN_EPSILON = 0.1;
 
-  private Sparsifier() {}
+  private static final int MAX_REPAIRS = 30;
+  private static final int GRAIN = 1 << 16;
 
-  /** Estimates the share's resistances, with no early pairs. Collective. */
-  public static Prepared prepare(
-      Graph share, byte[] ghostBank, int banks, double epsilon, long seed) {
-    return prepare(share, ghostBank, banks, epsilon, seed, null);
-  }
+  private final Pairs share;
+  private final Ends ends;
+  private final Remoteness remoteness;
+
+  /** What stands, in the measurement, for each ghost's other edges at its own bank. */
+  private final IntToDoubleFunction ground;
 
   /**
-   * Estimates the share's resistances. Collective.
+   * Estimates resistances, samples, measures the sample, and repairs it until the measured error is
+   * within the limit. Collective.
    *
-   * @param share no edge joins two ghosts
-   * @param ghostBank by slot, a ghost's bank, which is below {@code banks}, or else {@link #OWN}
-   * @param early is given most pairs that the sample is sure to have, before the slow resistances
-   *     are estimated. They are between slots, and their weights mean nothing. It is null on all
-   *     ranks or none
-   * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}
+   * @param share no pair joins two ghosts
+   * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}, or no repair succeeds
    */
-  public static Prepared prepare(
-      Graph share,
-      byte[] ghostBank,
-      int banks,
-      double epsilon,
-      long seed,
-      @Nullable Consumer<List<EdgeList>> early) {
+  public static Sample sample(
+      Pairs share, Peers peers, double epsilon, long seed, Progress progress) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
               .formatted(MIN_EPSILON, epsilon));
     }
-    if (ghostBank.length != share.slots()) {
-      throw new IllegalArgumentException(
-          "expected the banks of %d slots, got %d".formatted(share.slots(), ghostBank.length));
+    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress);
+  }
+
+  static Sample sample(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
+    return new Sparsifier(share, peers, budget, Hashing.mix(seed, 0), progress)
+        .drawUntilPassed(Hashing.mix(seed, 1), progress);
+  }
+
+  private Sparsifier(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
+    progress.stage("resistances");
+    char[] local = LocalResistances.of(share);
+    SlowResistances slow = SlowResistances.estimate(share, local, seed);
+    progress.stage("sample");
+    byte[] classes = new byte[share.vertices()];
+    Parallel.forRange(
+        share.own(),
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            classes[v] = CrossBankBound.classOf(Magnitudes.value(local[v]), slow.toBulk(v), budget);
+          }
+        });
+    peers.swapClassesInPlace(classes);
+    CrossBankBound bound =
+        CrossBankBound.of(share, peers.ghostBank(), peers.banks(), local, slow, classes, budget);
+    this.share = share;
+    this.ends = Ends.of(share, local, slow, bound, budget);
+    this.remoteness = Remoteness.of(share, local, slow, budget);
+    this.ground = v -> v < share.own() ? 0 : 1 / bound.vouched(v);
+  }
+
+  private Sample drawUntilPassed(long seed, Progress progress) {
+    try (Draw draw = new Draw(share, ends, seed)) {
+      long boundedEdges = draw.begin();
+      Pairs kept = draw.fit();
+      try {
+        progress.stage("measure");
+        EdgeList bridges = Bridges.find(share, kept, ends.slow());
+        if (bridges.size() > 0) {
+          kept.close();
+          draw.bridge(bridges);
+          kept = draw.fit();
+        }
+        for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
+          Measurement measurement =
+              new Measurement(
+                  new Comparison(share, kept, ground),
+                  ends.budget().limit(),
+                  remoteness,
+                  Hashing.mix(seed, -1, repairs));
+          if (measurement.passed()) {
+            return new Sample(kept, measurement.error(), boundedEdges, repairs);
+          }
+          IntToDoubleFunction factor = measurement.raises(repairs)::of;
+          kept.close();
+          draw.repair(factor);
+          kept = draw.fit();
+        }
+        throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");
+      } catch (RuntimeException | Error e) {
+        kept.close();
+        throw e;
+      }
     }
-    return Prepared.of(share, ghostBank, banks, Budget.of(epsilon, banks), seed, early);
   }
 }

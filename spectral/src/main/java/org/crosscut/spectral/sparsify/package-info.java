@@ -1,11 +1,10 @@
 /**
- * A bank's spectral sparsifier, written once over a team and free of I/O.
+ * A bank's spectral sparsifier, which works in passes over pairs on disk.
  *
- * <p>{@link org.crosscut.spectral.sparsify.Sparsifier} is the way in. It gives a {@link
- * org.crosscut.spectral.sparsify.Prepared} share, with resistances from the packages {@code
- * resistance} and {@code hierarchy}. A {@link org.crosscut.spectral.sparsify.Sampling} then loops:
- * {@code draw} samples edges at the rates that the {@link org.crosscut.spectral.sparsify.Budget}
- * allows, and where {@code measure} finds them too far off, the rates go up. The result is a {@link
- * org.crosscut.spectral.sparsify.Sample}. All of these loop over a share by way of {@code rows}.
+ * <p>{@link org.crosscut.spectral.sparsify.Sparsifier} is the way in. It estimates resistances in
+ * the packages {@code draw} and {@code slow}, and swaps classes with its {@link
+ * org.crosscut.spectral.sparsify.Peers}. It then loops: {@code draw} samples edges at the rates
+ * that the {@link org.crosscut.spectral.sparsify.Budget} allows, and where {@code error} finds them
+ * too far off, the rates go up. The result is a {@link org.crosscut.spectral.sparsify.Sample}.
  */
 package org.crosscut.spectral.sparsify;

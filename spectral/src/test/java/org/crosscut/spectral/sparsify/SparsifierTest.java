@@ -5,18 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.WeightCode;
-import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.components.Components;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,10 +52,12 @@ class SparsifierTest {
   }
 
   @Test
-  void aSampleIsReproducibleAndFollowsItsSeed() {
+  void aSampleFollowsItsSeedAndNotItsTeam() {
     Banks banks = HardCase.COMMUNITIES.build(3);
     Graph first = banks.sparsify(0.5, 1, 2).graph();
-    assertArrayEquals(first.weight(), banks.sparsify(0.5, 1, 2).graph().weight());
+    for (int ranks : new int[] {1, 2, 7}) {
+      assertArrayEquals(first.weight(), banks.sparsify(0.5, 1, ranks).graph().weight());
+    }
     assertTrue(!Arrays.equals(first.weight(), banks.sparsify(0.5, 2, 2).graph().weight()));
   }
 
@@ -68,7 +65,7 @@ class SparsifierTest {
   void keptWeightsAreStepsOfTheCode() {
     Banks oneBank = new Banks(100, clique(new EdgeList(), 0, 100, 3), v -> 0);
     for (float weight : oneBank.sparsify(0.5, 1, 1).graph().weight()) {
-      assertEquals(WeightCode.round(weight), weight);
+      assertEquals(Pairs.round(WeightCode.round(weight)), weight);
     }
   }
 
@@ -129,58 +126,17 @@ class SparsifierTest {
 
   @Test
   void aSampleThatMeasuresTooFarOffIsRepaired() {
-    Graph graph = HardCase.EQUAL_AMOUNTS.build(1).whole();
-    Sample sample = sampleAlone(graph, new Budget(0.44, 1, 2, 2, 1, 1));
-    assertTrue(sample.repairs() > 0);
-    Graph thinned = Graph.build(Team.SOLO, graph.partition(), sample.kept());
-    assertEquals(ExactRange.of(graph, thinned).error(), sample.error(), 0.03);
-    assertTrue(sample.error() <= 0.44);
+    Banks banks = new Banks(HardCase.ACCOUNTS, HardCase.EQUAL_AMOUNTS.build(1).payments(), _ -> 0);
+    Banks.Merged merged = banks.sparsify(new Budget(0.44, 1, 2, 2, 1, 1));
+    assertTrue(merged.repairs() > 0);
+    assertEquals(ExactRange.of(banks.whole(), merged.graph()).error(), merged.error(), 0.03);
+    assertTrue(merged.error() <= 0.44);
   }
 
   @Test
   void aLimitThatNoRepairCanMeetIsRefused() {
-    EdgeList triangle = clique(new EdgeList(), 0, 3, 1.08f);
-    Graph graph = Graph.build(Team.SOLO, Partition.even(3, 1), List.of(triangle));
-    assertThrows(Refusal.class, () -> sampleAlone(graph, new Budget(0.01, 1, 2, 2, 1, 1)));
-  }
-
-  @Test
-  void edgesThatGoAheadAreTheResultsAndMayBeUsedUp() {
-    int vertices = 50_000;
-    SplittableRandom random = new SplittableRandom(1);
-    EdgeList edges = new EdgeList();
-    for (int edge = 0; edge < 16 * vertices; edge++) {
-      edges.add(random.nextInt(vertices), random.nextInt(vertices), random.nextFloat(1, 100));
-    }
-    Graph graph = Graph.build(Team.SOLO, Partition.even(vertices, 1), List.of(edges));
-    List<List<EdgeList>> given = new ArrayList<>();
-    Sample spoiled =
-        sampleAlone(
-            graph,
-            Budget.of(0.5, 1),
-            ahead -> {
-              given.add(ahead);
-              ahead.forEach(list -> Arrays.fill(list.from(), -1));
-              ahead.forEach(list -> Arrays.fill(list.to(), -1));
-            });
-    assertEquals(1, given.size());
-    List<EdgeList> result = spoiled.kept();
-    for (int i = 0; i < result.size(); i++) {
-      assertArrayEquals(given.getFirst().get(i).weight(), result.get(i).weight());
-    }
-    assertEquals(sampleAlone(graph, Budget.of(0.5, 1)).error(), spoiled.error());
-  }
-
-  private static Sample sampleAlone(Graph graph, Budget budget) {
-    return sampleAlone(graph, budget, _ -> {});
-  }
-
-  private static Sample sampleAlone(Graph graph, Budget budget, Consumer<List<EdgeList>> ahead) {
-    byte[] noGhosts = new byte[graph.slots()];
-    Arrays.fill(noGhosts, Sparsifier.OWN);
-    return Prepared.of(graph, noGhosts, 1, budget, 1, null)
-        .begin()
-        .finish(new byte[graph.owned()], _ -> {}, ahead);
+    Banks triangle = new Banks(3, clique(new EdgeList(), 0, 3, 1.08f), _ -> 0);
+    assertThrows(Refusal.class, () -> triangle.sparsify(new Budget(0.01, 1, 2, 2, 1, 1)));
   }
 
   private static void assertWithin(double epsilon, Banks banks, Banks.Merged merged) {

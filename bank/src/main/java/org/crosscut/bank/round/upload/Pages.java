@@ -1,159 +1,156 @@
 package org.crosscut.bank.round.upload;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.WeightCode;
-import org.crosscut.bsp.Partition;
-import org.crosscut.graph.EdgeList;
-import org.crosscut.protocol.wire.EdgeLayers;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.protocol.wire.EdgePage;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Turns kept edges into pages, over the team. Each edge travels to its page's rank as one sortable
- * number: its row within the page, its target and its weight's step.
+ * Cuts a sample's tiles into pages, a stretch of rows at a time. A page is made by the rank that
+ * has its first row. Until then each edge is one sortable number: its row within the page, its
+ * target and its weight's step.
  */
 final class Pages {
   private static final int STEP_BITS = 16;
   private static final int ROW_SHIFT = STEP_BITS + Integer.SIZE;
 
-  private final RowMap map;
-  private final Partition coders;
-  private final int[] seatOfSlot;
+  /** With 6 edges a row, a rank holds 100 MB of them. */
+  private static final int ROWS_A_RANK = 1 << 21;
 
-  /** Of this rank's pages. */
-  private final List<List<byte[]>> layersOfPage;
+  /** One tile's edges on one page. */
+  private record Fragment(int page, Counts.Range keys) {}
 
-  /** A page of early pairs is kept until its next layer, which then need not decode it. */
-  private final @Nullable EdgePage[] early;
+  private final Pairs kept;
+  private final Tiles tiles;
+  private final int rows;
+  private final IntUnaryOperator seatOf;
+  private final long stretch;
+  private final List<List<Counts.Range>> waitingByPage;
+  private int nextTile;
+  private int nextPage;
 
-  /** Collective. */
-  Pages(RowMap map) {
-    this.map = map;
-    this.coders = Partition.even(EdgePage.count(map.rows()), 1);
-    this.seatOfSlot = IntStream.range(0, map.vertices()).map(map::seatOf).toArray();
-    this.early = new EdgePage[coders.count(0)];
-    this.layersOfPage = Stream.<List<byte[]>>generate(ArrayList::new).limit(early.length).toList();
+  /** {@code rows} counts those after the own accounts too, which have no edge. */
+  Pages(Pairs kept, int rows, IntUnaryOperator seatOf) {
+    this(kept, rows, seatOf, (long) ROWS_A_RANK * kept.team().size());
   }
 
-  /** The number of this rank's first page. */
-  int first() {
-    return coders.first(0);
+  Pages(Pairs kept, int rows, IntUnaryOperator seatOf, long stretch) {
+    this.kept = kept;
+    this.tiles = kept.tiles();
+    this.rows = rows;
+    this.seatOf = seatOf;
+    this.stretch = stretch;
+    this.waitingByPage =
+        Stream.<List<Counts.Range>>generate(ArrayList::new).limit(EdgePage.count(rows)).toList();
   }
 
-  List<List<byte[]>> layersOfPage() {
-    return layersOfPage;
+  boolean hasMore() {
+    return nextPage < waitingByPage.size();
   }
 
-  /**
-   * Sends edges to their pages' ranks, and returns what {@link #addLayer} needs. Collective.
-   *
-   * @param edges between the share's slots; they are used up
-   */
-  long[][] route(List<EdgeList> edges) {
-    return deal(edges, seatOfSlot, coders);
-  }
-
-  /**
-   * Codes the next layer of this rank's {@code i}-th page. Unless the edges are early, they have
-   * every pair of the earlier layers. Threads may code different pages at once.
-   */
-  byte[] addLayer(int i, long[][] routed, boolean isEarly) {
-    EdgePage page = collect(routed, i, first() + i, map.rows());
-    EdgeLayers coder = new EdgeLayers(first() + i, map.rows(), map.seats());
-    int[] blockStarts = map.blockStarts();
-    List<byte[]> layers = layersOfPage.get(i);
-    EdgePage before = early[i];
-    if (before == null) {
-      layers.add(coder.encode(layers, page, blockStarts));
-      early[i] = isEarly ? page : null;
-    } else if (isEarly) {
-      EdgePage added = EdgeLayers.added(before, page);
-      layers.add(coder.encodePairs(added, blockStarts));
-      early[i] = EdgeLayers.merged(before, added);
-    } else {
-      layers.add(coder.encode(before, page, blockStarts));
-      early[i] = null;
+  /** What several threads make of this rank's pages in the next stretch. Collective. */
+  <T> List<T> mapNext(Function<EdgePage, T> body) {
+    int firstTile = nextTile;
+    while (tiles.from(nextTile) < Math.min(tiles.own(), tiles.from(firstTile) + stretch)) {
+      nextTile++;
     }
-    return layers.getLast();
+    int[] mine = IntStream.range(firstTile, nextTile).filter(tiles::isMine).toArray();
+    deal(Parallel.map(mine.length, i -> kept.read(mine[i], this::fragments)));
+
+    int firstPage = nextPage;
+    int end = tiles.from(nextTile);
+    nextPage = end == tiles.own() ? waitingByPage.size() : end / EdgePage.ROWS;
+    int[] whole =
+        IntStream.range(firstPage, nextPage)
+            .filter(page -> rankOf(page) == kept.team().rank())
+            .toArray();
+    return Parallel.map(whole.length, i -> body.apply(collect(whole[i])));
   }
 
-  /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */
-  private static long[][] deal(List<EdgeList> lists, int[] seat, Partition coders) {
-    int[][] next = new int[lists.size()][coders.total()];
-    Parallel.forEach(lists.size(), i -> seatAndCount(lists.get(i), seat, next[i]));
-    long[][] messages = new long[coders.ranks()][];
-    long[][] messageOfPage = new long[coders.total()][];
-    for (int rank = 0; rank < messages.length; rank++) {
-      messages[rank] = emptyMessage(coders.first(rank), coders.count(rank), next);
-      Arrays.fill(messageOfPage, coders.first(rank), coders.first(rank + 1), messages[rank]);
+  private int rankOf(int page) {
+    int row = page * EdgePage.ROWS;
+    return row < tiles.own() ? tiles.rankOf(tiles.tileOf(row)) : 0;
+  }
+
+  private List<Fragment> fragments(Tile tile) {
+    int first = tile.from() / EdgePage.ROWS;
+    LongArrayList[] byPage = new LongArrayList[EdgePage.count(tile.to()) - first];
+    Arrays.setAll(byPage, _ -> new LongArrayList(tile.entries(Tile.ONCE) / byPage.length));
+    while (tile.next(Tile.ONCE)) {
+      if (tile.kind() == Tile.GHOSTS) {
+        seatInPlace(tile.size(), tile.far);
+      }
+      add(tile.size(), tile.near, tile.far, tile.weight, first, byPage);
     }
-    Parallel.forEach(lists.size(), i -> deal(lists.get(i), next[i], messageOfPage));
-    return messages;
+    return IntStream.range(0, byPage.length)
+        .mapToObj(i ->
+            new Fragment(first + i, new Counts.Range(byPage[i].elements(), 0, byPage[i].size())))
+        .toList();
   }
 
-  private static void deal(EdgeList edges, int[] cursor, long[][] messageOfPage) {
-    for (int i = 0; i < edges.size(); i++) {
-      int page = edges.from()[i] >>> EdgePage.ROW_BITS;
-      messageOfPage[page][cursor[page]++] =
-          (long) (edges.from()[i] % EdgePage.ROWS) << ROW_SHIFT
-              | (long) edges.to()[i] << STEP_BITS
-              | (char) WeightCode.step(edges.weight()[i]);
+  private void seatInPlace(int size, int[] ghost) {
+    for (int i = 0; i < size; i++) {
+      ghost[i] = seatOf.applyAsInt(ghost[i]);
     }
   }
 
-  /** Turns each edge to run from its lower seat to its higher. */
-  private static void seatAndCount(EdgeList edges, int[] seat, int[] byPage) {
-    for (int i = 0; i < edges.size(); i++) {
-      int a = seat[edges.from()[i]];
-      int b = seat[edges.to()[i]];
-      edges.from()[i] = Math.min(a, b);
-      edges.to()[i] = Math.max(a, b);
-      byPage[Math.min(a, b) >>> EdgePage.ROW_BITS]++;
+  private static void add(
+      int size, int[] row, int[] seat, float[] weight, int firstPage, LongArrayList[] byPage) {
+    for (int i = 0; i < size; i++) {
+      byPage[(row[i] >>> EdgePage.ROW_BITS) - firstPage].add(
+          (long) (row[i] & EdgePage.ROWS - 1) << ROW_SHIFT
+              | (long) seat[i] << STEP_BITS
+              | (char) WeightCode.step(weight[i]));
     }
   }
 
-  /** Also turns the lists' counts for these pages into where their edges go. */
-  private static long[] emptyMessage(int firstPage, int pages, int[][] byList) {
-    long[] starts = new long[pages + 1];
-    int end = starts.length;
-    for (int i = 0; i < pages; i++) {
-      starts[i] = end;
-      end = Counts.toStartsInPlace(byList, firstPage + i, end);
+  /** A fragment for another rank travels as its page, its size and its keys. */
+  private void deal(List<List<Fragment>> byTile) {
+    LongArrayList[] toEachRank = new LongArrayList[kept.team().size()];
+    Arrays.setAll(toEachRank, _ -> new LongArrayList());
+    for (Fragment fragment : byTile.stream().flatMap(List::stream).toList()) {
+      if (rankOf(fragment.page) == kept.team().rank()) {
+        waitingByPage.get(fragment.page).add(fragment.keys);
+      } else {
+        LongArrayList message = toEachRank[rankOf(fragment.page)];
+        message.add(fragment.page);
+        message.add(fragment.keys.to());
+        message.addElements(message.size(), fragment.keys.keys(), 0, fragment.keys.to());
+      }
     }
-    starts[pages] = end;
-    return Arrays.copyOf(starts, end);
+    long[][] messages =
+        Arrays.stream(toEachRank).map(LongArrayList::toLongArray).toArray(long[][]::new);
+    for (long[] message : Collectives.exchange(kept.team(), messages)) {
+      for (int at = 0, end; at < message.length; at = end) {
+        end = at + 2 + (int) message[at + 1];
+        waitingByPage.get((int) message[at]).add(new Counts.Range(message, at + 2, end));
+      }
+    }
   }
 
-  /** The {@code page}-th that this rank codes, which is the {@code index}-th of the bank. */
-  private static EdgePage collect(long[][] messages, int page, int index, int rows) {
-    int firstRow = index * EdgePage.ROWS;
+  private EdgePage collect(int page) {
+    int firstRow = page * EdgePage.ROWS;
     int[] start = new int[Math.min(EdgePage.ROWS, rows - firstRow) + 1];
-    List<Counts.Range> ranges =
-        Arrays.stream(messages)
-            .map(message -> new Counts.Range(message, (int) message[page], (int) message[page + 1]))
-            .toList();
-    long[] keys = Counts.sortByRow(ranges, ROW_SHIFT, start);
+    long[] keys = Counts.sortByRow(waitingByPage.get(page), ROW_SHIFT, start);
+    waitingByPage.get(page).clear();
     int[] target = new int[keys.length];
     int[] step = new int[keys.length];
-    int size = 0;
-    for (int row = 1, e = 0; row < start.length; row++) {
-      for (; e < start[row]; e++) {
-        target[size] = (int) (keys[e] >>> STEP_BITS);
-        step[size] = (short) keys[e];
-        // An early pair may come from both its ends.
-        size += e > 0 && keys[e] == keys[e - 1] ? 0 : 1;
-      }
-      start[row] = size;
+    for (int e = 0; e < keys.length; e++) {
+      target[e] = (int) (keys[e] >>> STEP_BITS);
+      step[e] = (short) keys[e];
     }
-    return size == keys.length
-        ? new EdgePage(firstRow, start, target, step)
-        : new EdgePage(firstRow, start, Arrays.copyOf(target, size), Arrays.copyOf(step, size));
+    return new EdgePage(firstRow, start, target, step);
   }
 }

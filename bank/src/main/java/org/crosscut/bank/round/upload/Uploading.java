@@ -2,111 +2,70 @@ package org.crosscut.bank.round.upload;
 
 import java.util.List;
 import java.util.Map;
-import org.crosscut.base.Aside;
+import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Team;
-import org.crosscut.graph.EdgeList;
-import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Sample;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Codes and sends a sample as it grows. Each rank sends the parts that it has coded. The header and
- * the roster leave at once. Each draw of early pairs, a sample that has yet to be measured, and its
- * repair are each one more layer on the pages. The hub works on them as they come, but sends no
- * label until the index follows.
+ * Sends an upload: the header and roster, the pages of a sample that has passed its measurement,
+ * and last the index. Each part is sent by one rank.
  */
-final class Uploading implements AutoCloseable {
-  private final Post post;
-  private final Team team;
-  private final List<byte[]> roster;
-  private final Pages pages;
+final class Uploading {
+  private Uploading() {}
 
-  private int layers;
-
-  private boolean hasWeights;
-
-  /** The last layer is coded and sent meanwhile, mostly while the rank waits for the others. */
-  private @Nullable Aside<Boolean> sending;
-
-  /** Sends what no sample changes. Collective. */
-  Uploading(Post post) {
-    this.post = post;
-    this.team = Team.SOLO;
-    this.roster = post.map().rosterPages();
-    post.tellHub(UploadHeader.TOPIC, header(Map.of())::encode);
-    send(0, 0, roster, false);
-    this.pages = new Pages(post.map());
-  }
-
-  /** The pairs all weigh one, whose step is zero. Some may have been sent before. Collective. */
-  void sendEarly(List<EdgeList> pairs) {
-    addLayer(pairs, true);
+  /** Sends what no sample changes. */
+  static void sendRoster(Post post) {
+    post.tellHub(UploadHeader.TOPIC, post.map().header(Map.of())::encode);
+    List<byte[]> pages = post.map().rosterPages();
+    for (int page = post.team().rank(); page < pages.size(); page += post.team().size()) {
+      send(post, page, pages.get(page));
+    }
   }
 
   /** Collective. */
-  void sendAhead(List<EdgeList> unmeasured) {
-    hasWeights = true;
-    addLayer(unmeasured, false);
-  }
-
-  /** Sends what has not gone ahead of the sample that passed, and then its index. Collective. */
-  void conclude(Sample sample) {
-    if (!hasWeights || sample.repairs() > 0) {
-      addLayer(sample.kept(), false);
+  static void sendSample(Post post, Sample sample) {
+    RowMap map = post.map();
+    record Part(int number, byte[] body, byte[] entry) {}
+    ByteWriter sent = new ByteWriter();
+    Pages pages = new Pages(sample.kept(), map.rows(), map::seatOf);
+    while (pages.hasMore()) {
+      List<Part> parts =
+          pages.mapNext(page -> {
+            byte[] body = page.encode(map.blockStarts(), map.seats());
+            int number = map.rosterPages().size() + page.firstRow() / EdgePage.ROWS;
+            return new Part(number, body, Upload.entry(body));
+          });
+      for (Part part : parts) {
+        send(post, part.number, part.body);
+        sent.writeVarInt(part.number).writeBytes(part.entry);
+      }
     }
-    awaitSent();
-    byte[] entries =
-        Packed.join(entries(roster.stream().map(List::of).toList()), entries(pages.layersOfPage()));
+    byte[][] sentByRank = Collectives.gather(post.team(), sent.toArray());
+    UploadHeader header = map.header(errors(sample));
     post.tellHub(
         Upload.TOPIC,
-        () ->
-            Upload.index(
-                post.spec().round(), post.bank(), header(errors(sample)), entries, layers));
+        () -> Upload.index(post.spec().round(), post.bank(), header, entries(map, sentByRank), 1));
   }
 
-  void awaitSent() {
-    if (sending != null) {
-      sending.await();
+  /** What the index says of all parts, in their order. */
+  private static byte[] entries(RowMap map, byte[][] sentByRank) {
+    List<byte[]> roster = map.rosterPages();
+    byte[][] entries = new byte[roster.size() + EdgePage.count(map.rows())][];
+    Parallel.forEach(roster.size(), page -> entries[page] = Upload.entry(roster.get(page)));
+    for (byte[] sent : sentByRank) {
+      for (ByteReader in = new ByteReader(sent); in.remaining() > 0; ) {
+        entries[in.readVarInt()] = in.readBytes();
+      }
     }
-  }
-
-  @Override
-  public void close() {
-    if (sending != null) {
-      sending.close();
-    }
-  }
-
-  private void addLayer(List<EdgeList> edges, boolean early) {
-
-    long[][] routed = pages.route(edges);
-    int layer = layers++;
-    awaitSent();
-    sending = new Aside<>("upload", () -> codeAndSend(routed, layer, early));
-  }
-
-  /** A few pages at a time, so that the link need not wait for the last. */
-  private boolean codeAndSend(long[][] routed, int layer, boolean early) {
-    int count = pages.layersOfPage().size();
-    for (int done = 0; done < count; done += Parallel.threads()) {
-      int first = done;
-      List<byte[]> bodies =
-          Parallel.map(
-              Math.min(Parallel.threads(), count - first),
-              i -> pages.addLayer(first + i, routed, early));
-      send(roster.size() + pages.first() + first, layer, bodies, early);
-    }
-    return true;
-  }
-
-  private UploadHeader header(Map<String, Double> errors) {
-    return post.map().header(errors);
+    return Packed.join(entries);
   }
 
   private static Map<String, Double> errors(Sample sample) {
@@ -120,19 +79,8 @@ final class Uploading implements AutoCloseable {
         (double) sample.repairs());
   }
 
-  /** At rank 0, what the index says of all ranks' parts. Collective. */
-  private byte[] entries(List<List<byte[]>> parts) {
-    List<byte[]> entries = Parallel.map(parts.size(), i -> Upload.entry(parts.get(i)));
-    return Packed.join(Collectives.gather(team, Packed.join(entries.toArray(byte[][]::new))));
-  }
-
-  /** One layer of some consecutive parts. */
-  private void send(int first, int layer, List<byte[]> bodies, boolean early) {
-    RoundSpec spec = post.spec();
-    for (int i = 0; post.team().rank() == 0 && i < bodies.size(); i++) {
-      byte[] part =
-          Upload.part(spec.round(), post.bank(), post.cut(), first + i, bodies.get(i), early);
-      post.courier().send(spec.hub(), Upload.partTopic(first + i, layer), part);
-    }
+  private static void send(Post post, int number, byte[] body) {
+    byte[] part = Upload.part(post.spec().round(), post.bank(), post.cut(), number, body);
+    post.courier().send(post.spec().hub(), Upload.partTopic(number, 0), part);
   }
 }

@@ -1,47 +1,106 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.slow.SlowResistances;
+
 /**
- * What the rate of an inner edge needs of one end, in a single int. From the top: a flag for a
- * ghost, the brief of the local resistance, two more flags, and the {@linkplain Prices price}.
+ * What the {@link Rates} need of each vertex, in one int, so that a far end costs one cache miss.
+ *
+ * <p>Once degrees are fitted, a sample's error is the norm of a random matrix whose entry for an
+ * edge is the change in its weight times &radic;(&rho;<sub>u</sub>&rho;<sub>v</sub>), with &rho;
+ * the local resistance. That norm is about twice the root of a row's variance. The fewest edges
+ * that hold every row to one variance have rates &radic;((&pi;<sub>u</sub> + &pi;<sub>v</sub>)
+ * &rho;<sub>u</sub>&rho;<sub>v</sub>), where the <em>price</em> &pi; is the Lagrange multiplier of
+ * a vertex's row. A vertex whose weight lies in a few edges, which are kept whole, gets a low
+ * price. One with many light edges gets a high one. Ghosts all have the budget's first price.
+ *
+ * @param table by vertex. The upper half is the brief of &radic;&rho;. The lower is that of an own
+ *     account's price, or a ghost's class and then its bank. A class that says no more than the
+ *     share does is left out.
  */
-final class Ends {
-  static final int GHOST = Integer.MIN_VALUE;
+public record Ends(int[] table, int own, float[] rateOfPeer, SlowResistances slow, Budget budget) {
+  private static final int PRICING_SWEEPS = 2;
+  private static final double MAX_PRICE_MOVE = 4;
+  private static final int GRAIN = 1 << 16;
 
-  /** Set if a weak cut may raise the rate of one of the vertex's edges. */
-  static final int BEHIND_CUT = 1 << 14;
-
-  /** Set if the way to the bulk asks more than the least rate of any of the vertex's edges. */
-  static final int FAR_FROM_BULK = 1 << 13;
-
-  private static final int LOCAL_SHIFT = 15;
-
-  private Ends() {}
-
-  static int of(int local, int flags, int price) {
-    return local << LOCAL_SHIFT | flags | price;
+  /** Collective. */
+  public static Ends of(
+      Pairs share, char[] local, SlowResistances slow, CrossBankBound bound, Budget budget) {
+    Ends ends = new Ends(new int[share.vertices()], share.own(), bound.rateOfPeer(), slow, budget);
+    Parallel.forRange(share.vertices(), GRAIN, (from, to) -> ends.fill(from, to, local, bound));
+    char[] price = new char[share.own()];
+    for (int sweep = 0; sweep < PRICING_SWEEPS; sweep++) {
+      share.pass(tile -> ends.reprice(tile, price));
+      share.tiles().share(price);
+      Parallel.forRange(price.length, GRAIN, (from, to) -> adopt(price, from, to, ends.table));
+    }
+    return ends;
   }
 
-  static int local(int end) {
-    return end >>> LOCAL_SHIFT & 0xffff;
+  private void fill(int from, int to, char[] local, CrossBankBound bound) {
+    int firstPrice = Magnitudes.brief(budget.firstPrice());
+    for (int v = from; v < to; v++) {
+      float resistance = Magnitudes.value(local[v]);
+      int lower = firstPrice;
+      if (v >= own) {
+        int itsClass = bound.vouched(v) < resistance ? bound.classes()[v] & 0xff : 0;
+        lower = itsClass << Byte.SIZE | bound.ghostBank()[v - own] & 0xff;
+      }
+      table[v] = Magnitudes.brief((float) Math.sqrt(resistance)) << Character.SIZE | lower;
+    }
   }
 
-  static int price(int end) {
-    return end & (FAR_FROM_BULK - 1);
+  /** The inverse of the local resistance. */
+  double conductance(int v) {
+    double root = Magnitudes.value(table[v] >>> Character.SIZE);
+    return 1 / (root * root);
   }
 
-  /** Positive if an error costs the near end more: a ghost most, or else the higher resistance. */
-  static int lead(int near, int far) {
-    return (near >>> LOCAL_SHIFT) - (far >>> LOCAL_SHIFT);
+  /** Whether it is a ghost that its own bank knows to be better connected than it looks here. */
+  boolean isVouchedFor(int v) {
+    return v >= own && (table[v] & 0xff00) != 0;
   }
 
-  /** One for an inner edge that neither end {@linkplain #lead leads}, and else zero. */
-  static int oneIfTied(int near, int far) {
-    return ((Math.abs(lead(near, far)) - 1) & ~(near | far)) >>> 31;
+  /** Slow resistances are left out, which can only make a price too high. */
+  private void reprice(Tile tile, char[] price) {
+    if (tile.isOfGhosts()) {
+      return;
+    }
+    Rates rates = new Rates(this, tile);
+    Sums variance = new Sums(tile);
+    while (tile.next()) {
+      rates.readLocal(tile.size());
+      variancesInPlace(tile.size(), rates.local, rates.scale, tile.weight);
+      variance.add(tile, tile.weight, tile.weight);
+    }
+    for (int v = tile.from(), to = tile.to(); v < to; v++) {
+      // Variance falls as the root of the price at least, and faster as edges come to stay whole.
+      double excess = variance.of(v) / budget.rowVariance();
+      double move =
+          Math.max(1 / MAX_PRICE_MOVE, Math.min(excess * Math.sqrt(excess), MAX_PRICE_MOVE));
+      float before = Magnitudes.value((char) table[v]);
+      price[v] = Magnitudes.brief(Double.isNaN(move) ? before : before * (float) move);
+    }
   }
 
-  /** One if both of the flags for cuts are set at one end or the other, and else zero. */
-  static int oneIfCutMatters(int near, int far) {
-    int both = near | far;
-    return (both & both << 1) >>> Integer.numberOfTrailingZeros(BEHIND_CUT) & 1;
+  private static void variancesInPlace(int size, float[] rate, float[] scale, float[] weight) {
+    Hoist.arrays(rate, scale, weight);
+    for (int i = 0; i < size; i++) {
+      float chance = Math.min(weight[i] * rate[i], 1);
+      float quantum = scale[i] / rate[i];
+      weight[i] = chance * (1 - chance) * quantum * quantum;
+    }
+  }
+
+  private static void adopt(char[] price, int from, int to, int[] table) {
+    Hoist.arrays(price, table);
+    for (int v = from; v < to; v++) {
+      table[v] = table[v] & ~Character.MAX_VALUE | price[v];
+    }
   }
 }

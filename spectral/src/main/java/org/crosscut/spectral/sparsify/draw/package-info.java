@@ -1,10 +1,11 @@
 /**
- * Draws one sample. {@link org.crosscut.spectral.sparsify.draw.Draw} picks edges by a {@code Walk}
- * along each row, at the {@link org.crosscut.spectral.sparsify.draw.EdgeRates} that follow from the
- * {@code Prices} of an edge's {@code Ends}. An {@link
- * org.crosscut.spectral.sparsify.draw.EarlyDraw} may come before it, at the {@link
- * org.crosscut.spectral.sparsify.draw.LocalRates}, and a {@code Repair} after it; all three go by
- * {@code Quanta}. {@code Twins} tells each edge's other end, and {@link
- * org.crosscut.spectral.sparsify.draw.KeptWeights} fits and rounds the weights.
+ * Draws a sample in passes over a share's pairs.
+ *
+ * <p>{@link org.crosscut.spectral.sparsify.draw.LocalResistances} and the peers' {@link
+ * org.crosscut.spectral.sparsify.draw.CrossBankBound} go into a table of {@link
+ * org.crosscut.spectral.sparsify.draw.Ends}, from which any pass can work out an edge's {@code
+ * Rates}. In a {@link org.crosscut.spectral.sparsify.draw.Draw}, a {@code Decider} and a {@code
+ * TopUp} pick edges by {@code Walks}, and write them as {@code Drawn}. The {@code Fit} then moves
+ * their weights until each vertex's {@code Balance} is even. See journal/streamed-sample.md.
  */
 package org.crosscut.spectral.sparsify.draw;

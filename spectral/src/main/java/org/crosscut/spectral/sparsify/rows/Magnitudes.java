@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.rows;
 
+import org.crosscut.base.Hoist;
+
 /**
  * Arithmetic on the bits of floats that are not negative, which order as the floats do.
  *
@@ -32,6 +34,16 @@ public final class Magnitudes {
 
   public static float value(int brief) {
     return Float.intBitsToFloat(bitsOf(brief));
+  }
+
+  /** Looks up some entries of a table that has two briefs in each int. */
+  public static void unpack(int size, int[] index, int[] table, float[] upper, float[] lower) {
+    Hoist.arrays(index, table, upper, lower);
+    for (int i = 0; i < size; i++) {
+      int both = table[index[i]];
+      upper[i] = value(both >>> Character.SIZE);
+      lower[i] = value((char) both);
+    }
   }
 
   /** The bits of its value. */

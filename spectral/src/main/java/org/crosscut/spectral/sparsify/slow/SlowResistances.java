@@ -18,6 +18,7 @@ public final class SlowResistances {
   private final WeakCuts cuts;
   private final int components;
   private final long seed;
+  private final char[] local;
 
   /** By own account, a brief. */
   private final char[] toBulk;
@@ -28,6 +29,7 @@ public final class SlowResistances {
     this.cuts = new WeakCuts(hierarchy, rows);
     this.components = hierarchy.components();
     this.seed = seed;
+    this.local = local;
     this.toBulk = new char[rows.briefs().length];
     Parallel.forRange(
         toBulk.length,
@@ -109,7 +111,7 @@ public final class SlowResistances {
    * once, and rewound.
    */
   public SlowRates rates(Tile tile, float factor) {
-    return new SlowRates(modes, cuts, toBulk, factor, tile, seed);
+    return new SlowRates(modes, cuts, toBulk, factor, new StandIns(tile, local, seed));
   }
 
   /** Those of the share that have an own account. */

@@ -150,7 +150,7 @@ final class WeakCuts {
   }
 
   /** One over the cut, discounted for a set that is only a little weak. */
-  private static float resistance(double cut, double volume) {
+  static float resistance(double cut, double volume) {
     if (cut == 0) {
       return Float.POSITIVE_INFINITY;
     }

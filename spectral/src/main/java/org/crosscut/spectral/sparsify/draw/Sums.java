@@ -1,0 +1,34 @@
+package org.crosscut.spectral.sparsify.draw;
+
+import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Tile;
+
+/** A sum for each vertex of a tile. A float would drift over a merchant's millions of pairs. */
+final class Sums {
+  private final int from;
+  private final double[] sums;
+
+  Sums(Tile tile) {
+    this.from = tile.from();
+    this.sums = new double[tile.to() - from];
+  }
+
+  /** Adds a number for each entry at its near end, and another at a far end inside the tile. */
+  void add(Tile tile, float[] atNear, float[] atFar) {
+    add(tile.size(), tile.near, from, atNear, sums);
+    if (tile.isInside()) {
+      add(tile.size(), tile.far, from, atFar, sums);
+    }
+  }
+
+  private static void add(int size, int[] end, int from, float[] values, double[] sums) {
+    Hoist.arrays(end, values, sums);
+    for (int i = 0; i < size; i++) {
+      sums[end[i] - from] += values[i];
+    }
+  }
+
+  double of(int v) {
+    return sums[v - from];
+  }
+}

@@ -1,0 +1,104 @@
+package org.crosscut.spectral.sparsify.draw;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.pairs.Graphs;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.slow.SlowResistances;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Repairs only add to a sample, and leave it unbiased. */
+class DrawTest {
+  private static final int ACCOUNTS = 20_000;
+  private static final Budget BUDGET = Budget.of(0.5, 1);
+
+  private final Pairs share =
+      Graphs.pairsOf(Team.SOLO, ACCOUNTS, ACCOUNTS, 6_000, List.of(payments()));
+
+  @AfterEach
+  void closeShare() {
+    share.close();
+  }
+
+  @Test
+  void aLocalRepairChangesFewEdges() {
+    try (Draw draw = new Draw(share, ends(), 1)) {
+      draw.begin();
+      Long2DoubleMap before = fitted(draw);
+      draw.repair(v -> v < 3 ? 1.6 : 1);
+      Long2DoubleMap after = fitted(draw);
+      assertTrue(after.keySet().containsAll(before.keySet()));
+      long changed = after.keySet().longStream().filter(e -> after.get(e) != before.get(e)).count();
+      assertTrue(changed > 0 && changed < share.count() / 200, changed + " pairs changed");
+    }
+  }
+
+  @Test
+  void aRepairEverywhereLeavesLightEdgesUnbiased() {
+    Long2DoubleMap light = weights(List.of(share));
+    light.values().removeIf((double weight) -> weight >= 20);
+    Ends ends = ends();
+    // One draw's sum is off by about 1.7%.
+    int draws = 16;
+    double sampled = 0;
+    for (int seed = 0; seed < draws; seed++) {
+      try (Draw draw = new Draw(share, ends, seed)) {
+        draw.begin();
+        draw.repair(_ -> 2);
+        Long2DoubleMap drawn = weights(draw.files());
+        sampled +=
+            light.keySet().longStream().mapToDouble(e -> Drawn.weight((float) drawn.get(e))).sum();
+      }
+    }
+    // Topping up only adds, so the sum leans a little upward.
+    assertEquals(1.015, sampled / draws / light.values().doubleStream().sum(), 0.015);
+  }
+
+  private Ends ends() {
+    char[] local = LocalResistances.of(share);
+    CrossBankBound none = new CrossBankBound(new byte[0], new byte[0], new float[0]);
+    return Ends.of(share, local, SlowResistances.estimate(share, local, 1), none, BUDGET);
+  }
+
+  private static Long2DoubleMap fitted(Draw draw) {
+    try (Pairs kept = draw.fit()) {
+      return weights(List.of(kept));
+    }
+  }
+
+  /** No pair may be in two files. */
+  private static Long2DoubleMap weights(List<Pairs> files) {
+    Long2DoubleMap weights = new Long2DoubleOpenHashMap(15 * ACCOUNTS);
+    for (EdgeList edges : files.stream().flatMap(file -> Graphs.edgesOf(file).stream()).toList()) {
+      for (int i = 0; i < edges.size(); i++) {
+        long pair = (long) edges.from()[i] * ACCOUNTS + edges.to()[i];
+        assertEquals(0, weights.put(pair, edges.weight()[i]));
+      }
+    }
+    return weights;
+  }
+
+  private static EdgeList payments() {
+    SplittableRandom random = new SplittableRandom(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 15 * ACCOUNTS; i++) {
+      float amount = (float) (50 * Math.exp(1.5 * random.nextGaussian()));
+      edges.add(account(random), account(random), amount);
+    }
+    return edges;
+  }
+
+  /** The last are the busiest. */
+  private static int account(SplittableRandom random) {
+    return ACCOUNTS - 1 - (int) (ACCOUNTS * Math.pow(random.nextDouble(), 2));
+  }
+}
