@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.engine.Engine;
@@ -24,6 +25,9 @@ public final class JvmOptions {
    * up --small} sets it at banks (journal/node-jvm.md).
    */
   public static final String QUICK_PROPERTY = "crosscut.quick";
+
+  /** One more option for the engine, by which a node's agent can follow it there. */
+  public static final String ENGINE_OPTION_PROPERTY = "crosscut.engineOption";
 
   /** Of the node's own options, those that its engine takes too. An agent's port is taken. */
   private static final Pattern INHERITED =
@@ -71,6 +75,7 @@ public final class JvmOptions {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(INHERITED.asMatchPredicate())
         .forEach(command::add);
+    Optional.ofNullable(System.getProperty(ENGINE_OPTION_PROPERTY)).ifPresent(command::add);
     command.addAll(inVariable("CROSSCUT_ENGINE_OPTS"));
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), EngineMain.class.getName()));

@@ -16,7 +16,6 @@ import org.crosscut.base.Background;
 import org.crosscut.base.Halt;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Periodic;
-import org.crosscut.base.Progress;
 import org.crosscut.base.ThreadSupply;
 import org.crosscut.bsp.SteppedTeam;
 import org.crosscut.net.socket.Threads;
@@ -100,13 +99,18 @@ public final class Ranks {
     runs.put(call.run(), run);
     kept.keySet().retainAll(runs.values().stream().map(Run::key).toList());
     Computation computation = kept.computeIfAbsent(run.key, _ -> program.begin(task.spec()));
-    Background.start(
-        "rank-" + task.rank(),
-        () -> {
-          Frame result = run.halt.govern(() -> compute(computation, task, call));
+    Consumer<Frame> end =
+        result -> {
           leave(call.run());
           reply.accept(result);
-        });
+        };
+    try {
+      Background.start(
+          "rank-" + task.rank(),
+          () -> end.accept(run.halt.govern(() -> compute(computation, task, call))));
+    } catch (OutOfMemoryError denied) {
+      end.accept(Frame.failure(denied));
+    }
   }
 
   private Frame compute(Computation computation, Task task, Frame call) {
@@ -117,14 +121,9 @@ public final class Ranks {
     try (StageLog stages = new StageLog(task.title(), team, node);
         Vitals vitals = new Vitals(stages::noteHeap);
         Periodic _ = Threads.repeat("condition", Condition.EVERY, () -> tell(exertion, vitals))) {
-      Progress progress =
-          stage -> {
-            stages.stage(stage);
-            if (task.rank() == 0) node.tellLeader(stage);
-          };
       byte[] result =
           computation.run(
-              new Rank(task.spec(), team, node, node, progress, call.body(), task.roomBytes()));
+              new Rank(task.spec(), team, node, node, stages, call.body(), task.roomBytes()));
       return Frame.reply(Gauges.cpuMillis() - beganMillis, result);
     } catch (RuntimeException | Error e) {
       return Frame.failure(e);

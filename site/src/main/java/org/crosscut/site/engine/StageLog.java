@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs what each stage cost one rank, a line a stage, as it ends. The rank with the least {@code
- * wait_ms} is the one that its team waited for.
+ * Tells the leader of rank 0's stages, and logs what each stage cost one rank, a line a stage, as
+ * it ends. The rank with the least {@code wait_ms} is the one that its team waited for.
  *
  * <p>{@code cpu_ms}, {@code gc_ms} and the heap are the whole process's. {@code heap_mb} is the
  * most that was in use, and {@code live_mb} the most right after a collection, or 0 if there was
@@ -48,7 +48,12 @@ final class StageLog implements Progress, AutoCloseable {
   }
 
   @Override
-  public synchronized void stage(String name) {
+  public void stage(String name) {
+    begin(name);
+    if (team.rank() == 0) courier.tellLeader(name);
+  }
+
+  private synchronized void begin(String name) {
     noteHeap(Gauges.usedBytes(), false);
     Reading now = read();
     Effort effort = now.effort.since(began.effort);
@@ -77,7 +82,7 @@ final class StageLog implements Progress, AutoCloseable {
 
   @Override
   public void close() {
-    stage("");
+    begin("");
   }
 
   private Reading read() {

@@ -22,11 +22,13 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.crosscut.node.JvmOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,7 @@ public final class FaultAgent implements ClassFileTransformer {
   private static final String CHANNEL = "sun.nio.ch.FileChannelImpl";
   private static final String FILE = "java.io.File";
   private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
-  private static final String STAGES = "org.crosscut.site.node.RankRun";
+  private static final String STAGES = "org.crosscut.site.engine.StageLog";
   private static final String LINK = "org.crosscut.net.link.Link";
   private static final String PUMP = "org.crosscut.net.link.Pump";
   private static final List<String> CLOCK_READERS =
@@ -62,6 +64,9 @@ public final class FaultAgent implements ClassFileTransformer {
       throws IOException, ClassNotFoundException, UnmodifiableClassException {
     // A local cluster runs each node in a folder that has the node's name.
     Hooks.obey(Path.of(folder).resolve(Path.of("").toAbsolutePath().getFileName()));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-javaagent:") && option.endsWith("=" + folder))
+        .forEach(option -> System.setProperty(JvmOptions.ENGINE_OPTION_PROPERTY, option));
     jvm.addTransformer(new FaultAgent(), true);
     jvm.retransformClasses(Class.forName(CHANNEL), Class.forName(FILE), Class.forName(SOCKET));
     jvm.retransformClasses(Thread.class);
@@ -132,7 +137,7 @@ public final class FaultAgent implements ClassFileTransformer {
   }
 
   private static void hookStage(CodeBuilder code) {
-    code.aload(2).invokestatic(HOOKS, "beforeStage", MethodTypeDesc.of(CD_void, CD_String));
+    code.aload(1).invokestatic(HOOKS, "beforeStage", MethodTypeDesc.of(CD_void, CD_String));
   }
 
   private static void hookNewLink(CodeBuilder code, CodeElement next) {
