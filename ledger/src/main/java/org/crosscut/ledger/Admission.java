@@ -82,8 +82,7 @@ final class Admission {
 
   /** Where only the lack of a date makes them a doubt, the row's accounts may settle it. */
   private void refuseIfAmong(List<Use> uses, Transfer row) {
-    int[] ranges = {row.payerAt, row.end(row.payerAt), row.payeeAt, row.end(row.payeeAt)};
-    int[] numbers = state.books.find(row.bytes, ranges, 2);
+    int[] numbers = {row.find(row.payerAt, state.books), row.find(row.payeeAt, state.books)};
     for (Use use : uses) {
       if (isSurelyOf(row.day, use) || (use.mayHave(numbers[0]) && use.mayHave(numbers[1]))) {
         throw namedOtherwise(row, use);

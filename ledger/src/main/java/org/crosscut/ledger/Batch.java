@@ -4,6 +4,7 @@ import java.util.Set;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Terms.Unchecked;
+import org.crosscut.ledger.store.Prefix;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Batch  = keyDigest:u8{12} bodyDigest:u64 currency:string Sender way:string part:string
- *          file:string banks:varint count:varint rows:bytes
+ *          file:string banks:varint count:varint known:Prefix rows:bytes
+ * Prefix = size:varint digest:u64
  * Sender = source:string profileAt:varint disjointFrom:Sources changedOver:u8 correct:u8
  *          unchecked:u8                                         0 refuses, 1 adds, 2 skips
  * rows   = Transfer{count}
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Both digests are from SHA-256. The part and the file are written as their text, or as "".
  *
  * @param banks how many were members when it was read
+ * @param known the accounts that its rows may give by number
  */
 record Batch(
     byte[] keyDigest,
@@ -32,6 +35,7 @@ record Batch(
     @Nullable FileLoad file,
     int banks,
     int count,
+    Prefix known,
     byte[] rows)
     implements Entry.Change {
   static final int KEY_DIGEST_BYTES = 12;
@@ -94,7 +98,13 @@ record Batch(
         file.isEmpty() ? null : FileLoad.parse(file),
         in.readVarInt(),
         in.readVarInt(),
+        new Prefix(in.readVarInt(), in.readLong()),
         in.readBytes());
+  }
+
+  Batch withRows(byte[] numbered, Prefix by) {
+    return new Batch(
+        keyDigest, bodyDigest, currency, sender, way, part, file, banks, count, by, numbered);
   }
 
   @Override
@@ -105,6 +115,7 @@ record Batch(
     out.writeString(way.name());
     out.writeString(part == null ? "" : part.toString());
     out.writeString(file == null ? "" : file.toString());
-    return out.writeVarInt(banks).writeVarInt(count).writeBytes(rows).toArray();
+    out.writeVarInt(banks).writeVarInt(count);
+    return out.writeVarInt(known.size()).writeLong(known.digest()).writeBytes(rows).toArray();
   }
 }

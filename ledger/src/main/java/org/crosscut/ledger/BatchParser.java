@@ -19,6 +19,7 @@ import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.RowShape;
 import org.crosscut.ledger.rows.WrittenAmount;
+import org.crosscut.ledger.store.Prefix;
 
 /** Checks one batch of CSV and encodes it, or names the first line that is wrong. */
 final class BatchParser {
@@ -177,6 +178,7 @@ final class BatchParser {
             terms.file(),
             bankNames.length,
             lines.size(),
+            Prefix.EMPTY,
             rows.toArray());
     return new Parsed(batch, lines, currencies.firstLine());
   }

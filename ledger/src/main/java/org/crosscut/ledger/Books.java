@@ -13,6 +13,7 @@ import org.crosscut.ledger.Bins.Bin;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
+import org.crosscut.ledger.store.Prefix;
 import org.crosscut.ledger.store.Scratch;
 import org.crosscut.ledger.store.Tally;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,20 @@ public final class Books implements AutoCloseable {
   /** The same, with -1 for an unknown account. Any thread may ask. */
   public int[] find(byte[] records, int[] ranges, int count) {
     return dictionary.find(records, ranges, count, dictionary.size());
+  }
+
+  /** As {@link Dictionary#findMost}. */
+  int[] findMost(byte[] records, int[] ranges, int count, Prefix among) {
+    return dictionary.findMost(records, ranges, count, among);
+  }
+
+  /** Most of the accounts. Any thread may ask. */
+  Prefix prefix() {
+    return dictionary.prefix();
+  }
+
+  boolean has(Prefix prefix) {
+    return dictionary.has(prefix);
   }
 
   /** What was interned for an account. */

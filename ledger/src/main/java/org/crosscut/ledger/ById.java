@@ -78,7 +78,7 @@ final class ById extends Decision {
     return switch (role) {
       case OWNED, TO_OUTSIDER -> NameSlots.space(Role.OWNED, 0);
       case MIRROR -> NameSlots.space(role, row.otherBank());
-      case FROM_OUTSIDER -> NameSlots.space(role, row.payerTag());
+      case FROM_OUTSIDER -> NameSlots.space(role, row.tag(row.payerAt));
     };
   }
 
@@ -105,7 +105,7 @@ final class ById extends Decision {
       add(row, 1);
       leaveOutsideTotal(row);
     } else {
-      replace(slot, row, new Known(Content.of(row), row.version));
+      replace(slot, row, new Known(content(row), row.version));
       skipped++;
     }
   }
@@ -113,7 +113,7 @@ final class ById extends Decision {
   private void decideKnown(int slot, Transfer row, Known known) {
     boolean corrects = row.corrects || batch.sender().correct();
     boolean isResent = !corrects && row.version <= known.version && hasLeft(known.content, row);
-    String difference = isResent ? "" : known.content.difference(Content.of(row));
+    String difference = isResent ? "" : known.content.difference(content(row));
     switch (Succession.of(difference.isEmpty(), known.version, row.version, corrects)) {
       case REPEATED -> {
         if (row.version > known.version) revise(slot, row, known).version = row.version;
@@ -138,20 +138,20 @@ final class ById extends Decision {
   }
 
   /** Whether the row is a saved payment with a non-member, whose bank is now a member. */
-  private static boolean hasJoined(Content known, Transfer row) {
+  private boolean hasJoined(Content known, Transfer row) {
     return known.payment()
         && known.role().isOutside()
         && !row.role.isOutside()
-        && known.difference(Content.outside(row)).isEmpty();
+        && known.difference(content(row).outside()).isEmpty();
   }
 
   /** Whether the row is a saved payment to a bank that was a member then, and is none now. */
-  private static boolean hasLeft(Content known, Transfer row) {
+  private boolean hasLeft(Content known, Transfer row) {
     return known.payment()
         && known.role() == Role.OWNED
         && row.role == Role.TO_OUTSIDER
         && known.payee().bank() != known.payer().bank()
-        && known.toOutsider().difference(Content.of(row)).isEmpty();
+        && known.outside().difference(content(row)).isEmpty();
   }
 
   private void leaveOutsideTotal(Transfer mirror) {
@@ -169,7 +169,7 @@ final class ById extends Decision {
     if (standing[slot] != NONE) {
       Transfer row = reread(standing[slot]);
       row.day = revision == null ? row.day : revision.day;
-      return new Known(Content.of(row), revision == null ? row.version : revision.version);
+      return new Known(content(row), revision == null ? row.version : revision.version);
     }
     if (revision != null && revision.replaced) {
       return known(SavedRow.noPayment(revision.role, revision.version), revision.day, payerBank);
@@ -182,6 +182,10 @@ final class ById extends Decision {
 
   private Known known(SavedRow saved, int day, int payerBank) {
     return new Known(saved.content(day, payerBank, state.books.accounts()), saved.version());
+  }
+
+  private Content content(Transfer row) {
+    return Content.of(row, state.books.accounts());
   }
 
   private Transfer reread(int index) {

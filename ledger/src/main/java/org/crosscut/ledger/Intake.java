@@ -196,7 +196,12 @@ public final class Intake {
         && ledger.find(batch.keyDigest()) == null) {
       agree.accept(batch.currency());
     }
-    return switch (log.commit(batch.encode())) {
+    Verdict verdict = log.commit(ledger.numbered(batch).encode());
+    if (verdict instanceof Verdict.Unsaved(Refusal refusal)
+        && refusal.cause().equals(Refusal.OTHER_NUMBERS)) {
+      verdict = log.commit(batch.encode());
+    }
+    return switch (verdict) {
       case Verdict.Unsaved(Refusal refusal) -> throw parsed.locate(refusal);
       case Verdict.Saved saved when saved.bodyDigest() == batch.bodyDigest() -> saved.receipt();
       case Verdict.Saved other ->

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * One bank's transfers, as a deterministic state machine over its log.
  *
  * <p>The log's apply thread makes every call that changes it, in log order. Any thread may call
- * {@link #stamp}, {@link #snapshot}, {@link #news}, {@link #heldRounds}, {@link #compact} and the
- * counts. A new ledger is empty: after a restart, the log restores the last checkpoint and applies
- * the entries after it.
+ * {@link #stamp}, {@link #snapshot}, {@link #heldRounds}, {@link #compact} and the counts. A new
+ * ledger is empty: after a restart, the log restores the last checkpoint and applies the entries
+ * after it.
  */
 public final class Ledger implements AutoCloseable {
   private static final int MEMTABLE_ROWS = 1 << 18;
@@ -105,6 +105,17 @@ public final class Ledger implements AutoCloseable {
 
   Members members() {
     return members;
+  }
+
+  /**
+   * With its {@link KnownAccounts} as numbers, unless the ids cannot be read now. It never waits.
+   */
+  Batch numbered(Batch batch) {
+    try {
+      return KnownAccounts.numbered(batch, state.books);
+    } catch (Aborted | Unavailable _) {
+      return batch;
+    }
   }
 
   Sources.Stored source(String name) {

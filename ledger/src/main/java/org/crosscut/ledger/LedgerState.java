@@ -118,6 +118,9 @@ final class LedgerState implements AutoCloseable {
    * @throws Refused for what is wrong with the batch as a whole
    */
   void check(Batch batch, boolean dryRun) {
+    if (!books.has(batch.known())) {
+      throw new Refused(Refusal.of(Refusal.OTHER_NUMBERS, "the accounts have other numbers here"));
+    }
     FileLoad file = batch.file();
     if (file != null && !loads.admits(file, dryRun)) {
       throw new Refused(

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.store.Decimal;
 
 /**
@@ -82,13 +81,12 @@ final class Peers {
 
   /** What one batch changes. Readers see all of it at once. */
   final class Changes {
-    private final Digests digests = new Digests();
 
     /** Owned and mirrored, for each bank. */
     private final Tally[][] tallies = new Tally[banks][];
 
     /** Counts a row in, or with -1 and its negative amount, out. */
-    void count(Role role, int bank, int rows, Decimal amount, byte[] payee, int from, int to) {
+    void count(Role role, int bank, int rows, Decimal amount, long payeeDigest) {
       Tally[] pair = tallies[bank];
       if (pair == null) {
         pair = new Tally[] {new Tally(), new Tally()};
@@ -98,7 +96,7 @@ final class Peers {
       tally.rows += rows;
       tally.sum.add(amount);
       if (bank != self) {
-        tally.payees += rows * digests.of(payee, from, to);
+        tally.payees += rows * payeeDigest;
       }
     }
 

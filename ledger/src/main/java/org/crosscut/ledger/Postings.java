@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.SavedNames.Shelf;
+import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.store.Decimal;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class Postings {
   private final Stamp stamp;
   private final Int2ObjectMap<Day> days = new Int2ObjectLinkedOpenHashMap<>();
   private final Peers.Changes peers;
+  private final Digests digests = new Digests();
   private @Nullable Day lastDay;
   private @Nullable Shelf lastShelf;
 
@@ -99,14 +101,20 @@ final class Postings {
         Transfer row = block[rows].read(batch.rows(), in, index);
         if (copies[index] == 0) continue;
         rows++;
-        if (row.role.knowsPayer()) mark(ranges, accounts++, row, row.payerAt);
-        if (row.role.knowsPayee()) mark(ranges, accounts++, row, row.payeeAt);
+        if (row.role.knowsPayer() && row.number(row.payerAt) < 0) {
+          row.mark(row.payerAt, ranges, accounts++);
+        }
+        if (row.role.knowsPayee() && row.number(row.payeeAt) < 0) {
+          row.mark(row.payeeAt, ranges, accounts++);
+        }
       }
       int[] numbers = books.intern(batch.rows(), ranges, accounts);
       for (int at = 0, next = 0; at < rows; at++) {
         Transfer row = block[at];
-        int payer = row.role.knowsPayer() ? numbers[next++] : row.payerTag();
-        int payee = row.role.knowsPayee() ? numbers[next++] : row.payeeTag();
+        int payer = row.role.knowsPayer() ? row.number(row.payerAt) : row.tag(row.payerAt);
+        int payee = row.role.knowsPayee() ? row.number(row.payeeAt) : row.tag(row.payeeAt);
+        if (row.role.knowsPayer() && payer < 0) payer = numbers[next++];
+        if (row.role.knowsPayee() && payee < 0) payee = numbers[next++];
         amend.accept(row);
         Day day = day(row.day);
         for (int left = copies[row.index]; left > 0; left--) {
@@ -115,11 +123,6 @@ final class Postings {
         added.added(row, day.bin, payer, payee);
       }
     }
-  }
-
-  private static void mark(int[] ranges, int account, Transfer row, int at) {
-    ranges[2 * account] = at;
-    ranges[2 * account + 1] = row.end(at);
   }
 
   private void add(Transfer row, Day day, int payer, int payee) {
@@ -133,8 +136,8 @@ final class Postings {
     if (row.role.isOutside()) {
       state.ways.addOutside();
     } else {
-      peers.count(
-          row.role, row.otherBank(), 1, amount, row.bytes, row.payeeAt + 1, row.end(row.payeeAt));
+      boolean crosses = row.bank(row.payerAt) != row.bank(row.payeeAt);
+      peers.count(row.role, row.otherBank(), 1, amount, crosses ? row.payeeDigest(digests) : 0);
     }
     if (!weighs(row.role, payer, payee, amount)) return;
     switch (row.role) {
@@ -155,7 +158,8 @@ final class Postings {
       Accounts accounts = books.accounts();
       int bank = row.role() == Role.OWNED ? accounts.bank(row.payee()) : payerBank;
       byte[] payee = accounts.name(row.payee());
-      peers.count(row.role(), bank, -1, new Decimal().set(negative), payee, 0, payee.length);
+      peers.count(
+          row.role(), bank, -1, new Decimal().set(negative), digests.of(payee, 0, payee.length));
     }
     if (!weighs(row.role(), row.payer(), row.payee(), row.amount())) return;
     switch (row.role()) {

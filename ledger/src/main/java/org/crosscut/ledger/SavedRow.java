@@ -90,8 +90,10 @@ record SavedRow(
   record End(int bank, byte[] id) {
     static final End NONE = new End(0, new byte[0]);
 
-    static End of(Transfer row, int at) {
-      return new End(row.bank(at), Arrays.copyOfRange(row.bytes, at + 1, row.end(at)));
+    static End of(Transfer row, int at, Accounts accounts) {
+      return row.number(at) >= 0
+          ? new End(row.bank(at), accounts.name(row.number(at)))
+          : new End(row.bank(at), Arrays.copyOfRange(row.bytes, at + 1, row.end(at)));
     }
 
     static End of(Accounts accounts, int number) {
@@ -111,34 +113,27 @@ record SavedRow(
   record Content(
       Role role, boolean payment, int day, End payer, End payee, BigDecimal amount, int written) {
 
-    static Content of(Transfer row) {
+    static Content of(Transfer row, Accounts accounts) {
       return new Content(
           row.role,
           row.payment,
           row.day,
-          End.of(row, row.payerAt),
-          End.of(row, row.payeeAt),
+          End.of(row, row.payerAt, accounts),
+          End.of(row, row.payeeAt, accounts),
           row.amount.toBigDecimal(),
           row.written);
     }
 
-    /** The same payment, as it would be saved if its other bank were no member. */
-    static Content outside(Transfer row) {
-      Content inside = of(row);
+    /** The same payment between members, as it would be saved if its other bank were none. */
+    Content outside() {
       return new Content(
-          row.role.outside(),
-          row.payment,
-          row.day,
-          row.role.knowsPayer() ? inside.payer : End.tagged(0, row.payerTag()),
-          row.role.knowsPayer() ? End.tagged(0, row.payeeTag()) : inside.payee,
-          inside.amount,
-          row.written);
-    }
-
-    /** The same of a saved payment that this bank owns. */
-    Content toOutsider() {
-      End tagged = End.tagged(0, Books.payerTag(payee.id, 0, payee.id.length));
-      return new Content(Role.TO_OUTSIDER, payment, day, payer, tagged, amount, written);
+          role.outside(),
+          payment,
+          day,
+          role.knowsPayer() ? payer : new End(0, payer.id),
+          role.knowsPayer() ? End.tagged(0, Books.payerTag(payee.id, 0, payee.id.length)) : payee,
+          amount,
+          written);
     }
 
     /** The first thing in which another differs, or "" if they are one transfer. */

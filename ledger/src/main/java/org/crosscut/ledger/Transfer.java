@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.store.Decimal;
 
@@ -16,6 +17,8 @@ import org.crosscut.ledger.store.Decimal;
  * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint]
  * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again
  * Account  = length:u8 bank:u8 id:u8{length - 1}
+ *          | 245:u8 bank:u8 number:u32                     one of the {@link KnownAccounts}
+ *          | 253:u8 bank:u8 number:u32 digest:u64          such a payee of a row between banks
  * </pre>
  *
  * <p>An account that the bank does not keep has four bytes of {@link Books#payerTag} for an id, and
@@ -23,6 +26,10 @@ import org.crosscut.ledger.store.Decimal;
  */
 final class Transfer {
   private static final int VOID = 255;
+
+  /** Added to an account's length if it is a number. No id is as long. */
+  private static final int NUMBERED = 240;
+
   private static final int DATED = 4;
   private static final int NAMED = 8;
   private static final int VERSIONED = 1;
@@ -98,6 +105,15 @@ final class Transfer {
     }
   }
 
+  static int numberedBytes(boolean digested) {
+    return 1 + Integer.BYTES + (digested ? Long.BYTES : 0);
+  }
+
+  /** The caller adds the digest. */
+  static void writeNumbered(ByteWriter out, byte bank, int number, boolean digested) {
+    out.writeByte(NUMBERED + numberedBytes(digested)).writeByte(bank).writeInt(number);
+  }
+
   /** Takes the next row from {@code in}, which reads {@code rows}. */
   Transfer read(byte[] rows, ByteReader in, int rowIndex) {
     bytes = rows;
@@ -128,13 +144,36 @@ final class Transfer {
   private static int skipAccount(ByteReader in) {
     int length = in.readByte();
     int at = in.position();
-    in.skip(length);
+    in.skip(length % NUMBERED);
     return at;
   }
 
   /** Where the account at {@code at} ends. */
   int end(int at) {
-    return at + (bytes[at - 1] & 0xff);
+    return at + (bytes[at - 1] & 0xff) % NUMBERED;
+  }
+
+  /** Enters the start and end of the account at {@code at} as the n-th of the ranges. */
+  void mark(int at, int[] ranges, int n) {
+    ranges[2 * n] = at;
+    ranges[2 * n + 1] = end(at);
+  }
+
+  /** The number that stands for the account at {@code at}, or -1 if it is spelled out. */
+  int number(int at) {
+    return (bytes[at - 1] & 0xff) > NUMBERED ? (int) Packed.INTS.get(bytes, at + 1) : -1;
+  }
+
+  /** The number of a kept account, or -1 if it is not known. */
+  int find(int at, Books books) {
+    return number(at) >= 0 ? number(at) : books.find(bytes, new int[] {at, end(at)}, 1)[0];
+  }
+
+  /** Of the payee's id, in a row between banks. */
+  long payeeDigest(Digests digests) {
+    return number(payeeAt) >= 0
+        ? (long) Packed.LONGS.get(bytes, payeeAt + 1 + Integer.BYTES)
+        : digests.of(bytes, payeeAt + 1, end(payeeAt));
   }
 
   int bank(int at) {
@@ -146,15 +185,8 @@ final class Transfer {
     return bank(role.knowsPayer() ? payeeAt : payerAt);
   }
 
-  int payerTag() {
-    return tag(payerAt, role.knowsPayer());
-  }
-
-  int payeeTag() {
-    return tag(payeeAt, role.knowsPayee());
-  }
-
-  private int tag(int at, boolean kept) {
-    return kept ? Books.payerTag(bytes, at + 1, end(at)) : (int) Packed.INTS.get(bytes, at + 1);
+  /** Of an account that the bank does not keep. */
+  int tag(int at) {
+    return (int) Packed.INTS.get(bytes, at + 1);
   }
 }

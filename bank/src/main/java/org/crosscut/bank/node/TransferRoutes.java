@@ -3,6 +3,7 @@ package org.crosscut.bank.node;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -112,9 +113,13 @@ final class TransferRoutes {
 
   /** Reads at most one byte more than the intake accepts. */
   static byte[] body(Context request) throws IOException {
-    if (request.req().getContentLengthLong() > Intake.MAX_BATCH_BYTES) {
+    long length = request.req().getContentLengthLong();
+    if (length > Intake.MAX_BATCH_BYTES) {
       throw new TooLarge();
     }
-    return request.bodyInputStream().readNBytes(Intake.MAX_BATCH_BYTES + 1);
+    if (length < 0) return request.bodyInputStream().readNBytes(Intake.MAX_BATCH_BYTES + 1);
+    byte[] body = new byte[(int) length];
+    new DataInputStream(request.bodyInputStream()).readFully(body);
+    return body;
   }
 }

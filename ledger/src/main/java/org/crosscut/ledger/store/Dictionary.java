@@ -19,7 +19,7 @@ import org.crosscut.base.codec.ByteWriter;
  * with no lock. Once it is closed, reading throws {@link Aborted}. In a checkpoint:
  *
  * <pre>
- * Dictionary = seed:u64 count:varint pageFileName:string{count} HashIndex
+ * Dictionary = seed:u64 count:varint pageFileName:string{count} Prefixes HashIndex
  * </pre>
  *
  * <p>Methods that take many records find record i in {@code source}, from {@code ranges[2 * i]} to
@@ -39,6 +39,7 @@ public final class Dictionary implements AutoCloseable {
   private final int recentRecords;
   private final Readers readers = new Readers();
   private final HashIndex index;
+  private final Prefixes prefixes = new Prefixes();
   private final Tidier saver = Tidier.urgent("ledger-ids-save", this::saveFull);
 
   @SuppressWarnings("MustBeClosedChecker") // close() does.
@@ -85,6 +86,7 @@ public final class Dictionary implements AutoCloseable {
             openPage(next).add(source, from, to);
             newest.add(hashes[i], next);
             numbers[i] = next++;
+            prefixes.add(next, source, from, to);
           }
         }
       }
@@ -98,6 +100,28 @@ public final class Dictionary implements AutoCloseable {
   /** Each record's number among the first {@code limit}, or -1. */
   public int[] find(byte[] source, int[] ranges, int count, int limit) {
     return find(source, ranges, new long[count], limit);
+  }
+
+  /** The same on the calling thread alone, but a few known records get -1 too. */
+  public int[] findMost(byte[] source, int[] ranges, int count, Prefix among) {
+    long[] hashes = new long[count];
+    int[] numbers = new int[count];
+    hash(source, ranges, 0, count, hashes);
+    return read(() -> {
+      new Lookup(index.runs(), pages, among.size(), source, ranges)
+          .findMost(hashes, 0, count, numbers);
+      return numbers;
+    });
+  }
+
+  /** All but the newest records. Any thread may ask. */
+  public Prefix prefix() {
+    return prefixes.longest();
+  }
+
+  /** Whether it begins as the dictionary did that gave this prefix. */
+  public boolean has(Prefix prefix) {
+    return prefixes.has(prefix);
   }
 
   /** A copy of a record. */
@@ -122,6 +146,7 @@ public final class Dictionary implements AutoCloseable {
       for (Page page : pages) {
         manifest.writeString(Scratch.share(page.save(scratch), folder));
       }
+      prefixes.write(manifest);
       index.checkpoint(folder, manifest);
     }
   }
@@ -139,6 +164,7 @@ public final class Dictionary implements AutoCloseable {
     }
     pages = saved;
     size = records;
+    prefixes.read(manifest);
     int indexed = index.restore(folder, manifest);
     HashTable newest = index.newest();
     for (int page = indexed >>> Page.RECORD_BITS; page < saved.length; page++) {
@@ -179,15 +205,19 @@ public final class Dictionary implements AutoCloseable {
         hashes.length,
         RECORDS_A_TASK,
         (from, to) -> {
-          for (int i = from; i < to; i++) {
-            hashes[i] = ByteHash.of(seed, source, ranges[2 * i], ranges[2 * i + 1]);
-          }
+          hash(source, ranges, from, to, hashes);
           read(() -> {
             new Lookup(index.runs(), pages, limit, source, ranges).find(hashes, from, to, numbers);
             return numbers;
           });
         });
     return numbers;
+  }
+
+  private void hash(byte[] source, int[] ranges, int from, int to, long[] hashes) {
+    for (int i = from; i < to; i++) {
+      hashes[i] = ByteHash.of(seed, source, ranges[2 * i], ranges[2 * i + 1]);
+    }
   }
 
   private <T> T read(Supplier<T> reading) {

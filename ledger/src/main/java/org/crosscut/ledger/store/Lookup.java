@@ -34,6 +34,14 @@ final class Lookup {
 
   /** Sets each record's number, or -1, for a range of the records. */
   void find(long[] hashes, int from, int to, int[] numbers) {
+    findMost(hashes, from, to, numbers);
+    for (int i = from; i < to; i++) {
+      if (numbers[i] < 0) numbers[i] = search(hashes[i], ranges[2 * i], ranges[2 * i + 1]);
+    }
+  }
+
+  /** The same, but -1 proves nothing. */
+  void findMost(long[] hashes, int from, int to, int[] numbers) {
     int[] open = new int[Math.min(STAGE, to - from)];
     long[] cells = new long[open.length];
     long[] heads = new long[open.length];
@@ -47,7 +55,7 @@ final class Lookup {
       for (int i = first; i < end; i++) {
         heads[i - first] = numbers[i] < 0 ? 0 : pageOf(numbers[i]).stemWord(cells[i - first], 0);
       }
-      confirm(hashes, first, end, numbers, cells, heads);
+      confirm(first, end, numbers, cells, heads);
     }
     prefetched = touched;
   }
@@ -76,14 +84,13 @@ final class Lookup {
     return touched;
   }
 
-  private void confirm(
-      long[] hashes, int first, int end, int[] numbers, long[] cells, long[] heads) {
+  private void confirm(int first, int end, int[] numbers, long[] cells, long[] heads) {
     for (int i = first; i < end; i++) {
       int from = ranges[2 * i];
       int to = ranges[2 * i + 1];
-      if (numbers[i] < 0
-          || !pageOf(numbers[i]).is(cells[i - first], heads[i - first], source, from, to)) {
-        numbers[i] = search(hashes[i], from, to);
+      if (numbers[i] >= 0
+          && !pageOf(numbers[i]).is(cells[i - first], heads[i - first], source, from, to)) {
+        numbers[i] = -1;
       }
     }
   }
