@@ -1,5 +1,7 @@
 package org.crosscut.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -8,194 +10,209 @@ import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Packed;
 
 /**
  * Numbers that mostly lie in one window, packed so that any range of them can be read. Those in the
- * window take its width, and the others some high bits more. This is a patched frame of reference
- * (Zukowski, Héman, Nes and Boncz, 2006), with a bit for each number in place of a list of patches,
- * as a quarter of a graph's entries lead far away.
+ * window take its width, and those <em>outside</em> some high bits more. This is a patched frame of
+ * reference (Zukowski, Héman, Nes and Boncz, 2006), with a bit for each number in place of a list
+ * of patches, as a third of a graph's entries lead far away.
  *
  * <pre>
- * Column = end:u32{groups + 1} Group*                  the first end is that of the ends
- * Group  = isOutside:u64 low:lowBits{64} high:highBits*       to a whole byte; lowest bits first
+ * bytes = low:Lanes [high:Lanes isOutside:u64* outsideBefore:u32*]       the last for each 512
  * </pre>
  *
  * <p>The bytes may lie on the heap or in a mapped file.
  */
-public record Column(Frame frame, MemorySegment bytes) {
-  private static final int GROUP = Long.SIZE;
+public record Column(int count, Field low, int outside, Field high, MemorySegment bytes) {
   private static final int SAMPLED = 128;
-  private static final ValueLayout.OfInt END =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final int WORDS_A_COUNT = 8;
+  private static final ValueLayout.OfLong FLAGS =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  /**
-   * A number is stored without the zeros that all end in, and less the base, modulo 2^bits.
-   *
-   * @param bits of the largest, without those zeros
-   */
-  public record Frame(int zeros, int bits, int base, int lowBits) {
-    static Frame of(int[] values, int from, int to) {
+  /** A part of each number: the base, plus so many bits shifted up. */
+  public record Field(int base, int shift, int width) {
+    private static final Field NONE = new Field(0, 0, 0);
+
+    /** The narrowest that holds all of some values. */
+    private static Field around(int[] values, int from, int to) {
+      int least = Integer.MAX_VALUE;
+      int most = Integer.MIN_VALUE;
       int any = 0;
       Hoist.arrays(values, values);
       for (int i = from; i < to; i++) {
+        least = Math.min(least, values[i]);
+        most = Math.max(most, values[i]);
         any |= values[i];
       }
-      if (any == 0) {
-        return new Frame(0, 0, 0, 0);
-      }
       int zeros = Integer.numberOfTrailingZeros(any);
-      long[] sample = new long[Math.min(SAMPLED, to - from)];
-      for (int i = 0; i < sample.length; i++) {
-        int place = (int) Math.unsignedMultiplyHigh(Hashing.mix(0, i), to - from);
-        sample[i] = Integer.toUnsignedLong(values[from + place] >>> zeros);
-      }
-      Arrays.sort(sample);
-      return cheapest(sample, zeros, Integer.SIZE - Integer.numberOfLeadingZeros(any >>> zeros));
+      int width = Integer.SIZE - Integer.numberOfLeadingZeros((most - least) >>> zeros);
+      return any == 0 ? NONE : new Field(least, zeros, width);
     }
 
-    private static Frame cheapest(long[] sample, int zeros, int bits) {
-      int lowBits = bits;
-      long base = 0;
-      for (int low = bits - 1, best = 0; low >= 0; low--) {
+    /** The window in this field that saves most on a sample of the values, or else this field. */
+    private Field window(int[] values, int from, int to) {
+      long[] sample = new long[Math.min(SAMPLED, to - from)];
+      for (int i = 0; i < sample.length; i++) {
+        int place = from + (int) Math.unsignedMultiplyHigh(Hashing.mix(0, i), to - from);
+        sample[i] = Integer.toUnsignedLong((values[place] - base) >>> shift);
+      }
+      Arrays.sort(sample);
+      Field best = this;
+      // It must save two bits a number: one for the flag, and one for the time that patches take.
+      for (int bits = width - 1, saved = 2 * sample.length; bits >= 0; bits--) {
         for (int first = 0, last = 0; last < sample.length; last++) {
           // The window slides, and grows only where it holds more than ever before.
-          long slack = (1L << low) - 1 - (sample[last] - sample[first]);
+          long slack = (1L << bits) - 1 - (sample[last] - sample[first]);
           if (slack < 0) {
             first++;
-          } else if ((last + 1 - first) * (bits - low) > best) {
-            best = (last + 1 - first) * (bits - low);
-            lowBits = low;
-            base = Math.clamp(sample[first] - slack / 2, 0, (1L << bits) - (1L << low));
+          } else if ((last + 1 - first) * (width - bits) > saved) {
+            saved = (last + 1 - first) * (width - bits);
+            best = new Field(base + ((int) (sample[first] - slack / 2) << shift), shift, bits);
           }
         }
       }
-      return new Frame(zeros, bits, (int) base, lowBits);
+      return best;
     }
 
-    private int mask() {
-      return (int) ((1L << bits) - 1);
+    int mask() {
+      return (int) ((1L << width) - 1);
+    }
+
+    private ByteWriter writeTo(ByteWriter out) {
+      return out.writeInt(base).writeByte(shift).writeByte(width);
+    }
+
+    private static Field read(ByteReader in) {
+      return new Field(in.readInt(), in.readByte(), in.readByte());
     }
   }
 
   /** Appends it to a message. */
   public ByteWriter writeTo(ByteWriter out) {
-    out.writeByte(frame.zeros).writeByte(frame.bits).writeInt(frame.base).writeByte(frame.lowBits);
+    high.writeTo(low.writeTo(out.writeVarInt(count)).writeVarInt(outside));
     return out.writeBytes(bytes.toArray(ValueLayout.JAVA_BYTE));
   }
 
   public static Column read(ByteReader in) {
-    Frame frame = new Frame(in.readByte(), in.readByte(), in.readInt(), in.readByte());
-    return new Column(frame, MemorySegment.ofArray(in.readBytes()));
+    return new Column(
+        in.readVarInt(),
+        Field.read(in),
+        in.readVarInt(),
+        Field.read(in),
+        MemorySegment.ofArray(in.readBytes()));
+  }
+
+  /** The same column, whose bytes lie there. */
+  Column at(MemorySegment place) {
+    return new Column(count, low, outside, high, place);
+  }
+
+  private long highAt() {
+    return Lanes.bytes(count, low.width);
+  }
+
+  private long flagsAt() {
+    return highAt() + Lanes.bytes(outside, high.width);
+  }
+
+  private int words() {
+    return outside == 0 ? 0 : Math.ceilDiv(count, Long.SIZE);
+  }
+
+  private long countAt(int word) {
+    return flagsAt()
+        + (long) words() * Long.BYTES
+        + (long) Math.ceilDiv(word, WORDS_A_COUNT) * Integer.BYTES;
   }
 
   /** One thread's means to read and write columns. */
   public static final class Coder {
-    private byte[] copy = new byte[0];
+    private final Lanes lanes = new Lanes();
+    private long[] flags = new long[0];
+    private int[] highs = new int[0];
 
     /** A column on the heap. */
     public Column write(int[] values, int from, int to) {
-      Frame frame = Frame.of(values, from, to);
-      int groups = Math.ceilDiv(to - from, GROUP);
-      int at = (groups + 1) * Integer.BYTES;
-      makeRoom(Math.toIntExact(at + (groups * (frame.bits + 1L) + 1) * Long.BYTES));
-      Packed.INTS.set(copy, 0, at);
-      for (int group = 0; group < groups; group++) {
-        int first = from + group * GROUP;
-        at = pack(frame, values, first, Math.min(GROUP, to - first), copy, at);
-        Packed.INTS.set(copy, (group + 1) * Integer.BYTES, at);
+      Field all = Field.around(values, from, to);
+      Field low = all.window(values, from, to);
+      int outside = low.width == all.width ? 0 : listOutside(values, from, to, low);
+      Field high = Field.around(highs, 0, outside);
+      Column column = new Column(to - from, low, outside, high, MemorySegment.NULL);
+      MemorySegment bytes =
+          MemorySegment.ofArray(new byte[Math.toIntExact(column.countAt(column.words()))]);
+      lanes.pack(values, from, to, low, bytes, 0);
+      lanes.pack(highs, 0, outside, high, bytes, column.highAt());
+      MemorySegment.copy(flags, 0, bytes, FLAGS, column.flagsAt(), column.words());
+      for (int word = 0, words = column.words(), before = 0; word < words; word++) {
+        if (word % WORDS_A_COUNT == 0) {
+          bytes.set(Lanes.WORD, column.countAt(word), before);
+        }
+        before += Long.bitCount(flags[word]);
       }
-      return new Column(frame, MemorySegment.ofArray(Arrays.copyOf(copy, at)));
+      return column.at(bytes);
+    }
+
+    private int listOutside(int[] values, int from, int to, Field low) {
+      flags = LongArrays.grow(flags, Math.ceilDiv(to - from, Long.SIZE), 0);
+      highs = IntArrays.grow(highs, to - from, 0);
+      int[] listed = highs;
+      Hoist.arrays(values, listed);
+      int base = low.base;
+      int above = -1 << (low.shift + low.width);
+      int count = 0;
+      for (int first = from, word = 0; first < to; first += Long.SIZE) {
+        long bits = 0;
+        for (int i = Math.min(to, first + Long.SIZE) - 1; i >= first; i--) {
+          bits += bits + (-(((values[i] - base) & above) & 0xffffffffL) >>> 63);
+        }
+        flags[word++] = bits;
+        for (; bits != 0; bits &= bits - 1) {
+          listed[count++] = (values[first + Long.numberOfTrailingZeros(bits)] - base) & above;
+        }
+      }
+      return count;
     }
 
     /** Puts the numbers in {@code [from, to)} at {@code into[at]} and on. */
     public void read(Column column, int from, int to, int[] into, int at) {
-      if (from == to) {
+      lanes.unpack(column.bytes, 0, column.count, column.low, from, to, into, at);
+      if (column.outside == 0 || from == to) {
         return;
       }
-      // A copy costs next to nothing, and the loops then read a plain array.
-      int begin = column.bytes.getAtIndex(END, from / GROUP);
-      int length = column.bytes.getAtIndex(END, Math.ceilDiv(to, GROUP)) - begin;
-      makeRoom(length + Long.BYTES);
-      MemorySegment.copy(column.bytes, ValueLayout.JAVA_BYTE, begin, copy, 0, length);
-      for (int first = from & -GROUP, next = 0; first < to; first += GROUP) {
-        int skipped = Math.max(0, from - first);
-        int end = Math.min(GROUP, to - first);
-        unpackLow(column.frame, copy, next + Long.BYTES, skipped, end, into, at + first - from);
-        next = patch(column.frame, copy, next, skipped, end, into, at + first - from);
+      int first = from / Long.SIZE & -WORDS_A_COUNT;
+      int words = Math.ceilDiv(to, Long.SIZE) - first;
+      flags = LongArrays.grow(flags, words, 0);
+      long flagsAt = column.flagsAt() + (long) first * Long.BYTES;
+      MemorySegment.copy(column.bytes, FLAGS, flagsAt, flags, 0, words);
+      int skipped = from / Long.SIZE - first;
+      int before = column.bytes.get(Lanes.WORD, column.countAt(first)) + ones(0, skipped);
+      before += Long.bitCount(flags[skipped] & ~(-1L << from));
+      flags[skipped] &= -1L << from;
+      flags[words - 1] &= -1L >>> -to;
+      int count = ones(skipped, words);
+      highs = IntArrays.grow(highs, count, 0);
+      long highAt = column.highAt();
+      lanes.unpack(
+          column.bytes, highAt, column.outside, column.high, before, before + count, highs, 0);
+      patch(flags, skipped, words, highs, into, at - from + first * Long.SIZE);
+    }
+
+    private int ones(int from, int to) {
+      int ones = 0;
+      for (int word = from; word < to; word++) {
+        ones += Long.bitCount(flags[word]);
+      }
+      return ones;
+    }
+
+    private static void patch(long[] flags, int from, int to, int[] highs, int[] into, int shift) {
+      Hoist.arrays(flags, highs, into);
+      for (int word = from, next = 0; word < to; word++) {
+        int first = shift + word * Long.SIZE;
+        for (long bits = flags[word]; bits != 0; bits &= bits - 1) {
+          into[first + Long.numberOfTrailingZeros(bits)] += highs[next++];
+        }
       }
     }
-
-    private void makeRoom(int bytes) {
-      if (copy.length < bytes) {
-        copy = new byte[Math.max(bytes, bytes + bytes / 4)];
-      }
-    }
-  }
-
-  /** Returns where the group ends. Each word is written whether or not it is full: no branch. */
-  private static int pack(Frame frame, int[] values, int first, int count, byte[] bytes, int at) {
-    Hoist.arrays(values, bytes);
-    int low = frame.lowBits;
-    int base = frame.base;
-    int zeros = frame.zeros;
-    long mask = Integer.toUnsignedLong(frame.mask());
-    long outside = 0;
-    long pending = 0;
-    for (int i = 0, next = at + Long.BYTES, bits = 0; i < count; i++) {
-      long value = ((values[first + i] >>> zeros) - base) & mask;
-      outside |= -(value >>> low) >>> 63 << i;
-      pending |= (value & ((1L << low) - 1)) << bits;
-      Packed.LONGS.set(bytes, next, pending);
-      bits += low;
-      next += bits >>> 3;
-      pending >>>= bits & -Byte.SIZE;
-      bits &= Byte.SIZE - 1;
-    }
-    Packed.LONGS.set(bytes, at, outside);
-    int next = at + Long.BYTES * (1 + low);
-    int bits = 0;
-    for (pending = 0; outside != 0; outside &= outside - 1) {
-      long value = ((values[first + Long.numberOfTrailingZeros(outside)] >>> zeros) - base) & mask;
-      pending |= value >>> low << bits;
-      Packed.LONGS.set(bytes, next, pending);
-      bits += frame.bits - low;
-      next += bits >>> 3;
-      pending >>>= bits & -Byte.SIZE;
-      bits &= Byte.SIZE - 1;
-    }
-    return next + Integer.signum(bits);
-  }
-
-  private static void unpackLow(
-      Frame frame, byte[] bytes, int at, int from, int to, int[] into, int shift) {
-    Hoist.arrays(bytes, into);
-    int low = frame.lowBits;
-    int mask = (int) ((1L << low) - 1);
-    int base = frame.base;
-    int zeros = frame.zeros;
-    for (int i = from, bit = from * low; i < to; i++, bit += low) {
-      long word = (long) Packed.LONGS.get(bytes, at + (bit >>> 3));
-      into[shift + i] = (base + ((int) (word >>> (bit & 7)) & mask)) << zeros;
-    }
-  }
-
-  /** Adds the high bits, and returns where the group ends. */
-  private static int patch(
-      Frame frame, byte[] bytes, int at, int from, int to, int[] into, int shift) {
-    Hoist.arrays(bytes, into);
-    long outside = (long) Packed.LONGS.get(bytes, at);
-    int highAt = at + Long.BYTES * (1 + frame.lowBits);
-    int high = frame.bits - frame.lowBits;
-    int up = frame.lowBits + frame.zeros;
-    int mask = frame.mask() << frame.zeros;
-    int bit = Long.bitCount(outside & ~(-1L << from)) * high;
-    for (long left = outside & (-1L << from) & (-1L >>> -to); left != 0; left &= left - 1) {
-      int i = shift + Long.numberOfTrailingZeros(left);
-      long word = (long) Packed.LONGS.get(bytes, highAt + (bit >>> 3));
-      into[i] = (into[i] + ((int) (word >>> (bit & 7)) << up)) & mask;
-      bit += high;
-    }
-    return highAt + Math.ceilDiv(Long.bitCount(outside) * high, Byte.SIZE);
   }
 }

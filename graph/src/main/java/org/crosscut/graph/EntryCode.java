@@ -1,5 +1,8 @@
 package org.crosscut.graph;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.MemorySegment;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.WeightCode;
 
@@ -24,11 +27,17 @@ public final class EntryCode {
   private static final int BIAS = Float.MAX_EXPONENT * WeightCode.STEPS_AN_OCTAVE;
 
   private static final int QUARTER_SHIFT = 21;
+
+  // How a float's bits rise from a power of two to each of the next three steps.
+  private static final int FIRST = bitsOfStep(1) - bitsOfStep(0);
+  private static final int SECOND = bitsOfStep(2) - bitsOfStep(0);
+  private static final int THIRD = bitsOfStep(3) - bitsOfStep(0);
+
   private static final float[] WEIGHTS = new float[STEP_MASK + 1];
 
   static {
-    for (int step = WeightCode.MIN_STEP; step <= WeightCode.MAX_STEP; step++) {
-      WEIGHTS[step + BIAS] = WeightCode.weight(step);
+    for (int step = 0; step < WEIGHTS.length; step++) {
+      WEIGHTS[step] = Float.intBitsToFloat(bits(step));
     }
   }
 
@@ -43,33 +52,67 @@ public final class EntryCode {
     return (code & PAID) != 0 ? other >>> 1 << BITS | code : code >>> 1 << BITS | other;
   }
 
-  /** Returns whether all the weights have a code. */
+  private static int bitsOfStep(int step) {
+    return Float.floatToRawIntBits(WeightCode.weight(step));
+  }
+
+  /** The same for a biased step, with no table, so that a loop can use vector instructions. */
+  private static int bits(int biased) {
+    int odd = biased << 31 >> 31;
+    int late = biased << 30 >> 31;
+    return (biased >>> 2 << (QUARTER_SHIFT + 2))
+        + (odd & FIRST)
+        + (late & SECOND)
+        + (odd & late & (THIRD - SECOND - FIRST));
+  }
+
+  /** Gives each weight its code and returns true, or else, if any has none, its bits. */
   static boolean encode(float[] weight, int count, int[] code) {
-    Hoist.arrays(weight, code);
+    MemorySegment.copy(MemorySegment.ofArray(weight), JAVA_INT, 0, code, 0, count);
     int differs = 0;
     for (int i = 0; i < count; i++) {
-      int bits = Float.floatToRawIntBits(weight[i]);
-      int step = (bits + (1 << (QUARTER_SHIFT - 1))) >>> QUARTER_SHIFT;
-      code[i] = step << 1;
-      differs |= bits ^ Float.floatToRawIntBits(WEIGHTS[step & STEP_MASK]);
+      differs |= code[i] ^ bits(nearest(code[i]));
+    }
+    for (int i = 0, end = differs == 0 ? count : 0; i < end; i++) {
+      code[i] = nearest(code[i]) << 1;
     }
     return differs == 0;
   }
 
-  static void weights(int[] code, int from, int to, boolean withSums, float[] weight) {
+  private static int nearest(int bits) {
+    return (bits + (1 << (QUARTER_SHIFT - 1))) >>> QUARTER_SHIFT;
+  }
+
+  /** Uses up the codes. */
+  static void weights(int[] code, int from, int to, float[] weight) {
     Hoist.arrays(code, weight);
+    int any = 0;
     for (int i = from; i < to; i++) {
-      weight[i] = WEIGHTS[code[i] >>> 1 & STEP_MASK];
+      any |= code[i];
     }
-    for (int i = withSums ? from : to; i < to; i++) {
-      weight[i] += WEIGHTS[code[i] >>> BITS & STEP_MASK];
+    if (any >>> BITS != 0) {
+      for (int i = from; i < to; i++) {
+        weight[i] = WEIGHTS[code[i] >>> 1 & STEP_MASK] + WEIGHTS[code[i] >>> BITS & STEP_MASK];
+      }
+      return;
     }
+    for (int i = from; i < to; i++) {
+      code[i] = bits(code[i] >>> 1);
+    }
+    asFloats(code, from, to, weight);
+  }
+
+  /** A loop that converts bits gets no vector instructions. */
+  static void asFloats(int[] bits, int from, int to, float[] into) {
+    long offset = (long) from * Float.BYTES;
+    MemorySegment.copy(bits, from, MemorySegment.ofArray(into), JAVA_INT, offset, to - from);
   }
 
   static void paid(int[] code, int from, int to, float[] paid) {
     Hoist.arrays(code, paid);
     for (int i = from; i < to; i++) {
-      paid[i] = WEIGHTS[code[i] >>> 1 & -(code[i] & PAID) & STEP_MASK];
+      code[i] &= code[i] << 31 >> 31 & ((1 << BITS) - 1);
     }
+    weights(code, from, to, paid);
   }
 }

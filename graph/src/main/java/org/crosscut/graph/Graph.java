@@ -115,9 +115,6 @@ public final class Graph {
       float[] weight = rows.weight();
       int[] code = rows.codes();
       isCoded[from / PAGE_ROWS] = EntryCode.encode(weight, rows.size(), code);
-      for (int e = 0, end = isCoded[from / PAGE_ROWS] ? 0 : rows.size(); e < end; e++) {
-        code[e] = Float.floatToRawIntBits(weight[e]);
-      }
       weights.put(from / PAGE_ROWS, rows.coder().write(code, 0, rows.size()));
     });
     return with(new Entries.InColumns(start, entryCount(), targets, weights.seal(), isCoded));

@@ -1,8 +1,9 @@
 package org.crosscut.graph;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.crosscut.base.Hoist;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's copy of some of a graph's rows, in flat arrays. Targets and weights are each decoded
@@ -10,16 +11,27 @@ import org.crosscut.base.Hoist;
  * last until other rows are read.
  */
 public final class Rows {
+  /** Decoding so many entries between two runs costs less than beginning again. */
+  private static final int WIDEST_GAP = 256;
+
+  /** Runs are decoded together up to so many entries, which fit the first-level cache. */
+  private static final int LONGEST_SPAN = 4096;
+
+  private static final int RUN = 3;
+
   private final Entries entries;
   private final int[] graphStart;
-  private final Column.Coder coder = new Column.Coder();
+  private Column.@Nullable Coder coder;
 
-  /** For each run of rows on one page: its first row, its end and its first entry here. */
-  private final IntArrayList runs = new IntArrayList();
+  /** For each run of rows on one page: the page, and its first entry and its end there. */
+  private int[] runs = new int[0];
+
+  private int runsEnd;
 
   private int count;
   private int[] start = new int[1];
   private int[] target = new int[0];
+  private int[] span = new int[0];
   private int[] codes = new int[0];
   private float[] weight = new float[0];
   private float[] paid = new float[0];
@@ -38,7 +50,7 @@ public final class Rows {
   }
 
   public void clear() {
-    runs.clear();
+    runsEnd = 0;
     count = 0;
   }
 
@@ -59,9 +71,10 @@ public final class Rows {
     count += to - from;
     for (int first = from, end; first < to; first = end) {
       end = Math.min(to - 1, first | (Graph.PAGE_ROWS - 1)) + 1;
-      runs.add(first);
-      runs.add(end);
-      runs.add(there[first] + shift);
+      runs = IntArrays.grow(runs, runsEnd + RUN);
+      runs[runsEnd++] = first / Graph.PAGE_ROWS;
+      runs[runsEnd++] = there[first] - there[first & -Graph.PAGE_ROWS];
+      runs[runsEnd++] = there[end] - there[first & -Graph.PAGE_ROWS];
     }
   }
 
@@ -80,9 +93,9 @@ public final class Rows {
     if (!hasTargets) {
       hasTargets = true;
       target = target.length < size() ? new int[roomy()] : target;
-      int[] run = runs.elements();
-      for (int i = 0; i < runs.size(); i += 3) {
-        entries.targets(this, run[i], run[i + 1], target, run[i + 2]);
+      switch (entries) {
+        case Entries.InArrays arrays -> copy(arrays.target(), target);
+        case Entries.InColumns columns -> decode(columns.target(), target);
       }
     }
     return target;
@@ -92,9 +105,9 @@ public final class Rows {
     if (!hasWeights) {
       hasWeights = true;
       weight = weight.length < size() ? new float[roomy()] : weight;
-      int[] run = runs.elements();
-      for (int i = 0; i < runs.size(); i += 3) {
-        entries.weights(this, run[i], run[i + 1], weight, run[i + 2]);
+      switch (entries) {
+        case Entries.InArrays arrays -> copy(arrays.weight(), weight);
+        case Entries.InColumns columns -> decodeWeights(columns, false, weight);
       }
     }
     return weight;
@@ -103,14 +116,74 @@ public final class Rows {
   /** The part of each weight that is {@link EntryCode#PAID}. Only a merged graph has any. */
   public float[] paid() {
     paid = paid.length < size() ? new float[roomy()] : paid;
-    int[] run = runs.elements();
-    for (int i = 0; i < runs.size(); i += 3) {
-      entries.paid(this, run[i], run[i + 1], paid, run[i + 2]);
+    switch (entries) {
+      case Entries.InArrays _ -> Arrays.fill(paid, 0, size(), 0);
+      case Entries.InColumns columns -> decodeWeights(columns, true, paid);
     }
     return paid;
   }
 
+  private void copy(Object all, Object into) {
+    for (int run = 0, at = 0, length; run < runsEnd; run += RUN, at += length) {
+      length = runs[run + 2] - runs[run + 1];
+      int first = graphStart[runs[run] * Graph.PAGE_ROWS] + runs[run + 1];
+      System.arraycopy(all, first, into, at, length);
+    }
+  }
+
+  private void decode(Shelf shelf, int[] into) {
+    for (int run = 0, at = 0, end; run < runsEnd; run = end) {
+      end = endOfSpan(run);
+      int from = runs[run + 1];
+      int to = runs[end - 1];
+      if (end == run + RUN) {
+        shelf.read(runs[run], coder(), from, to, into, at);
+        at += to - from;
+        continue;
+      }
+      span = IntArrays.grow(span, LONGEST_SPAN, 0);
+      shelf.read(runs[run], coder(), from, to, span, 0);
+      for (int i = run, length; i < end; i += RUN, at += length) {
+        length = runs[i + 2] - runs[i + 1];
+        System.arraycopy(span, runs[i + 1] - from, into, at, length);
+      }
+    }
+  }
+
+  /** The end of the runs that follow this one closely. */
+  private int endOfSpan(int run) {
+    int end = run + RUN;
+    while (end < runsEnd
+        && runs[end] == runs[run]
+        && Integer.compareUnsigned(runs[end + 1] - runs[end - 1], WIDEST_GAP) <= 0
+        && runs[end + 2] - runs[run + 1] <= LONGEST_SPAN) {
+      end += RUN;
+    }
+    return end;
+  }
+
+  private void decodeWeights(Entries.InColumns columns, boolean onlyPaid, float[] into) {
+    int[] code = codes();
+    decode(columns.weight(), code);
+    for (int run = 0, from = 0, to = 0; run < runsEnd; from = to) {
+      int page = runs[run];
+      for (; run < runsEnd && runs[run] == page; run += RUN) {
+        to += runs[run + 2] - runs[run + 1];
+      }
+      if (!columns.isCoded()[page] && onlyPaid) {
+        Arrays.fill(into, from, to, 0);
+      } else if (!columns.isCoded()[page]) {
+        EntryCode.asFloats(code, from, to, into);
+      } else if (onlyPaid) {
+        EntryCode.paid(code, from, to, into);
+      } else {
+        EntryCode.weights(code, from, to, into);
+      }
+    }
+  }
+
   Column.Coder coder() {
+    coder = coder == null ? new Column.Coder() : coder;
     return coder;
   }
 

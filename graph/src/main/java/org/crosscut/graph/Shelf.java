@@ -39,7 +39,7 @@ public final class Shelf {
       columns[index] = column;
     } else {
       offset[index] = spill.append(column.bytes().asByteBuffer());
-      columns[index] = new Column(column.frame(), MemorySegment.NULL);
+      columns[index] = column.at(MemorySegment.NULL);
     }
   }
 
@@ -52,7 +52,7 @@ public final class Shelf {
         mapping = Unmapping.CLEANER.register(this, arena::close);
         MemorySegment all = written.map(0, written.size(), arena);
         for (int i = 0; i < columns.length; i++) {
-          columns[i] = new Column(columns[i].frame(), all.asSlice(offset[i], length[i]));
+          columns[i] = columns[i].at(all.asSlice(offset[i], length[i]));
         }
       }
     }
@@ -63,10 +63,6 @@ public final class Shelf {
   public void read(int index, Column.Coder coder, int from, int to, int[] into, int at) {
     coder.read(columns[index], from, to, into, at);
     Reference.reachabilityFence(this);
-  }
-
-  Column.Frame frame(int index) {
-    return columns[index].frame();
   }
 
   public void close() {

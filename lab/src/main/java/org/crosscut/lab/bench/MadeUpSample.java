@@ -34,10 +34,10 @@ final class MadeUpSample {
 
   // A row's mean number of neighbours.
   private static final double IN_COMMUNITY = 7.0;
-  private static final double IN_BANK = 1.1;
+  private static final double IN_BANK = 1.2;
 
   // The mean number of ghosts that it pays: anywhere, and in its community if it is away from home.
-  private static final double STRAY = 0.85;
+  private static final double STRAY = 1.0;
   private static final double HOMEWARD = 4;
 
   private static final int USUAL_STEP = 32;
@@ -180,7 +180,7 @@ final class MadeUpSample {
     for (int n = about(IN_BANK * (rows - row - 1) / rows, random); n > 0; n--) {
       into.add(random.nextInt(row + 1, rows));
     }
-    for (int n = about(STRAY, random); n > 0 || into.isEmpty(); n--) {
+    for (int n = about(STRAY, random); n > 0; n--) {
       into.add(ghost(bank, (bank + random.nextInt(1, BANKS)) % BANKS, 0, blocks.total(), random));
     }
   }
