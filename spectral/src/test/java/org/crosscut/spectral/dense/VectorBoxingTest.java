@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.crosscut.spectral.sparsify.slow.PanelKernels;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -55,7 +56,7 @@ class VectorBoxingTest {
       }
     }
     assertEquals(
-        List.of("VectorDoubleKernel.java"),
+        List.of("Panel.java", "VectorDoubleKernel.java"),
         users.stream().sorted().toList(),
         "call each from this test's main, and then list it here");
   }
@@ -64,10 +65,11 @@ class VectorBoxingTest {
   public static void main(String[] args) {
     var product =
         new DoubleKernel.Product(new double[32], 8, 1, new double[128], new double[64], 16);
-    double[] panel = new double[Matrix.FAST_WIDTH];
+    double[] row = new double[Matrix.FAST_WIDTH];
     var step =
         new DoubleKernel.Recurrence(
-            new int[] {0, 8}, new int[8], new double[8], 1, 1, panel, panel.clone());
+            new int[] {0, 8}, new int[8], new double[8], 1, 1, row, row.clone());
+    Runnable panel = PanelKernels.calls();
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocated = 0;
     for (int calls : new int[] {CALLS_TO_COMPILE, CALLS}) {
@@ -75,6 +77,7 @@ class VectorBoxingTest {
       for (int call = 0; call < calls; call++) {
         DoubleKernel.FASTEST.add(product, 0, 4, 0, 8);
         DoubleKernel.FASTEST.advance(step, 0);
+        panel.run();
       }
       allocated = (threads.getCurrentThreadAllocatedBytes() - before) / calls;
     }

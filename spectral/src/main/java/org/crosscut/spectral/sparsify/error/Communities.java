@@ -25,6 +25,9 @@ final class Communities implements Scan {
   private static final int FEWEST_INSIDE = 3;
   private static final double LEAST_PART_INSIDE = 0.35;
 
+  /** Any other row with this much among them does, and chance has only made it look less remote. */
+  private static final double PART_TO_JOIN = 0.6;
+
   /** Bounds the heap of one region. More are searched one after the other. */
   private static final int MOST_INSIDE_A_REGION = 1 << 22;
 
@@ -79,9 +82,9 @@ final class Communities implements Scan {
     IntArrayList found = new IntArrayList();
     for (int i = 0; i < counts.length; i++) {
       int inside = (int) (counts[i] >>> Integer.SIZE);
+      boolean isCandidate = ghosts == null || candidates.oneIfHas(from + i) > 0;
       if (inside >= FEWEST_INSIDE
-          && inside >= LEAST_PART_INSIDE * (int) counts[i]
-          && (ghosts == null || candidates.oneIfHas(from + i) > 0)) {
+          && inside >= (isCandidate ? LEAST_PART_INSIDE : PART_TO_JOIN) * (int) counts[i]) {
         found.add(from + i);
         found.add(inside);
       }

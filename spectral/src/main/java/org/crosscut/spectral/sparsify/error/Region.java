@@ -13,7 +13,12 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
  */
 final class Region implements Scan {
   /** The entries in the rows of a region that holds the suspects and a few hops more. */
-  static final int ENTRIES = 400_000;
+  private static final int LEAST_ENTRIES = 560_000;
+
+  /** A larger share has more faults that are nearly the worst, and can afford to search them. */
+  private static final int PAIRS_A_FURTHER_ENTRY = 256;
+
+  private static final int MOST_ENTRIES = 4_000_000;
 
   /** A pair is the places of its ends, and the bits of its weight. */
   private static final int FIELDS = 3;
@@ -68,6 +73,12 @@ final class Region implements Scan {
   Region(Comparison comparison, int[] vertices) {
     this.comparison = comparison;
     this.members = new Chosen(vertices, comparison.tiles());
+  }
+
+  /** For one side's region. */
+  static int entries(Comparison comparison) {
+    return (int)
+        Math.min(MOST_ENTRIES, LEAST_ENTRIES + comparison.exact().count() / PAIRS_A_FURTHER_ENTRY);
   }
 
   int[] vertices() {

@@ -16,8 +16,8 @@ import java.util.List;
  * with the share.
  */
 final class Ripples implements Scan {
-  /** The entries that a hop follows for either side. */
-  private static final int ENTRIES_A_HOP = 50_000;
+  /** A region has this many times the entries that a hop follows for its side. */
+  private static final int HOPS_A_REGION = 8;
 
   /** A push is its side, its vertex and the bits of its force. */
   private static final int FIELDS = 3;
@@ -96,7 +96,10 @@ final class Ripples implements Scan {
       }
     }
     sources =
-        takePending(sides.stream().map(side -> side.largest(side.pending, ENTRIES_A_HOP)).toList());
+        takePending(
+            sides.stream()
+                .map(side -> side.largest(side.pending, Region.entries(comparison) / HOPS_A_REGION))
+                .toList());
   }
 
   private void follow(int side, int v, float force) {
@@ -111,7 +114,7 @@ final class Ripples implements Scan {
   /** Where one side's vector has gathered. */
   Region region(int side) {
     Vector vector = sides.get(side);
-    return new Region(comparison, vector.largest(vector.value, Region.ENTRIES));
+    return new Region(comparison, vector.largest(vector.value, Region.entries(comparison)));
   }
 
   /** At a vertex of its region. */

@@ -14,10 +14,10 @@ import org.crosscut.base.Parallel;
  */
 final class Searches {
   // Enough to lift a fault of any shape out of the noise of a million vertices.
-  private static final int WIDE_STEPS = Integer.getInteger("wide", 32);
+  private static final int WIDE_STEPS = 32;
   private static final int STEPS_FROM_NOISE = 24;
 
-  private static final int NARROW_STEPS = 40;
+  private static final int NARROW_STEPS = 48;
 
   /** Where the typical row errs by more, in limits, many rows together may pass the limit. */
   private static final double NOISY_ERROR = 0.24;

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.error;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.slow.Touch;
 
 /** Sums the energies of one tile's {@link Stars}. */
 final class StarSums {
@@ -27,6 +28,7 @@ final class StarSums {
   private final float[][] energy = new float[SUMS][Tile.CHUNK];
 
   private final float[] sums;
+  private final int[] place = new int[Tile.CHUNK];
 
   StarSums(Diagonal diagonal, float limit, Tile tile) {
     this.codes = diagonal.codes();
@@ -76,7 +78,16 @@ final class StarSums {
       exactEnergies(size, tile.weight, energy[2 * side]);
       errorEnergies(size, energy[2 * side + 1]);
     }
-    addAt(size, end, tile.from());
+    locate(size, end, tile.from());
+    Touch.floats(size, place, sums);
+    addEnergies(size);
+  }
+
+  private void locate(int size, int[] end, int from) {
+    Hoist.arrays(end, place);
+    for (int i = 0; i < size; i++) {
+      place[i] = (end[i] - from) * SUMS;
+    }
   }
 
   private void describe(int size, int[] other) {
@@ -117,15 +128,15 @@ final class StarSums {
     }
   }
 
-  private void addAt(int size, int[] end, int from) {
+  private void addEnergies(int size) {
     float[] exactLow = energy[0];
     float[] errorLow = energy[1];
     float[] exactHigh = energy[2];
     float[] errorHigh = energy[3];
-    Hoist.arrays(sums, end);
+    Hoist.arrays(sums, place);
     Hoist.arrays(exactLow, errorLow, exactHigh, errorHigh);
     for (int i = 0; i < size; i++) {
-      int at = (end[i] - from) * SUMS;
+      int at = place[i];
       sums[at] += exactLow[i];
       sums[at + 1] += errorLow[i];
       sums[at + 2] += exactHigh[i];

@@ -20,13 +20,17 @@ record Stars(char[] steps, int[][] suspects) {
   /** So a byte reaches to twice the limit. */
   static final int STEPS_A_LIMIT = 128;
 
-  private static final int MOST_SUSPECTS = 24;
+  /** More suspects would each get too little of the region. */
+  private static final int ENTRIES_A_SUSPECT = 23_000;
+
   private static final int VERTICES_A_SUSPECT = 200;
 
   /** Collective. */
   static Stars of(Comparison comparison, Diagonal diagonal, float limit) {
     int vertices = comparison.tiles().vertices();
-    int count = Math.clamp(vertices / VERTICES_A_SUSPECT, 1, MOST_SUSPECTS);
+    int count =
+        Math.clamp(
+            vertices / VERTICES_A_SUSPECT, 1, Region.entries(comparison) / ENTRIES_A_SUSPECT);
     char[] steps = new char[vertices];
     List<byte[]> byTile =
         comparison

@@ -180,6 +180,7 @@ final class WideSearch {
   /** Where one side's vector has gathered. */
   Region region(int side) {
     return new Region(
-        comparison, Largest.items(current.length, parts(side), diagonal::pairs, Region.ENTRIES));
+        comparison,
+        Largest.items(current.length, parts(side), diagonal::pairs, Region.entries(comparison)));
   }
 }

@@ -19,6 +19,8 @@ final class Boruvka {
   /** A set waits if its best pair is lighter by more levels than an omitted one at a member. */
   private static final int SLACK = 3 * Note.AN_OCTAVE;
 
+  private static final double NEARLY_ALL = 0.97;
+
   private static final int GRAIN = 1 << 14;
   private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -28,6 +30,9 @@ final class Boruvka {
   private final int[] set;
 
   private int sets;
+
+  /** By set, its accounts. At first there is no such array, as each has one. */
+  private int[] members = {};
 
   Boruvka(int accounts) {
     this.set = new int[accounts];
@@ -40,102 +45,72 @@ final class Boruvka {
   }
 
   /**
-   * Adds at least one level, and goes on while sets join and many candidates lie between them.
+   * Adds at least one level, and goes on while sets join and none has nearly all accounts.
    * Collective.
    *
    * @param omitted by account; see {@link Skeleton#omitted}
    */
   void begin(Pairs candidates, char[] omitted) {
     for (boolean goesOn = true; goesOn; ) {
-      long[] choice = new long[sets];
-      long between = choose(candidates, choice);
-      Round round = join(choice, omitted);
+      Round round = join(choose(candidates), omitted);
       omitted = round.omitted;
-      goesOn = round.hasJoined && between > candidates.count() / 4;
+      goesOn = round.goesOn;
     }
   }
 
   /** Adds levels until each set is a component, given all pairs between the sets. Collective. */
   void finish(Pairs candidates) {
     while (sets > 1) {
-      long[] choice = new long[sets];
-      choose(candidates, choice);
-      join(choice, new char[sets]);
+      join(sets == 2 ? new long[sets] : choose(candidates), new char[sets]);
     }
+  }
+
+  /** Gives each set the rank of its best leaving pair above the set that it leads to, or zero. */
+  private long[] choose(Pairs candidates) {
+    long[] choice = new long[sets];
+    candidates.pass(tile -> {
+      int[] places = new int[Tile.CHUNK];
+      while (tile.next()) {
+        Hierarchy.lookUp(tile.size(), set, tile.near, tile.near);
+        Hierarchy.lookUp(tile.size(), set, tile.far, tile.far);
+        for (int i = 0,
+                count = listBetter(tile.size(), tile.near, tile.far, tile.weight, choice, places);
+            i < count;
+            i++) {
+          int at = places[i];
+          long rank = (long) Candidates.rank(tile.weight[at]) << Integer.SIZE;
+          raise(choice, tile.near[at], rank | tile.far[at]);
+          raise(choice, tile.far[at], rank | tile.near[at]);
+        }
+      }
+    });
+    Slices.maxInPlace(candidates.team(), choice);
+    return choice;
   }
 
   /**
-   * Gives each set the rank of its best leaving pair above the set that it leads to, or zero.
-   * Returns how many pairs leave a set.
+   * Lists the entries that beat the choice at an end, in a flat loop whose cache misses overlap.
    */
-  private long choose(Pairs candidates, long[] choice) {
-    double[] between =
-        candidates.sums(
-            1,
-            (tile, into) -> {
-              long[] offer = new long[Tile.CHUNK];
-              int[] to = new int[Tile.CHUNK];
-              int[] rank = new int[Tile.CHUNK];
-              while (tile.next()) {
-                Hierarchy.lookUp(tile.size(), set, tile.near, tile.near);
-                Hierarchy.lookUp(tile.size(), set, tile.far, tile.far);
-                int count = keepLeavingInPlace(tile.size(), tile.near, tile.far, tile.weight, rank);
-                raise(
-                    listBetter(count, tile.near, tile.far, rank, choice, to, offer),
-                    to,
-                    offer,
-                    choice);
-                raise(
-                    listBetter(count, tile.far, tile.near, rank, choice, to, offer),
-                    to,
-                    offer,
-                    choice);
-                into[0] += count;
-              }
-            });
-    Slices.maxInPlace(candidates.team(), choice);
-    return (long) between[0];
-  }
-
-  private static int keepLeavingInPlace(
-      int size, int[] near, int[] far, float[] weight, int[] rank) {
-    Hoist.arrays(near, far, weight, rank);
-    int count = 0;
+  private static int listBetter(
+      int size, int[] near, int[] far, float[] weight, long[] choice, int[] places) {
+    Hoist.arrays(near, far, weight, choice, places);
     for (int i = 0; i < size; i++) {
       int a = near[i];
       int b = far[i];
-      near[count] = a;
-      far[count] = b;
-      rank[count] = Candidates.rank(weight[i]);
-      count += -(a ^ b) >>> 31;
+      long rank = (long) Candidates.rank(weight[i]) << Integer.SIZE;
+      places[i] = (int) (((choice[a] - (rank | b) | choice[b] - (rank | a)) & -(a ^ b)) >>> 63);
     }
-    return count;
-  }
-
-  /** A flat loop, whose cache misses overlap. */
-  private static int listBetter(
-      int size, int[] end, int[] other, int[] rank, long[] choice, int[] to, long[] offer) {
-    Hoist.arrays(end, other, rank, choice);
-    int count = 0;
-    for (int i = 0; i < size; i++) {
-      long here = (long) rank[i] << Integer.SIZE | other[i];
-      to[count] = end[i];
-      offer[count] = here;
-      count += (int) (choice[end[i]] - here >>> 63);
-    }
-    return count;
+    return Flags.listInPlace(size, places);
   }
 
   /** Looks again rather than test the swap, whose rare failure would discard compiled code. */
-  private static void raise(int count, int[] to, long[] offer, long[] choice) {
-    for (int i = 0; i < count; i++) {
-      for (long seen; (seen = choice[to[i]]) < offer[i]; ) {
-        long _ = (long) LONGS.compareAndExchange(choice, to[i], seen, offer[i]);
-      }
+  private static void raise(long[] choice, int set, long offer) {
+    for (long seen; (seen = choice[set]) < offer; ) {
+      long _ = (long) LONGS.compareAndExchange(choice, set, seen, offer);
     }
   }
 
-  private record Round(char[] omitted, boolean hasJoined) {}
+  private record Round(char[] omitted, boolean goesOn) {}
 
   private Round join(long[] choice, char[] omitted) {
     DisjointSets trees = new DisjointSets(sets);
@@ -160,10 +135,7 @@ final class Boruvka {
           }
         });
     boolean hasJoined = numberInPlace(parent);
-    char[] omittedAbove = new char[sets];
-    for (int s = 0; s < parent.length; s++) {
-      omittedAbove[parent[s]] = (char) Math.max(omittedAbove[parent[s]], omitted[s]);
-    }
+    char[] omittedAbove = carryUp(parent, omitted);
     Parallel.forRange(
         set.length,
         GRAIN,
@@ -173,7 +145,32 @@ final class Boruvka {
           }
         });
     hierarchy.add(parent, sets);
-    return new Round(omittedAbove, hasJoined);
+    int largest = Arrays.stream(members, Hierarchy.NONE + 1, sets).max().orElse(0);
+    return new Round(
+        omittedAbove, hasJoined && largest < NEARLY_ALL * (set.length - members[Hierarchy.NONE]));
+  }
+
+  /**
+   * Counts the new sets' members, and returns their omitted levels. The heaviest of many omitted
+   * pairs most likely lies inside its set, so a level falls as the cube root of the sets joined.
+   */
+  private char[] carryUp(int[] parent, char[] omitted) {
+    char[] above = new char[sets];
+    int[] parts = new int[sets];
+    int[] accounts = new int[sets];
+    for (int s = 0; s < parent.length; s++) {
+      above[parent[s]] = (char) Math.max(above[parent[s]], omitted[s]);
+      parts[parent[s]]++;
+    }
+    for (int s = 0; s < members.length; s++) {
+      accounts[parent[s]] += members[s];
+    }
+    members = members.length == 0 ? parts : accounts;
+    for (int s = Hierarchy.NONE + 1; s < sets; s++) {
+      int fall = (Note.level(parts[s]) - Note.level(1)) / 3;
+      above[s] = (char) Math.max(Integer.signum(above[s]), above[s] - fall);
+    }
+    return above;
   }
 
   /** From each set's root, or -1 for a whole component. Returns whether a root has another set. */

@@ -1,7 +1,6 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import org.crosscut.base.Hoist;
-import org.crosscut.graph.pairs.Excerpt;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 
@@ -40,26 +39,27 @@ final class Candidates {
    * @param isRaised whether the pairs are a {@link Skeleton}'s
    */
   Pairs among(Pairs pairs, boolean isRaised) {
-    return Excerpt.write(
+    return Pairs.write(
         pairs.tiles(),
-        (out, index) ->
+        (index, out) ->
             pairs.read(
                 index,
                 tile -> {
+                  float[] variance = new float[Tile.CHUNK];
                   while (tile.next(Tile.ONCE)) {
-                    noteInPlace(tile.size(), tile.near, tile.far, isRaised ? -1 : 0, tile.weight);
-                    out.add(tile, tile.size());
+                    modes.variances(tile.size(), tile.near, tile.far, variance);
+                    noteInPlace(tile.size(), variance, isRaised ? -1 : 0, tile.weight);
+                    Layers.copy(tile, tile.size(), out);
                   }
                   return index;
                 }));
   }
 
-  private void noteInPlace(int size, int[] near, int[] far, int raisedMask, float[] weight) {
-    Hoist.arrays(near, far, weight);
+  private void noteInPlace(int size, float[] variance, int raisedMask, float[] weight) {
+    Hoist.arrays(variance, weight);
     for (int i = 0; i < size; i++) {
       int level = Math.max(1, Note.level(weight[i]) - (Note.in(weight[i]) & raisedMask));
-      weight[i] =
-          Note.of(level, AT_NOISE + level + Note.level(modes.variance(near[i], far[i])) - noise);
+      weight[i] = Note.of(level, AT_NOISE + level + Note.level(variance[i]) - noise);
     }
   }
 

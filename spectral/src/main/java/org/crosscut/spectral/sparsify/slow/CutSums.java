@@ -18,6 +18,7 @@ final class CutSums {
 
   private final Layers graph;
   private final Hierarchy hierarchy;
+  private final Paths paths;
   private final int firstLevel;
   private final int levels;
 
@@ -29,6 +30,7 @@ final class CutSums {
   private CutSums(Layers graph, Hierarchy hierarchy, int firstLevel) {
     this.graph = graph;
     this.hierarchy = hierarchy;
+    this.paths = new Paths(hierarchy, firstLevel);
     this.firstLevel = firstLevel;
     this.levels = hierarchy.levels() - firstLevel;
     this.nextTile = graph.tiles().team().rank();
@@ -40,13 +42,14 @@ final class CutSums {
    */
   static Pairs begin(Layers graph, Hierarchy hierarchy, RowSums rowSums) {
     CutSums sums = new CutSums(graph, hierarchy, 0);
-    return graph.excerpt((out, index) -> {
+    return graph.write((index, out) -> {
       Rows rows = sums.new Rows(index);
       graph.read(
           index,
           tile -> {
             rows.add(tile);
-            out.add(tile, rows.keepApartInPlace(tile.size(), tile.near, tile.far, tile.weight));
+            Layers.copy(
+                tile, rows.keepApartInPlace(tile.size(), tile.near, tile.far, tile.weight), out);
           });
       rows.accumulateInPlace();
       rows.describe(rowSums);
@@ -55,14 +58,16 @@ final class CutSums {
   }
 
   /** Sums the later levels from those pairs, and adds up the ranks' parts of all. Collective. */
-  static void finish(Layers between, Hierarchy hierarchy, int firstLevel) {
-    CutSums sums = new CutSums(between, hierarchy, firstLevel);
-    between.forEachTile(index -> {
-      Rows rows = sums.new Rows(index);
-      between.read(index, rows::add);
-      rows.accumulateInPlace();
-      sums.addInTurn(index, rows);
-    });
+  static void finish(Pairs between, Hierarchy hierarchy, int firstLevel) {
+    if (between.count() > 0) {
+      CutSums sums = new CutSums(new Layers(between), hierarchy, firstLevel);
+      sums.graph.forEachTile(index -> {
+        Rows rows = sums.new Rows(index);
+        sums.graph.read(index, rows::add);
+        rows.accumulateInPlace();
+        sums.addInTurn(index, rows);
+      });
+    }
     for (int level = 0; level < hierarchy.levels(); level++) {
       double[] cuts = hierarchy.cuts(level);
       Slices.sumInPlace(between.tiles().team(), cuts);
@@ -83,10 +88,12 @@ final class CutSums {
   private final class Rows {
     private final int from;
     private final int to;
-    private final int width = levels + 2;
+    private final int width = levels + 1;
 
-    /** For each account, its weight by the number of levels that part the ends, and its pairs. */
+    /** For each account, its weight by the number of levels that part the ends. */
     private final float[] sums;
+
+    private final int[] pairs;
 
     private final int[] nearSet = new int[Tile.CHUNK];
     private final int[] farSet = new int[Tile.CHUNK];
@@ -96,33 +103,27 @@ final class CutSums {
       this.from = graph.tiles().from(index);
       this.to = graph.tiles().to(index);
       this.sums = new float[(to - from) * width];
+      this.pairs = new int[to - from];
     }
 
     void add(Tile tile) {
       int size = tile.size();
-      Arrays.fill(apart, 0, size, 0);
-      for (int level = 0; level < hierarchy.levels(); level++) {
-        Hierarchy.lookUp(size, hierarchy.into(level), level == 0 ? tile.near : nearSet, nearSet);
-        Hierarchy.lookUp(size, hierarchy.into(level), level == 0 ? tile.far : farSet, farSet);
-        countApart(level < firstLevel ? 0 : size, nearSet, farSet, apart);
-      }
+      paths.count(tile, apart, nearSet, farSet);
       add(size, tile.near, tile.weight);
       add(tile.isInside() ? size : 0, tile.far, tile.weight);
     }
 
-    private static void countApart(int size, int[] near, int[] far, int[] apart) {
-      Hoist.arrays(near, far, apart);
-      for (int i = 0; i < size; i++) {
-        apart[i] += -(near[i] ^ far[i]) >>> 31;
-      }
-    }
-
     private void add(int size, int[] end, float[] weight) {
-      Hoist.arrays(end, weight, sums, apart);
+      int[] place = nearSet;
+      Hoist.arrays(end, place, pairs, apart);
       for (int i = 0; i < size; i++) {
-        int row = (end[i] - from) * width;
-        sums[row + apart[i]] += weight[i];
-        sums[row + width - 1]++;
+        place[i] = (end[i] - from) * width + apart[i];
+        pairs[end[i] - from]++;
+      }
+      Touch.floats(size, place, sums);
+      Hoist.arrays(weight, sums);
+      for (int i = 0; i < size; i++) {
+        sums[place[i]] += weight[i];
       }
     }
 
@@ -141,8 +142,8 @@ final class CutSums {
 
     /** Leaves the weight that at least so many levels part. */
     void accumulateInPlace() {
-      for (int row = 0; row < sums.length; row += width) {
-        for (int at = sums[row + width - 1] > 0 ? row + levels : row; at > row; at--) {
+      for (int i = 0, row = 0; i < pairs.length; i++, row += width) {
+        for (int at = pairs[i] > 0 ? row + levels : row; at > row; at--) {
           sums[at - 1] += sums[at];
         }
       }
@@ -150,7 +151,7 @@ final class CutSums {
 
     void describe(RowSums rowSums) {
       for (int v = from, row = 0; v < to; v++, row += width) {
-        rowSums.set(v, sums[row], sums[row + width - 1]);
+        rowSums.set(v, sums[row], pairs[v - from]);
       }
     }
 

@@ -1,10 +1,9 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -18,8 +17,7 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
  * and a mode that survives the filter is taken to be as slow as the caller fears.
  */
 final class Filter {
-  private static final int WIDTH = Modes.WIDTH;
-  private static final int INTS = Modes.INTS;
+  private static final int WORDS = Modes.WORDS;
 
   /** Enough to leave about 0.4% of the amplitude of a damped mode. */
   private static final int STEPS = 9;
@@ -30,23 +28,25 @@ final class Filter {
    */
   private static final double CUTOFF = 0.2;
 
-  /** Loops over a tile's rows take so many at a call, which gets them compiled early. */
-  private static final int ROWS_A_CALL = 1 << 9;
-
-  /** The next vectors are the sum of these times the walk's, the current and the previous ones. */
-  private record Term(float walked, float current, float previous) {}
+  /** Rows that are unpacked at once, and so stay in the first cache. */
+  private static final int ROWS_A_CALL = 1 << 8;
 
   private final Layers graph;
   private final Tiles tiles;
   private final float[] degree;
 
-  /** Zeroed sums for a tile's rows. */
-  private final Queue<float[]> idle = new ConcurrentLinkedQueue<>();
+  private final int largestTile;
+  private final Queue<Panel> idle = new ConcurrentLinkedQueue<>();
 
   private Filter(Pairs skeleton) {
     this.graph = new Layers(skeleton);
     this.tiles = skeleton.tiles();
     this.degree = new float[tiles.own()];
+    this.largestTile =
+        IntStream.range(0, tiles.count())
+            .map(tile -> Math.min(tiles.to(tile), tiles.own()) - tiles.from(tile))
+            .max()
+            .orElse(0);
   }
 
   /** Collective. */
@@ -56,7 +56,7 @@ final class Filter {
     int[] followers = skeleton.followers();
     for (int i = 0; i < followers.length; i += 2) {
       System.arraycopy(
-          modes.rows(), followers[i + 1] * INTS, modes.rows(), followers[i] * INTS, INTS);
+          modes.rows(), followers[i + 1] * WORDS, modes.rows(), followers[i] * WORDS, WORDS);
     }
     return modes;
   }
@@ -77,14 +77,22 @@ final class Filter {
    * pair gets less, by the part of its degree that leads anywhere: its local resistance already
    * counts it.
    */
-  private void fill(int v, float local, long bits, int[] rows) {
+  private void fill(int v, float local, long bits, long[] rows) {
     double inverse = degree[v] > 0 ? 1.0 / degree[v] : 0;
     float scale =
         (float) Math.sqrt(3 * Math.min(1, inverse / (local + Float.MIN_VALUE)) * inverse) / 128;
-    for (int c = 0; c < INTS; c++, bits >>= Short.SIZE) {
-      rows[v * INTS + c] =
-          Halves.of(((byte) bits + 0.5f) * scale, ((byte) (bits >> Byte.SIZE) + 0.5f) * scale);
+    for (int word = 0; word < WORDS; word++, bits >>= Integer.SIZE) {
+      rows[v * WORDS + word] =
+          Modes.word(
+              draw(bits, 0) * scale,
+              draw(bits, 1) * scale,
+              draw(bits, 2) * scale,
+              draw(bits, 3) * scale);
     }
+  }
+
+  private static float draw(long bits, int place) {
+    return (byte) (bits >> Byte.SIZE * place) + 0.5f;
   }
 
   private Modes smooth(Modes noise) {
@@ -99,7 +107,8 @@ final class Filter {
       double twice = step == 0 ? 1 : 2;
       double next = 1 / (twice * top - ratio);
       double gain = twice * next / radius;
-      Term term = new Term((float) gain, (float) (-gain * centre), (float) (-next * ratio));
+      Panel.Term term =
+          new Panel.Term((float) gain, (float) (-gain * centre), (float) (-next * ratio));
       Modes x = current;
       Modes y = previous;
       x.share(tiles);
@@ -112,63 +121,19 @@ final class Filter {
     return current;
   }
 
-  private void step(int index, Term term, int[] x, int[] y) {
+  private void step(int index, Panel.Term term, long[] x, long[] y) {
     int from = tiles.from(index);
     int to = tiles.to(index);
-    float[] spare = idle.poll();
-    float[] sums =
-        spare == null || spare.length < (to - from) * WIDTH
-            ? new float[(to - from) * WIDTH]
-            : spare;
-    graph.read(
-        index,
-        tile -> {
-          add(tile.size(), tile.near, tile.far, tile.weight, x, from, sums);
-          add(tile.isInside() ? tile.size() : 0, tile.far, tile.near, tile.weight, x, from, sums);
-        });
+    Panel spare = idle.poll();
+    Panel panel = spare == null ? new Panel(largestTile) : spare;
+    panel.moveTo(from);
     for (int v = from; v < to; v += ROWS_A_CALL) {
-      int end = Math.min(to, v + ROWS_A_CALL);
-      combine(v, end, term, sums, from, x, y);
-      Arrays.fill(sums, (v - from) * WIDTH, (end - from) * WIDTH, 0);
+      panel.load(v, Math.min(to, v + ROWS_A_CALL), x);
     }
-    idle.add(sums);
-  }
-
-  private static void add(
-      int size, int[] end, int[] other, float[] weight, int[] x, int from, float[] sums) {
-    Hoist.arrays(end, other, weight, x, sums);
-    for (int i = 0; i < size; i++) {
-      int at = (end[i] - from) * WIDTH;
-      int row = other[i] * INTS;
-      float factor = weight[i];
-      add(factor, x[row], sums, at);
-      add(factor, x[row + 1], sums, at + 2);
-      add(factor, x[row + 2], sums, at + 4);
-      add(factor, x[row + 3], sums, at + 6);
+    graph.read(index, tile -> panel.add(tile, x));
+    for (int v = from; v < to; v += ROWS_A_CALL) {
+      panel.store(v, Math.min(to, v + ROWS_A_CALL), term, degree, y);
     }
-  }
-
-  private static void add(float factor, int pair, float[] sums, int at) {
-    sums[at] += factor * Halves.first(pair);
-    sums[at + 1] += factor * Halves.second(pair);
-  }
-
-  private void combine(int first, int end, Term term, float[] sums, int from, int[] x, int[] y) {
-    float current = term.current;
-    float previous = term.previous;
-    Hoist.arrays(sums, x, y, degree);
-    for (int v = first; v < end; v++) {
-      float walked = term.walked / (degree[v] + Float.MIN_NORMAL);
-      for (int c = 0; c < INTS; c++) {
-        int i = v * INTS + c;
-        int at = (v - from) * WIDTH + 2 * c;
-        y[i] =
-            Halves.of(
-                walked * sums[at] + current * Halves.first(x[i]) + previous * Halves.first(y[i]),
-                walked * sums[at + 1]
-                    + current * Halves.second(x[i])
-                    + previous * Halves.second(y[i]));
-      }
-    }
+    idle.add(panel);
   }
 }

@@ -38,6 +38,11 @@ final class Hierarchy {
     return steps.get(level);
   }
 
+  /** By set, its number in the next level. The last level's sets all have {@link #NONE}. */
+  int[] parents(int level) {
+    return level + 1 < levels() ? into(level + 1) : new int[count(level)];
+  }
+
   /** By set, what {@link CutSums} have found. */
   double[] cuts(int level) {
     return cuts.get(level);

@@ -1,12 +1,12 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
-import org.crosscut.graph.pairs.Excerpt;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.TileWriter;
 import org.crosscut.graph.pairs.Tiles;
 
 /**
@@ -32,14 +32,19 @@ record Layers(List<Pairs> files) {
   }
 
   /** The same, for a body that keeps some entries. Collective. */
-  Pairs excerpt(ObjIntConsumer<Excerpt> body) {
-    return Excerpt.write(
+  Pairs write(BiConsumer<Integer, TileWriter> body) {
+    return Pairs.write(
         tiles(),
-        (out, index) -> {
+        (index, out) -> {
           if (tiles().from(index) < tiles().own()) {
-            body.accept(out, index);
+            body.accept(index, out);
           }
         });
+  }
+
+  /** Writes the first entries in a tile's arrays. */
+  static void copy(Tile tile, int size, TileWriter out) {
+    out.add(tile.kind(), size, tile.near, tile.far, tile.weight);
   }
 
   /** Shows each chunk of a tile of own accounts. */

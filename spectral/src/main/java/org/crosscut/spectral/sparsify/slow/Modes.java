@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.slow;
 
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntToDoubleFunction;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Tiles;
 
@@ -9,60 +10,72 @@ import org.crosscut.graph.pairs.Tiles;
  * {@link #WIDTH} vectors on the own accounts, in {@link Halves}, since a sparse product waits for
  * memory.
  */
-record Modes(int[] rows) {
+record Modes(long[] rows) {
   static final int WIDTH = 8;
 
-  /** The ints of an account's row. Int c has the columns 2c and 2c + 1. */
-  static final int INTS = WIDTH / 2;
+  /** The longs of an account's row, each with four columns. */
+  static final int WORDS = 2;
 
   private static final int GRAIN = 1 << 14;
 
   Modes(int accounts) {
-    this(new int[Math.multiplyExact(accounts, INTS)]);
+    this(new long[Math.multiplyExact(accounts, WORDS)]);
   }
 
-  /** The mean square of the differences between two accounts. */
-  float variance(int u, int v) {
-    int a = u * INTS;
-    int b = v * INTS;
-    return (squares(rows[a], rows[b])
-            + squares(rows[a + 1], rows[b + 1])
-            + (squares(rows[a + 2], rows[b + 2]) + squares(rows[a + 3], rows[b + 3])))
-        / WIDTH;
+  static long word(float first, float second, float third, float fourth) {
+    return (long) Halves.of(first, second) << Integer.SIZE
+        | Integer.toUnsignedLong(Halves.of(third, fourth));
   }
 
-  private static float squares(int pair, int other) {
-    return squares(pair, Halves.first(other), Halves.second(other));
+  static float column(long word, int column) {
+    return Halves.first((int) (word << Short.SIZE * column >>> Integer.SIZE));
   }
 
-  private static float squares(int pair, float first, float second) {
-    float one = Halves.first(pair) - first;
-    float two = Halves.second(pair) - second;
-    return one * one + two * two;
-  }
-
-  /** The mean square of an account's differences from a point. */
-  float variance(int v, float[] point) {
-    float sum = 0;
-    for (int c = 0; c < INTS; c++) {
-      sum += squares(rows[v * INTS + c], point[2 * c], point[2 * c + 1]);
+  /** See {@link Touch}. */
+  static void touch(int size, int[] accounts, long[] rows) {
+    Hoist.arrays(accounts, rows);
+    long sum = 0;
+    for (int i = 0; i < size; i++) {
+      sum += rows[accounts[i] * WORDS];
     }
-    return sum / WIDTH;
+    Touch.use((int) sum);
+  }
+
+  /** For each entry, the mean square of the differences between its ends. */
+  void variances(int size, int[] near, int[] far, float[] into) {
+    touch(size, near, rows);
+    touch(size, far, rows);
+    Hoist.arrays(near, far, into, rows);
+    for (int i = 0; i < size; i++) {
+      into[i] = variance(near[i], rows[far[i] * WORDS], rows[far[i] * WORDS + 1]);
+    }
+  }
+
+  /** The same between an account and the row of these words. */
+  float variance(int v, long first, long second) {
+    return (squares(rows[v * WORDS], first) + squares(rows[v * WORDS + 1], second)) / WIDTH;
+  }
+
+  private static float squares(long word, long other) {
+    float a = column(word, 0) - column(other, 0);
+    float b = column(word, 1) - column(other, 1);
+    float c = column(word, 2) - column(other, 2);
+    float d = column(word, 3) - column(other, 3);
+    return a * a + b * b + (c * c + d * d);
   }
 
   /** The weighted mean of all rows. */
-  float[] centre(IntToDoubleFunction weight) {
+  long[] centre(IntToDoubleFunction weight) {
     double[] sums =
         Parallel.sums(
-            rows.length / INTS,
+            rows.length / WORDS,
             GRAIN,
             WIDTH + 1,
             (from, to, into) -> {
               for (int v = from; v < to; v++) {
                 double part = weight.applyAsDouble(v);
-                for (int c = 0; c < INTS; c++) {
-                  into[2 * c] += part * Halves.first(rows[v * INTS + c]);
-                  into[2 * c + 1] += part * Halves.second(rows[v * INTS + c]);
+                for (int c = 0; c < WIDTH; c++) {
+                  into[c] += part * column(rows[v * WORDS + c / 4], c % 4);
                 }
                 into[WIDTH] += part;
               }
@@ -71,11 +84,13 @@ record Modes(int[] rows) {
     for (int column = 0; column < WIDTH && sums[WIDTH] > 0; column++) {
       mean[column] = (float) (sums[column] / sums[WIDTH]);
     }
-    return mean;
+    return new long[] {
+      word(mean[0], mean[1], mean[2], mean[3]), word(mean[4], mean[5], mean[6], mean[7])
+    };
   }
 
   /** Gives every rank the rows that the others wrote. Collective. */
   void share(Tiles tiles) {
-    tiles.share(MemorySegment.ofArray(rows), INTS * Integer.BYTES);
+    tiles.share(MemorySegment.ofArray(rows), WORDS * Long.BYTES);
   }
 }

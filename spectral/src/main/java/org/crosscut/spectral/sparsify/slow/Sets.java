@@ -23,7 +23,7 @@ record Sets(int[] parent, double[] cut, double[] volume, double[] entries, doubl
       double[] entries = totals.getLast();
       levels.add(
           new Sets(
-              level + 1 < hierarchy.levels() ? hierarchy.into(level + 1) : new int[1],
+              hierarchy.parents(level),
               hierarchy.cuts(level),
               volume,
               entries,

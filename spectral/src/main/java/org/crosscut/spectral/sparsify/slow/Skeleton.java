@@ -35,9 +35,9 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
     char[] omitted = new char[tiles.own()];
     int[][] followers = new int[tiles.count()][0];
     Pairs pairs =
-        graph.excerpt((out, index) -> {
+        graph.write((index, out) -> {
           Sieve sieve = new Sieve(tiles.from(index), tiles.to(index), local, seed);
-          graph.read(index, tile -> out.add(tile, sieve.keepInPlace(tile)));
+          graph.read(index, tile -> Layers.copy(tile, sieve.keepInPlace(tile), out));
           followers[index] = sieve.finish(omitted);
         });
     try {

@@ -9,16 +9,24 @@ public final class SlowRates {
   private final Modes modes;
   private final WeakCuts cuts;
   private final char[] toBulk;
+  private final char[] ofCuts;
   private final float factor;
   private final StandIns standIns;
 
   private final int[] account = new int[Tile.CHUNK];
   private final int[] places = new int[Tile.CHUNK];
 
-  SlowRates(Modes modes, WeakCuts cuts, char[] toBulk, float factor, StandIns standIns) {
+  // Of the entries that are looked at.
+  private final int[] one = new int[Tile.CHUNK];
+  private final int[] other = new int[Tile.CHUNK];
+  private final float[] variance = new float[Tile.CHUNK];
+
+  SlowRates(
+      Modes modes, WeakCuts cuts, char[] toBulk, char[] ofCuts, float factor, StandIns standIns) {
     this.modes = modes;
     this.cuts = cuts;
     this.toBulk = toBulk;
+    this.ofCuts = ofCuts;
     this.factor = factor;
     this.standIns = standIns;
   }
@@ -45,10 +53,21 @@ public final class SlowRates {
 
   private void raiseBetweenAccounts(int size, int[] near, int[] far, float[] rate) {
     flagRemote(size, near, far, rate);
-    for (int i = 0, count = Flags.listInPlace(size, places); i < count; i++) {
-      int at = places[i];
-      float variance = modes.variance(near[at], far[at]);
-      rate[at] = Magnitudes.max(rate[at], factor * cuts.between(near[at], far[at], variance));
+    int count = Flags.listInPlace(size, places);
+    Hierarchy.lookUp(count, near, places, one);
+    Hierarchy.lookUp(count, far, places, other);
+    modes.variances(count, one, other, variance);
+    raiseListed(count, rate);
+  }
+
+  private void raiseListed(int count, float[] rate) {
+    for (int i = 0; i < count; i++) {
+      float raised =
+          Magnitudes.max(rate[places[i]], factor * WeakCuts.LEAST_SLOWNESS * variance[i]);
+      if (factor * Magnitudes.value(Math.max(ofCuts[one[i]], ofCuts[other[i]])) > raised) {
+        raised = Magnitudes.max(raised, factor * cuts.between(one[i], other[i], variance[i]));
+      }
+      rate[places[i]] = raised;
     }
   }
 
@@ -56,8 +75,7 @@ public final class SlowRates {
   private void flagRemote(int size, int[] near, int[] far, float[] rate) {
     Hoist.arrays(near, far, rate, toBulk, places);
     for (int i = 0; i < size; i++) {
-      float most =
-          2 * factor * (Magnitudes.value(toBulk[near[i]]) + Magnitudes.value(toBulk[far[i]]));
+      float most = factor * (Magnitudes.value(toBulk[near[i]]) + Magnitudes.value(toBulk[far[i]]));
       places[i] = Magnitudes.oneIfBelow(rate[i], most) & -(near[i] ^ far[i]) >>> 31;
     }
   }

@@ -23,6 +23,9 @@ public final class SlowResistances {
   /** By own account, a brief. */
   private final char[] toBulk;
 
+  /** By own account, the brief of the most that a set with it can add to its modes' resistance. */
+  private final char[] ofCuts;
+
   private SlowResistances(Modes modes, Hierarchy hierarchy, RowSums rows, char[] local, long seed) {
     this.modes = modes;
     this.rows = rows;
@@ -31,25 +34,27 @@ public final class SlowResistances {
     this.seed = seed;
     this.local = local;
     this.toBulk = new char[rows.briefs().length];
+    this.ofCuts = new char[toBulk.length];
     Parallel.forRange(
         toBulk.length,
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            toBulk[v] = Magnitudes.brief(cuts.toBulk(v));
+            ofCuts[v] = Magnitudes.brief(cuts.toBulk(v));
           }
         });
-    float[] centre =
-        modes.centre(v -> 1.0 / (Magnitudes.value(local[v]) + toBulk(v) + Float.MIN_VALUE));
+    long[] centre =
+        modes.centre(v ->
+            1.0 / (Magnitudes.value(local[v]) + Magnitudes.value(ofCuts[v]) + Float.MIN_VALUE));
     Parallel.forRange(
         toBulk.length,
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            toBulk[v] =
-                (char)
-                    Math.max(
-                        toBulk[v], Magnitudes.brief(cuts.slowness(v) * modes.variance(v, centre)));
+            float slowness = cuts.slowness(v);
+            char ofModes = Magnitudes.brief(slowness * modes.variance(v, centre[0], centre[1]));
+            toBulk[v] = (char) Math.max(ofCuts[v], ofModes);
+            ofCuts[v] = slowness > WeakCuts.LEAST_SLOWNESS ? (char) Magnitudes.INFINITE : ofCuts[v];
           }
         });
   }
@@ -69,7 +74,7 @@ public final class SlowResistances {
       try (Pairs between = CutSums.begin(graph, hierarchy, rows);
           Pairs candidates = new Candidates(share, search.modes).among(between, false)) {
         search.boruvka.finish(candidates);
-        CutSums.finish(new Layers(between), hierarchy, summed);
+        CutSums.finish(between, hierarchy, summed);
       }
       share.tiles().share(rows.briefs());
       return new SlowResistances(search.modes, hierarchy, rows, local, Hashing.mix(seed, 3));
@@ -111,7 +116,7 @@ public final class SlowResistances {
    * once, and rewound.
    */
   public SlowRates rates(Tile tile, float factor) {
-    return new SlowRates(modes, cuts, toBulk, factor, new StandIns(tile, local, seed));
+    return new SlowRates(modes, cuts, toBulk, ofCuts, factor, new StandIns(tile, local, seed));
   }
 
   /** Those of the share that have an own account. */

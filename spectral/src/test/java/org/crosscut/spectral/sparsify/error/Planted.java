@@ -1,0 +1,91 @@
+package org.crosscut.spectral.sparsify.error;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.slow.Shares;
+import org.crosscut.spectral.sparsify.slow.SlowResistances;
+
+/** A share, and a sample of it with a fault. The ghosts have one ground. */
+record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double ground) {
+  static final double LIMIT = 0.44;
+
+  /** What a pair's weight is multiplied by. */
+  interface Factor {
+    float of(int low, int high);
+  }
+
+  /** With no ghost. */
+  static Planted of(int vertices, EdgeList exact, Factor factor) {
+    return new Planted(vertices, vertices, exact, reweighted(exact, factor), 0);
+  }
+
+  static EdgeList reweighted(EdgeList exact, Factor factor) {
+    EdgeList kept = new EdgeList();
+    for (int i = 0; i < exact.size(); i++) {
+      int u = exact.from()[i];
+      int v = exact.to()[i];
+      kept.add(u, v, exact.weight()[i] * factor.of(Math.min(u, v), Math.max(u, v)));
+    }
+    return kept;
+  }
+
+  <T> T compare(Team team, Function<Comparison, T> body) {
+    try (Pairs share = Shares.of(team, own, vertices, exact);
+        Pairs sample = Shares.beside(share, kept)) {
+      return body.apply(new Comparison(share, sample, v -> v < own ? 0 : ground));
+    }
+  }
+
+  /** Also checks that every rank of a team measures and blames the same. */
+  Measurement measure() {
+    Measurement alone = measure(Team.SOLO);
+    for (Measurement shared : LocalTeams.run(3, this::measure)) {
+      assertEquals(alone.error(0), shared.error(0));
+      assertEquals(alone.error(1), shared.error(1));
+      assertArrayEquals(raised(alone), raised(shared));
+    }
+    return alone;
+  }
+
+  private Measurement measure(Team team) {
+    char[] local = Shares.local(vertices, exact);
+    return compare(
+        team,
+        comparison -> {
+          SlowResistances slow = SlowResistances.estimate(comparison.exact(), local, 1);
+          return new Measurement(
+              comparison,
+              LIMIT,
+              Remoteness.of(comparison.exact(), local, slow, Budget.of(0.5, 1)),
+              1);
+        });
+  }
+
+  /** The vertices whose rates a first repair raises. */
+  int[] raised(Measurement measurement) {
+    Raises raises = measurement.raises(0);
+    return IntStream.range(0, vertices).filter(v -> raises.of(v) > 1).toArray();
+  }
+
+  /** The larger error that a long probe of the whole share finds. */
+  double probe(IntToDoubleFunction start, int steps) {
+    return compare(
+        Team.SOLO,
+        comparison -> {
+          Region all = new Region(comparison, IntStream.range(0, vertices).toArray());
+          comparison.pass(all);
+          return Math.max(
+              Probe.search(all, 0, start, steps).error(),
+              Probe.search(all, 1, start, steps).error());
+        });
+  }
+}
