@@ -35,7 +35,7 @@ final class LabelPost {
 
   /** In the order in which the banks need them. */
   void send(Courier courier, int k) {
-    tellBanks(courier, Assignment.TOPIC, new Assignment(limit, false)::encode);
+    tellBanks(courier, Assignment.TOPIC, new Assignment(limit)::encode);
     sendPages(courier, Holds.measure(merged.graph(), label, k));
     byte[] totals = ClusterTotals.measure(merged.graph(), label, k).encode();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));

@@ -119,7 +119,7 @@ class DisclosureTest extends Rounds {
         edges);
   }
 
-  /** A hub of several ranks leaves these labels to the banks. */
+  
   @Test
   void aBankHearsFromItsPeersTheClustersOfItsPayeesAndNoOthers() {
     Switchboard links = new Switchboard();

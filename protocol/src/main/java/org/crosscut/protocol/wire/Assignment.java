@@ -9,7 +9,7 @@ import org.crosscut.base.codec.Envelope;
  * each {@link EdgePage} are one of the topic's {@linkplain Topics#piece pieces}.
  *
  * <pre>
- * Assignment = Envelope("assignment", 4, limit:varint withGhosts:bool)
+ * Assignment = Envelope("assignment", 5, limit:varint)
  * Totals     = Envelope("assignment-totals", 1, Symbols(length (high low)*))
  * Page       = Envelope("assignment-page", 1, Symbols(Block*))
  * Block      = labels:{@link LabelRuns Run} hold*        for each block with rows on the page
@@ -19,9 +19,8 @@ import org.crosscut.base.codec.Envelope;
  * cluster.
  *
  * @param limit the number of clusters and islands
- * @param withGhosts whether the hub sends the {@link GhostLabels}; otherwise each ghost's bank does
  */
-public record Assignment(int limit, boolean withGhosts) {
+public record Assignment(int limit) {
   public static final String TOPIC = "assignment";
 
   /** The hub sums these last, since the banks need them last. */
@@ -34,12 +33,12 @@ public record Assignment(int limit, boolean withGhosts) {
 
   public byte[] encode() {
     return Envelope.seal(
-        TOPIC, 4, new ByteWriter().writeVarInt(limit).writeBoolean(withGhosts).toArray());
+        TOPIC, 5, new ByteWriter().writeVarInt(limit).toArray());
   }
 
   public static Assignment decode(byte[] bytes) {
-    ByteReader in = Envelope.read(TOPIC, 4, bytes);
-    Assignment assignment = new Assignment(in.readVarInt(), in.readBoolean());
+    ByteReader in = Envelope.read(TOPIC, 5, bytes);
+    Assignment assignment = new Assignment(in.readVarInt());
     in.expectEnd();
     return assignment;
   }

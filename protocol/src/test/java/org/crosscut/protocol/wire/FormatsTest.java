@@ -74,10 +74,10 @@ class FormatsTest {
 
       byte[] totals = new byte[random.nextInt(40)];
       random.nextBytes(totals);
-      byte[] assignment = new Assignment(limit, limit % 2 == 0).encode();
+      byte[] assignment = new Assignment(limit).encode();
       Assignment assigned = Assignment.decode(assignment);
       assertEquals(limit, assigned.limit());
-      assertEquals(limit % 2 == 0, assigned.withGhosts());
+      
       assertArrayEquals(totals, Assignment.decodeTotals(Assignment.encodeTotals(totals)));
       assertTruncationRefused(Assignment.encodeTotals(totals), Assignment::decodeTotals);
       assertTruncationRefused(assignment, Assignment::decode);
@@ -147,7 +147,7 @@ class FormatsTest {
     assertEquals(4, EarlierLabels.decodeRound(EarlierLabels.encodeRound(4)));
     assertTruncationRefused(EarlierLabels.encodeRound(4), EarlierLabels::decodeRound);
 
-    Assignment assignment = new Assignment(50, true);
+    Assignment assignment = new Assignment(50);
     byte[] assigned = Assignment.encodePage(50, runs, labels, new int[rows]);
     int[] fewer = LabelRuns.starts(blockStarts, 0, rows - 5);
     assertThrows(

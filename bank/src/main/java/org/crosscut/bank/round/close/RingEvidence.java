@@ -126,7 +126,7 @@ final class RingEvidence {
     gather(credits).values().forEach(credit -> bySeat.put(credit.member(), credit.paid()));
     if (post.team().rank() == 0) {
       RingIncome income = new RingIncome(post);
-      income.tell(bySeat);
+      income.tell(watched, bySeat);
       doubt(
           allFlows, income.hear(memberRows, (row, peer) -> of(allMirrored, row, peer).received()));
     }

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.close;
 
+import org.crosscut.base.Parallel;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,12 +27,12 @@ record RingIncome(Post post) {
   record Payer(int row, int peer, boolean isConfirmed) {}
 
   /** Tells each peer what its watched accounts, which go by their seats, were paid from here. */
-  void tell(TreeMap<Integer, Sum> bySeat) {
+  void tell(int[] watched,TreeMap<Integer, Sum> bySeat) {
     RowMap map = post.map();
     for (int peer = 0; peer < post.spec().hub(); peer++) {
       int first = map.ghostStart(peer);
       int end = map.ghostStart(peer + 1);
-      if (first == end) continue;
+      if (Indices.between(watched, first, end).length == 0) continue;
       Credits credits = new Credits(end - first);
       bySeat.subMap(first, end).forEach((seat, sum) -> add(credits, seat - first, sum));
       post.courier().send(peer, Credits.TOPIC, credits.encode());
@@ -39,16 +40,20 @@ record RingIncome(Post post) {
   }
 
   /**
-   * Waits for the credits of each peer that pays any account here.
+   * Waits for the credits of each peer that pays a member here.
    *
    * @param mirrored is given a member's row and a peer
    */
   List<Payer> hear(IntSet memberRows, BiFunction<Integer, Integer, Sum> mirrored) {
     BitSet isMember = new BitSet();
     memberRows.forEach(isMember::set);
-    List<Courier.From> awaited =
+    List<int[]> placesByPeer = Parallel.map(post.spec().hub(), peer -> {
+int[] rows = post.map().paid(peer);
+return Indices.where(rows.length, place -> isMember.get(rows[place]));
+});
+List<Courier.From> awaited =
         IntStream.range(0, post.spec().hub())
-            .filter(peer -> post.map().paid(peer).length > 0)
+            .filter(peer -> placesByPeer.get(peer).length > 0)
             .mapToObj(peer -> new Courier.From(peer, Credits.TOPIC))
             .toList();
     List<byte[]> heard = post.courier().receiveAll(awaited);
@@ -56,7 +61,7 @@ record RingIncome(Post post) {
     for (int i = 0; i < heard.size(); i++) {
       int peer = awaited.get(i).site();
       int[] rows = post.map().paid(peer);
-      int[] places = Indices.where(rows.length, place -> isMember.get(rows[place]));
+      int[] places = placesByPeer.get(peer);
       Credits own = new Credits(rows.length);
       for (int place : places) {
         add(own, place, mirrored.apply(rows[place], peer));
