@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
@@ -82,26 +83,22 @@ public final class NameBins implements AutoCloseable {
   }
 
   public Bin read(int bin) {
-    return read(bin, 0, starts.length);
+    return readPages(bin, IntStream.range(0, starts.length).toArray());
   }
 
-  /** One name, of which all else is known. It costs one short read. */
-  public byte[] name(int bin, int id, int tag) {
-    int page = source.pageOf(id);
-    Bin few = read(bin, page, page + 1);
-    return few.names.get(IntArrayList.wrap(few.tags).indexOf(tag));
+  /** Only so much of a bin as is sure to have the names with these ids. */
+  public Bin readAround(int bin, IntStream ids) {
+    return readPages(bin, ids.map(source::pageOf).sorted().distinct().toArray());
   }
 
-  private Bin read(int bin, int firstPage, int endPage) {
+  private Bin readPages(int bin, int[] pages) {
     int size = 0;
-    for (int page = firstPage; page < endPage; page++) {
-      size = Math.addExact(size, starts[page][bin + 1] - starts[page][bin]);
-    }
+    for (int page : pages) size = Math.addExact(size, starts[page][bin + 1] - starts[page][bin]);
     byte[] bytes = new byte[size];
-    for (int page = firstPage, at = 0; page < endPage; page++) {
-      int length = starts[page][bin + 1] - starts[page][bin];
-      file.read(offsetOfPage[page] + starts[page][bin], ByteBuffer.wrap(bytes, at, length));
-      at += length;
+    ByteBuffer into = ByteBuffer.wrap(bytes);
+    for (int page : pages) {
+      into.limit(into.position() + starts[page][bin + 1] - starts[page][bin]);
+      file.read(offsetOfPage[page] + starts[page][bin], into);
     }
     int count = 0;
     for (int at = 0; at < size; at += length(bytes, at)) count++;

@@ -119,7 +119,6 @@ class DisclosureTest extends Rounds {
         edges);
   }
 
-  
   @Test
   void aBankHearsFromItsPeersTheClustersOfItsPayeesAndNoOthers() {
     Switchboard links = new Switchboard();

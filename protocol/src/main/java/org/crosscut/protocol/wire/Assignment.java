@@ -32,8 +32,7 @@ public record Assignment(int limit) {
   private static final int TOTALS_PERIOD = 6;
 
   public byte[] encode() {
-    return Envelope.seal(
-        TOPIC, 5, new ByteWriter().writeVarInt(limit).toArray());
+    return Envelope.seal(TOPIC, 5, new ByteWriter().writeVarInt(limit).toArray());
   }
 
   public static Assignment decode(byte[] bytes) {

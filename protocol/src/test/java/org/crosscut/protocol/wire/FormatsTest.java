@@ -77,7 +77,7 @@ class FormatsTest {
       byte[] assignment = new Assignment(limit).encode();
       Assignment assigned = Assignment.decode(assignment);
       assertEquals(limit, assigned.limit());
-      
+
       assertArrayEquals(totals, Assignment.decodeTotals(Assignment.encodeTotals(totals)));
       assertTruncationRefused(Assignment.encodeTotals(totals), Assignment::decodeTotals);
       assertTruncationRefused(assignment, Assignment::decode);

@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.base.Parallel;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Ring.Sum;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Credits;
@@ -27,7 +27,7 @@ record RingIncome(Post post) {
   record Payer(int row, int peer, boolean isConfirmed) {}
 
   /** Tells each peer what its watched accounts, which go by their seats, were paid from here. */
-  void tell(int[] watched,TreeMap<Integer, Sum> bySeat) {
+  void tell(int[] watched, TreeMap<Integer, Sum> bySeat) {
     RowMap map = post.map();
     for (int peer = 0; peer < post.spec().hub(); peer++) {
       int first = map.ghostStart(peer);
@@ -47,11 +47,14 @@ record RingIncome(Post post) {
   List<Payer> hear(IntSet memberRows, BiFunction<Integer, Integer, Sum> mirrored) {
     BitSet isMember = new BitSet();
     memberRows.forEach(isMember::set);
-    List<int[]> placesByPeer = Parallel.map(post.spec().hub(), peer -> {
-int[] rows = post.map().paid(peer);
-return Indices.where(rows.length, place -> isMember.get(rows[place]));
-});
-List<Courier.From> awaited =
+    List<int[]> placesByPeer =
+        Parallel.map(
+            post.spec().hub(),
+            peer -> {
+              int[] rows = post.map().paid(peer);
+              return Indices.where(rows.length, place -> isMember.get(rows[place]));
+            });
+    List<Courier.From> awaited =
         IntStream.range(0, post.spec().hub())
             .filter(peer -> placesByPeer.get(peer).length > 0)
             .mapToObj(peer -> new Courier.From(peer, Credits.TOPIC))

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
@@ -135,7 +136,7 @@ public final class TableDraft implements AutoCloseable {
 
   /**
    * Starts to store the labels, which are by row and must not change any more. Returns all members
-   * of ring candidates, numbered by row, in the table's order. Collective.
+   * of ring candidates, numbered and ordered by row. Collective.
    */
   List<LabelIndex.Member> label(int[] labels, Int2IntMap candidateOfRow) {
     int[] rows = candidateOfRow.keySet().toIntArray();
@@ -157,6 +158,7 @@ public final class TableDraft implements AutoCloseable {
       int row = in.readVarInt();
       members.add(new LabelIndex.Member(row, in.readBytes(), labels[row], candidateOfRow.get(row)));
     }
+    members.sort(Comparator.comparingInt(LabelIndex.Member::number));
     return members;
   }
 
@@ -172,9 +174,11 @@ public final class TableDraft implements AutoCloseable {
   /** Each chosen row of the part, and then its name. */
   private byte[] namesOf(Part part, BitSet chosen, Int2IntMap idOfRow) {
     ByteWriter out = new ByteWriter();
-    for (int row : part.rows) {
-      if (chosen.get(row))
-        out.writeVarInt(row).writeBytes(names.name(part.number, idOfRow.get(row), row));
+    NameBins.Bin some =
+        names.readAround(part.number, Arrays.stream(part.rows).filter(chosen::get).map(idOfRow));
+    int[] rows = some.tags();
+    for (int i = 0; i < rows.length; i++) {
+      if (chosen.get(rows[i])) some.names().write(i, out.writeVarInt(rows[i]));
     }
     return out.toArray();
   }
