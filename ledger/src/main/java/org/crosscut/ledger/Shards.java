@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +18,7 @@ import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Run;
 import org.crosscut.ledger.store.Sums;
+import org.crosscut.ledger.store.Totals;
 
 /**
  * How sums are divided, and what a round reads from each {@link Shard}. With S shards, an own
@@ -48,7 +51,7 @@ public final class Shards {
     return 2L * (account / COUNT) + (incoming ? 1 : 0);
   }
 
-  /** Hears of a shard's pairs, in ascending order of payer and then of payee. */
+  /** Hears of a shard's pairs, in ascending order of payer. The payees' order is the voter's. */
   public interface PairVisitor {
     /** Of one with a positive sum. */
     void paid(int payer, int payee, float weight);
@@ -58,14 +61,22 @@ public final class Shards {
   }
 
   public static void forEachPair(Shard shard, Weighting weighting, PairVisitor visitor) {
-    for (Sums sums = shard.sums(); sums.next(); ) {
-      if (sums.amount().signum() > 0) {
-        visitor.paid(
-            shard.account(Run.major(sums.key())),
-            Run.minor(sums.key()),
-            weighting.of(sums.amount().doubleValue(), sums.count()));
-      } else if (sums.count() != 0) {
-        visitor.cancelled(Run.minor(sums.key()), sums.count());
+    Totals totals = new Totals(shard.sums());
+    for (int size; (size = totals.next()) > 0; ) {
+      show(shard, totals, size, weighting, visitor);
+    }
+  }
+
+  private static void show(
+      Shard shard, Totals totals, int size, Weighting weighting, PairVisitor visitor) {
+    for (int i = 0; i < size; i++) {
+      long key = totals.key(i);
+      Decimal amount = totals.amount(i);
+      if (amount.signum() > 0) {
+        float weight = weighting.of(amount.doubleValue(), totals.count(i));
+        visitor.paid(shard.account(Run.major(key)), Run.minor(key), weight);
+      } else if (totals.count(i) != 0) {
+        visitor.cancelled(Run.minor(key), totals.count(i));
       }
     }
   }
@@ -73,7 +84,10 @@ public final class Shards {
   /** The shard's pairs with a positive sum, from payer to payee, in ascending order of both. */
   public static EdgeList decode(Shard shard, Weighting weighting) {
     EdgeList edges = new EdgeList();
-    forEachPair(shard, weighting, edges::add);
+    Map<Long, Float> weights = new TreeMap<>();
+    forEachPair(
+        shard, weighting, (payer, payee, weight) -> weights.put(Run.key(payer, payee), weight));
+    weights.forEach((key, weight) -> edges.add(Run.major(key), Run.minor(key), weight));
     return edges.trimmed();
   }
 

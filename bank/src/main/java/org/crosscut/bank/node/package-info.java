@@ -1,8 +1,8 @@
 /**
  * A node of a bank. {@link org.crosscut.bank.node.BankNode} puts it together, and {@link
  * org.crosscut.bank.node.BankRole} joins the ledger and the rounds in one log. Ranks read the cut
- * and store their labels by {@code VoterCalls}, which each voter's {@code VoterService} answers. A
- * worker keeps its shards as a {@code LedgerCopy}. {@code Handover} stores the hub's outcome.
+ * and store their labels by {@code VoterCalls}, which each voter's {@code VoterService} answers.
+ * {@code Handover} stores the hub's outcome.
  *
  * <p>{@code TransferRoutes} takes batches, and {@code SourceRoutes} their sources' profiles. {@code
  * LedgerMarks} compares the ledger with what the hub has witnessed under a {@code WatermarkSeal}.

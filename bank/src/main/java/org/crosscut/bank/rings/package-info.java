@@ -1,5 +1,2 @@
-/**
- * A bank's part in scoring ring candidates, over its team. {@link org.crosscut.bank.rings.Tallies}
- * sums raw edges for the hub.
- */
+/** What a bank remembers of ring candidates: its {@link org.crosscut.bank.rings.RingMemory}. */
 package org.crosscut.bank.rings;

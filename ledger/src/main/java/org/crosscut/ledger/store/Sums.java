@@ -84,7 +84,45 @@ public final class Sums {
       openAt(least);
       return;
     }
-    for (int node = leaves - 1; node > 0; node--) {
+    playAll();
+  }
+
+  boolean isFinished() {
+    return tournament[1] == FINISHED;
+  }
+
+  long nextKey() {
+    return tournament[1];
+  }
+
+  /** Gives empty totals all keys below {@code end}, run by run. */
+  void drain(long end, Totals into) {
+    long first = nextKey();
+    int leaves = tournament.length / 2;
+    try {
+      for (int run = 0; run < readers.length; run++) {
+        if (tournament[leaves + run] < end)
+          tournament[leaves + run] = drain(readers[run], end, into);
+      }
+      playAll();
+    } catch (RunPieces.Gone e) {
+      openAt(first);
+      into.clear();
+      drain(end, into);
+    }
+  }
+
+  /** Returns the run's next key. */
+  private static long drain(Run.Reader reader, long end, Totals into) {
+    do {
+      into.add(reader.key, reader.amount, reader.tally);
+      if (!reader.next()) return FINISHED;
+    } while (reader.key < end);
+    return reader.key;
+  }
+
+  private void playAll() {
+    for (int node = tournament.length / 2 - 1; node > 0; node--) {
       int winner = tournament[2 * node] <= tournament[2 * node + 1] ? 2 * node : 2 * node + 1;
       tournament[node] = tournament[winner];
       places[node] = places[winner];

@@ -1,15 +1,54 @@
 package org.crosscut.ledger.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SumsTest {
+  @Test
+  void totalsAreThoseOfAMergeHoweverLongARowOrWideAnAmount() {
+    Random random = new Random(1);
+    List<byte[]> runs = new ArrayList<>();
+    while (runs.size() < 9) {
+      Run.Writer run = new Run.Writer(0);
+      LongStream keys =
+          LongStream.generate(() ->
+              random.nextBoolean()
+                  ? Run.key(500, random.nextInt(30_000))
+                  : Run.key(random.nextInt(40) * 25, random.nextInt(99)));
+      for (long key : keys.limit(4000).sorted().toArray()) {
+        long units = random.nextLong() >> random.nextInt(Long.SIZE);
+        run.add(key, random.nextInt(3), new Decimal().set(units, random.nextInt(-3, 9)), 1);
+      }
+      runs.add(run.finish());
+    }
+    Map<Long, String> expected = new TreeMap<>();
+    for (Sums sums = new Sums(runs, BinMap.NONE); sums.next(); ) {
+      expected.put(sums.key(), describe(sums.amount(), sums.count()));
+    }
+    Totals totals = new Totals(new Sums(runs, BinMap.NONE));
+    int major = 0;
+    for (int size; (size = totals.next()) > 0; ) {
+      for (int i = 0; i < size; i++) {
+        assertEquals(expected.remove(totals.key(i)), describe(totals.amount(i), totals.count(i)));
+        assertTrue(Run.major(totals.key(i)) >= major);
+        major = Run.major(totals.key(i));
+      }
+    }
+    assertEquals(Map.of(), expected);
+  }
+
+  private static String describe(Decimal amount, long count) {
+    return amount.toBigDecimal().stripTrailingZeros() + " in " + count;
+  }
+
   @Test
   void anyNumberOfRunsAddUpKeyByKey() {
     long highestKey = Long.MAX_VALUE - 1;

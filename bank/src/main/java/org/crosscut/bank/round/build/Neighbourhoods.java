@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
@@ -134,6 +135,8 @@ final class Neighbourhoods {
     rows.lookUpInPlace(label);
     IntArrayList ends = new IntArrayList();
     for (int row = 0; row < rows.rows; row++) {
+      // A rank that is run again must send the same bytes, whichever voter it reads.
+      Arrays.sort(rows.target, rows.start[row], rows.start[row + 1]);
       for (int pair = rows.start[row]; pair < rows.start[row + 1]; pair++) {
         if (rows.target[pair] != NONE) {
           ends.add(ofPayer[row]);

@@ -2,6 +2,7 @@ package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
 
 /**
  * What the end of a round needs to know of a rank's shards, and the share has lost: its weights are
@@ -10,12 +11,14 @@ import org.crosscut.base.Hashing;
 public final class Residue {
   public static final int BUCKETS = 1 << 17;
 
+  private static final long ODD = 0xd1342543de82ef95L;
+
   private final short[] checksums = new short[BUCKETS];
   private final Int2LongOpenHashMap cancelled = new Int2LongOpenHashMap();
 
   /** A number that lasts from round to round, and whose low bits are the account's bucket. */
   public static int keyOf(int id) {
-    return (int) Hashing.mix(0, id);
+    return (int) (id * ODD >>> Integer.SIZE);
   }
 
   /** Of the pairs of a bucket's accounts: each one's weight, direction and other end. */
@@ -31,16 +34,19 @@ public final class Residue {
   void addChecksums(RowBatch batch) {
     int[] payee = batch.target;
     float[] weight = batch.weight;
+    short[] sums = checksums;
+    Hoist.arrays(payee, weight, sums);
     for (int row = 0; row < batch.rows; row++) {
-      int payer = batch.account[row];
-      short ofRow = 0;
+      long salt = Hashing.mix(0, batch.account[row]);
+      int ofRow = 0;
       for (int pair = batch.start[row], end = batch.start[row + 1]; pair < end; pair++) {
         long paid = (long) payee[pair] << Integer.SIZE | Float.floatToRawIntBits(weight[pair]);
-        long hash = Hashing.mix(payer, paid);
-        checksums[keyOf(payee[pair]) & BUCKETS - 1] += (short) hash;
-        ofRow += (short) (hash >>> Short.SIZE);
+        long hash = (paid ^ salt) * ODD;
+        hash = (hash ^ hash >>> Integer.SIZE) * ODD;
+        sums[keyOf(payee[pair]) & BUCKETS - 1] += (short) (hash >>> Integer.SIZE + Short.SIZE);
+        ofRow += (int) (hash >>> Integer.SIZE);
       }
-      checksums[keyOf(payer) & BUCKETS - 1] += ofRow;
+      sums[keyOf(batch.account[row]) & BUCKETS - 1] += (short) ofRow;
     }
   }
 

@@ -1,10 +1,11 @@
 /**
  * A bank's round once its upload has left. {@link org.crosscut.bank.round.close.Closing} runs it.
  *
- * <p>{@code TableDraft} writes the label table and reads the last one. {@code Refining} improves
- * the hub's labels on raw edges and sums each cluster. {@code RingScoring} sums the hub's ring
- * candidates, with their payments with {@code NonMembers}. {@code RingEvidence} finds what the
- * bank's own members paid and received, for the table's index, whose parts {@code Gathering} brings
- * to rank 0.
+ * <p>{@code TableDraft} writes the label table and reads the last one. {@code Activity} finds what
+ * has changed since. {@code Refining} improves the hub's labels on the {@code OpenRows} that one
+ * pass over the share finds. A second pass gives the {@code ShareSums} of clusters and ring
+ * candidates, to which payments with {@code NonMembers} are added. {@code RingEvidence} and {@code
+ * RingIncome} need exact amounts, for which they {@code Search} the ledger. {@code Gathering}
+ * brings results to rank 0.
  */
 package org.crosscut.bank.round.close;
