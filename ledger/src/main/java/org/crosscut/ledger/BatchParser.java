@@ -1,12 +1,11 @@
 package org.crosscut.ledger;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.rows.BankIndex;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
@@ -43,7 +42,7 @@ final class BatchParser {
   }
 
   private final Members members;
-  private final byte[][] bankNames;
+  private final BankIndex bankNames;
   private final Profile profile;
   private final CsvScanner row;
   private final Layout layout;
@@ -66,7 +65,7 @@ final class BatchParser {
   /** Reads the header, and stops at the first row. */
   private BatchParser(Members members, byte[] csv, Terms terms, Profile stored) {
     this.members = members;
-    bankNames = members.names().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+    bankNames = new BankIndex(members.names());
     profile = (terms.file() == null ? stored : OF_FILES).with(terms.declared());
     row = new CsvScanner(csv);
     rows = new ByteWriter(csv.length);
@@ -176,7 +175,7 @@ final class BatchParser {
             way,
             part,
             terms.file(),
-            bankNames.length,
+            members.names().size(),
             lines.size(),
             Prefix.EMPTY,
             rows.toArray());
@@ -289,10 +288,8 @@ final class BatchParser {
   private int readBank(Column end) {
     int field = layout.field(end);
     if (!meaning.mapsBanks()) {
-      if (row.is(field, bankNames[members.self()])) return members.self();
-      for (int bank = 0; bank < bankNames.length; bank++) {
-        if (row.is(field, bankNames[bank])) return unlessLeft(bank);
-      }
+      int member = bankNames.indexOf(row.bytes(), row.start(field), row.end(field));
+      if (member >= 0) return unlessLeft(member);
     }
     String name = meaning.bank(row, end);
     int bank = members.names().indexOf(name);

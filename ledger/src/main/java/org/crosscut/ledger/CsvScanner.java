@@ -231,10 +231,6 @@ final class CsvScanner implements Row {
     return isQuoted(field) ? text(field) : Ids.unpadded(text(field));
   }
 
-  boolean is(int field, byte[] expected) {
-    return Arrays.equals(bytes, start(field), end(field), expected, 0, expected.length);
-  }
-
   /** The start of the field, for a message. */
   String quote(int field) {
     return Misread.show(text(field));

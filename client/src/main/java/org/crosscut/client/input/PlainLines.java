@@ -1,5 +1,7 @@
 package org.crosscut.client.input;
 
+import org.crosscut.ledger.rows.BankIndex;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -42,7 +44,7 @@ public final class PlainLines {
     void accept(int fromBank, int toBank, byte[] text, int from, int to, int line);
   }
 
-  private final byte[][] banks;
+  private final BankIndex banks;
   private final int holder;
   private final Sink sink;
 
@@ -57,7 +59,7 @@ public final class PlainLines {
 
   /** {@code holder} is the bank that must be at one end of each transfer, or -1. */
   PlainLines(List<String> banks, int holder, Sink sink) {
-    this.banks = banks.stream().map(bank -> bank.getBytes(UTF_8)).toArray(byte[][]::new);
+    this.banks = new BankIndex(banks);
     this.holder = holder;
     this.sink = sink;
   }
@@ -120,22 +122,11 @@ public final class PlainLines {
 
   private int readBank() {
     int start = at;
-    if (skipId()) {
-      if (holder >= 0 && isBank(holder, start)) {
-        return holder;
-      }
-      for (int bank = 0; bank < banks.length; bank++) {
-        if (isBank(bank, start)) {
-          return bank;
-        }
-      }
-    }
-    return -1;
+    return skipId() ? banks.indexOf(text, start, at - 1) : -1;
   }
 
-  private boolean isBank(int bank, int start) {
-    return Arrays.equals(text, start, at - 1, banks[bank], 0, banks[bank].length);
-  }
+
+
 
   private boolean skipAccount() {
     int start = at;
