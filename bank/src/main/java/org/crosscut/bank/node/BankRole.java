@@ -63,7 +63,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** Until there is a cut to count: as in payments of which few repeat. */
   private static final int PAIRS_AN_ACCOUNT = 7;
 
-  private static final int SAMPLED_IDS = 1000;
+
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -268,18 +268,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         ends.cardinality(), ends.stream().filter(id -> cut.accounts().bank(id) == bank).count());
   }
 
-  /** By a sample. The ledger's own size says little, since its ids share their stems. */
-  @Override
-  public long idBytes(long round) {
-    Accounts accounts = ledger.snapshot(round).accounts();
-    long bytes =
-        new Random(round)
-            .ints(SAMPLED_IDS, 0, Math.max(1, accounts.size()))
-            .filter(id -> id < accounts.size())
-            .mapToLong(id -> accounts.name(id).length)
-            .sum();
-    return bytes * accounts.size() / SAMPLED_IDS;
-  }
+
 
   @Override
   public byte[] brief(

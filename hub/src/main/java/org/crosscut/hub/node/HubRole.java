@@ -113,11 +113,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         ranks -> HubMemory.expectedBytes(accounts, ranks));
   }
 
-  /** The sample grows as epsilon falls, until it has about all pairs. */
-  @Override
-  public double margin(RoundSpec spec) {
-    return Role.super.margin(spec) * Math.clamp(Math.pow(0.5 / spec.epsilon(), 2), 1, 4);
-  }
+
 
   /** The time of the request and, for rank 0, the last outcome if any voter still has one. */
   @Override

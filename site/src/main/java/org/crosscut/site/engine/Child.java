@@ -205,6 +205,7 @@ final class Child implements Pipe.Listener {
       switch (post.kind()) {
         case SEND_TO_RANK -> NodeCalls.forward(post, rank.wires());
         case SEND_TO_SITE -> rank.courier().send((int) post.number(), post.text(), post.body());
+        case EXPECT -> rank.progress().expect(post.number());
         case VOUCH -> rank.courier().vouch(post.number());
         default -> throw new IllegalArgumentException("a node takes no " + post.kind());
       }

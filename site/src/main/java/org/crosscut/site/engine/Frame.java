@@ -37,6 +37,8 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     RECEIVE_FROM_SITE,
     /** The vertices. */
     VOUCH,
+    /** The heap that the rank expects to need. */
+    EXPECT,
     /** Its name. Replies once the leader knows. */
     STAGE,
     /** Turn, method and request. Replies with a voter's answer. */

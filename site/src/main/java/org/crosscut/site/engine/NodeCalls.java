@@ -111,6 +111,10 @@ final class NodeCalls implements Wires, Courier, Rank.Voters {
     return call(Kind.ASK_VOTERS, turn, method, request).body();
   }
 
+  void expect(long heapBytes) {
+    pipe.post(Frame.of(Kind.EXPECT, run, heapBytes, ""));
+  }
+
   void tellLeader(String stage) {
     call(Kind.STAGE, 0, stage, Frame.EMPTY);
   }

@@ -53,6 +53,11 @@ final class StageLog implements Progress, AutoCloseable {
     if (team.rank() == 0) courier.tellLeader(name);
   }
 
+  @Override
+  public void expect(long heapBytes) {
+    courier.expect(heapBytes);
+  }
+
   private synchronized void begin(String name) {
     noteHeap(Gauges.usedBytes(), false);
     Reading now = read();

@@ -28,7 +28,6 @@ import org.crosscut.protocol.control.Work;
 import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Distrust;
 import org.crosscut.site.team.Ending;
-import org.crosscut.site.team.Headroom;
 import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Needs;
 import org.crosscut.site.team.Shortfall;
@@ -120,8 +119,7 @@ final class Job<R> {
     Threads.POOL.execute(() -> vouchFromData(spec));
     Roll roll = crew.roll();
     Needs needs = voter.role().needs(accounts);
-    Staffing staffing =
-        new Staffing(voter.node(), roll, spec.round(), needs, () -> atWorst(spec, accounts));
+    Staffing staffing = new Staffing(voter.node(), roll, spec.round(), needs);
     Optional<Legacy> legacy = staffing.inherit(since, teamEnded::isDone);
     if (legacy.isEmpty() && attempt.number() > 1) courier.wantAll();
     List<String> nodes =
@@ -161,19 +159,6 @@ final class Job<R> {
       case REFUSED -> throw new Refusal(ending.reason());
       case ABORTED, FAILED -> throw new Aborted(ending.reason());
     };
-  }
-
-  private Needs atWorst(RoundSpec spec, long accounts) {
-    long strangers = Math.max(0, voter.tally().ownVertices(spec.round()) - accounts);
-    Role<?, ?, R> role = voter.role();
-    long idBytes = 0;
-    try {
-      idBytes = role.idBytes(spec.round());
-    } catch (Aborted | Unavailable e) {
-      LOG.debug("attempt {} has lost its cut: {}", attempt, e.toString());
-    }
-    return new Headroom(role.margin(spec), idBytes, strangers)
-        .over(role.needs(accounts + strangers));
   }
 
   /** So that a large round whose team is slow to form, or keeps failing, has bytes to wait with. */

@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.crosscut.base.Progress;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.crosscut.base.Aborted;
@@ -53,6 +55,7 @@ final class RankRun {
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private volatile List<RankRun> earlier = List.of();
   private volatile LongSupplier absentMillis = () -> 0;
+  private final AtomicLong expectedBytes = new AtomicLong();
   private Headway headway;
 
   RankRun(Node node, String leader, Plan plan, Seat seat) {
@@ -129,7 +132,7 @@ final class RankRun {
       earlier = List.of();
       preparation.run();
       RankServices services =
-          new RankServices(wires, liaison, this::askVoters, liaison::stage, this::fail);
+          new RankServices(wires, liaison, this::askVoters, new Reports(), this::fail);
       Engine.Result result =
           node.engine().run(title(), plan.spec(), liaison.brief(), services, halted);
       onCpuMillis.accept(result.cpuMillis());
@@ -139,6 +142,18 @@ final class RankRun {
       fail(e);
     } finally {
       over.complete(null);
+    }
+  }
+
+  private final class Reports implements Progress {
+    @Override
+    public void stage(String name) {
+      liaison.stage(name);
+    }
+
+    @Override
+    public void expect(long heapBytes) {
+      expectedBytes.accumulateAndGet(heapBytes, Math::max);
     }
   }
 
@@ -175,7 +190,9 @@ final class RankRun {
     String reason = "at %s, %s".formatted(node.config().name(), cause.getMessage());
     if (givenUp.compareAndSet(false, true)) {
       liaison.report(
-          Ending.outgrown(reason, node.engine().roomBytes() + cause.lackingBytes()), NOTHING);
+          Ending.outgrown(
+              reason, node.engine().roomBytes() + cause.lackingBytes(), expectedBytes.get()),
+          NOTHING);
     }
     wires.close(reason);
   }

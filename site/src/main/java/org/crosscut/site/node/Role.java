@@ -60,16 +60,6 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   /** What a round on this many accounts asks of the site. It must be quick. */
   Needs needs(long accounts);
 
-  /** By how much {@link #needs} may be too low for such a round, beside its account ids. */
-  default double margin(RoundSpec spec) {
-    return 2;
-  }
-
-  /** About how long all account ids at an open round's cut are together. It must be quick. */
-  default long idBytes(long round) {
-    return 0;
-  }
-
   /** What a quick look at the site's data shows of an open round's graph, with no team. */
   default Vertices sureVertices(long round) {
     return new Vertices(0, 0);

@@ -3,7 +3,6 @@ package org.crosscut.site.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
 import org.crosscut.site.NodeConfig.Member;
@@ -35,12 +34,12 @@ final class Staffing implements Supervisor.Site {
   private final Roll roll;
   private final long round;
   private final Needs estimate;
-  private final Supplier<Needs> atWorst;
+
   private Needs needs;
   private int ranks;
 
-  Staffing(Node node, Roll roll, long round, Needs needs, Supplier<Needs> atWorst) {
-    this.atWorst = atWorst;
+  Staffing(Node node, Roll roll, long round, Needs needs) {
+
     this.node = node;
     this.roll = roll;
     this.round = round;
@@ -96,7 +95,7 @@ final class Staffing implements Supervisor.Site {
 
   @Override
   public Ending outgrown(Ending loss) {
-    appetite().outgrew(loss, ranks);
+    appetite().outgrew(loss, estimate.heapBytes(ranks));
     return worthTrying().isPresent() || roll.hopedFor().isEmpty()
         ? Ending.of(Ending.Kind.ABORTED, "not enough memory: " + loss.reason())
         : Ending.of(Ending.Kind.REFUSED, shortfall());
@@ -109,7 +108,7 @@ final class Staffing implements Supervisor.Site {
   }
 
   private String shortfall() {
-    Needs advised = appetite().toProvide(atWorst.get());
+    Needs advised = appetite().advised(estimate);
     String site = node.config().site();
     return Shortfall.explain(site, node.lineup(), roll.hopedFor(), advised, roll.down())
         + appetite().evidence();

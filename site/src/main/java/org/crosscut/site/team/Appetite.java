@@ -14,40 +14,37 @@ public final class Appetite {
 
   private static final double STEP = 0.9;
 
-  /** A rank that was stopped had not reached its peak, so this much more is asked for. */
+  /** Times the room of a rank that did not expect to outgrow it, and had not reached its peak. */
   static final double GUESS = 3;
 
   /** Less of a gain is not worth another try. */
   private static final double LEAST_GAIN = 1.2;
 
-  /**
-   * A rank's share of the work comes in whole pieces, such as a slice of names or a part of the
-   * label table. With the longest ids they take about this much, however large the team is.
-   */
-  private static final long UNDIVIDED_BYTES = 128 << 20;
+  /** Over what a rank expects, which is the live data of a usual graph of its size. */
+  private static final double MARGIN = 1.15;
 
-  private double leastTeamBytes;
+  // As multiples of the estimate, which says how a rank's need changes with the team's size.
+  private double least;
+  private double advised = 1;
+
   private String evidence = "";
 
-  /** Notes that a rank of such a team ended so. Each time rules out more, so tries are few. */
-  public void outgrew(Ending ending, int ranks) {
-    leastTeamBytes = LEAST_GAIN * Math.max(leastTeamBytes, (double) ending.outgrownBytes() * ranks);
+  /**
+   * Notes that a rank ended so. Each time rules out more, so tries are few.
+   *
+   * @param estimatedBytes for a rank of its team
+   */
+  public void outgrew(Ending ending, long estimatedBytes) {
+    double outgrown = (double) ending.outgrownBytes() / estimatedBytes;
+    double expected = MARGIN * ending.expectedBytes() / estimatedBytes;
+    least = LEAST_GAIN * Math.max(least, outgrown);
+    advised = Math.max(least, expected > outgrown ? expected : Math.max(advised, GUESS * outgrown));
     evidence = ". That is an estimate: " + ending.reason();
   }
 
   /** The end of a refusal's reason. Empty if no team was outgrown. */
   public String evidence() {
     return evidence;
-  }
-
-  /** What to tell an operator to provide. More ranks alone may not help one that was outgrown. */
-  public Needs toProvide(Needs estimate) {
-    Needs advised = advised(estimate);
-    long undividedBytes = evidence.isEmpty() ? 0 : UNDIVIDED_BYTES;
-    return new Needs(
-        advised.usefulRanks(),
-        advised.mostRanks(),
-        ranks -> advised.heapBytes(ranks) + undividedBytes);
   }
 
   /** What a team should have, if the site can provide it. */
@@ -64,13 +61,10 @@ public final class Appetite {
   }
 
   private Needs share(Needs estimate, double share) {
-    double least = leastTeamBytes;
+    double factor = Math.max(share * advised, least);
     return new Needs(
         estimate.usefulRanks(),
         estimate.mostRanks(),
-        ranks -> {
-          double advised = Math.max(estimate.heapBytes(ranks), GUESS / LEAST_GAIN * least / ranks);
-          return (long) Math.max(share * advised, least / ranks);
-        });
+        ranks -> Math.round(factor * estimate.heapBytes(ranks)));
   }
 }

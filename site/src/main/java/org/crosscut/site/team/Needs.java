@@ -16,6 +16,6 @@ public record Needs(int usefulRanks, int mostRanks, IntToLongFunction heapBytesO
   }
 
   public long heapBytes(int ranks) {
-    return heapBytesOfRank.applyAsLong(ranks);
+    return Math.max(1, heapBytesOfRank.applyAsLong(ranks));
   }
 }

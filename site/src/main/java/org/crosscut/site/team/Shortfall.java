@@ -52,7 +52,7 @@ public final class Shortfall {
             .roomBytes();
     int most = Math.min(needs.mostRanks(), MOST_RANKS);
     // But they must have room beside what even a rank of the largest team needs.
-    long roomBytes = Math.max(bestBytes, 2 * needs.heapBytes(most));
+    long roomBytes = Math.max(bestBytes, Math.min(needs.heapBytes(1), 2 * needs.heapBytes(most)));
     List<Candidate> workers = available.stream().filter(node -> !node.member().voter()).toList();
     int enough =
         IntStream.rangeClosed(1, most)

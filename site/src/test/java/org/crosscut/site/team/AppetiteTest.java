@@ -19,7 +19,7 @@ class AppetiteTest {
 
   @Test
   void onceOutgrownOnlyARoomierTeamIsTriedAndMoreIsAdvised() {
-    appetite.outgrew(Ending.outgrown("full", 2000), 2);
+    appetite.outgrew(Ending.outgrown("full", 2000, 0), ESTIMATE.heapBytes(2));
     assertFalse(tries(2, 2000));
     assertTrue(tries(2, 3000));
     assertTrue(tries(3, 2000));
@@ -30,9 +30,22 @@ class AppetiteTest {
   void aRankThatIsOutgrownAgainAndAgainBesideOtherWorkEndsTheTries() {
     for (int time = 0; time < 4; time++) {
       assertTrue(tries(1, 2000));
-      appetite.outgrew(Ending.outgrown("full", 1000), 1);
+      appetite.outgrew(Ending.outgrown("full", 1000, 0), ESTIMATE.heapBytes(1));
     }
     assertFalse(tries(1, 2000));
+  }
+
+  @Test
+  void aRankThatKnewItsNeedIsAdvisedLittleMore() {
+    appetite.outgrew(Ending.outgrown("full", 2000, 3000), ESTIMATE.heapBytes(1));
+    assertEquals(3450, appetite.advised(ESTIMATE).heapBytes(1), 1);
+  }
+
+  @Test
+  void moreRanksAreNotTriedWhereEachHoldsEverything() {
+    Needs whole = new Needs(1, 8, _ -> 1000);
+    appetite.outgrew(Ending.outgrown("full", 2000, 0), whole.heapBytes(1));
+    assertTrue(appetite.worthTrying(whole, needs -> needs.heapBytes(8) <= 2000).isEmpty());
   }
 
   private boolean tries(int ranks, long roomBytes) {
