@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,7 +23,6 @@ import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
-import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.Bins;
 import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.LabelTable;
@@ -62,8 +60,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   /** Until there is a cut to count: as in payments of which few repeat. */
   private static final int PAIRS_AN_ACCOUNT = 7;
-
-
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -267,8 +263,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return new Vertices(
         ends.cardinality(), ends.stream().filter(id -> cut.accounts().bank(id) == bank).count());
   }
-
-
 
   @Override
   public byte[] brief(

@@ -1,16 +1,14 @@
 package org.crosscut.client.input;
 
-import org.crosscut.ledger.rows.BankIndex;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.rows.BankIndex;
 import org.crosscut.ledger.rows.Ids;
 
 /**
@@ -124,9 +122,6 @@ public final class PlainLines {
     int start = at;
     return skipId() ? banks.indexOf(text, start, at - 1) : -1;
   }
-
-
-
 
   private boolean skipAccount() {
     int start = at;

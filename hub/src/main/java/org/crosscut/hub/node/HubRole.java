@@ -113,8 +113,6 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         ranks -> HubMemory.expectedBytes(accounts, ranks));
   }
 
-
-
   /** The time of the request and, for rank 0, the last outcome if any voter still has one. */
   @Override
   public byte[] brief(

@@ -1,10 +1,8 @@
 package org.crosscut.site.team;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,9 +18,9 @@ import org.crosscut.site.NodeConfig.Member;
  * voters do too, but of those on one machine only one. With all the cores it is faster than they
  * would be together, and the others need neither its heap nor its compiled code.
  *
- * <p>A round's pauses hold up every client of the node that runs it. So the leader leaves its place
- * to a follower on its machine. If it has clients, it also leaves it empty while followers compute
- * on a majority of the voters' machines, unless the round needs its memory.
+ * <p>The leader leaves its place to a follower on its machine. Where there are clients, only one
+ * voter computes, and a follower if there is one: a bank's ranks each repeat the work by account,
+ * so a second would cost a third more CPU and save no heap. The others are its spares.
  *
  * @param hasClients whether the leader answers calls that should not wait, as a bank's does
  */
@@ -103,25 +101,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
                     .filter(nodes -> ranks > 0 && nodes.size() >= ranks)
                     .map(nodes -> names(nodes.stream().limit(ranks))));
     return sameSize(earlierRanks, available, needs)
-        .or(() -> fresh.flatMap(Optional::stream).findFirst())
-        .map(this::inUsualPlaces);
-  }
-
-  /** A worker keeps data for its rank between rounds, so a stand-in must not shift the others. */
-  private List<String> inUsualPlaces(List<String> team) {
-    List<String> workers =
-        members.stream().filter(node -> !node.voter()).map(Member::name).toList();
-    List<String> standIns = new ArrayList<>(team.stream().filter(workers::contains).toList());
-    List<String> usual = workers.stream().limit(standIns.size()).toList();
-    usual.forEach(standIns::remove);
-    Iterator<String> places = usual.iterator();
-    List<String> placed = new ArrayList<>();
-    for (String node : team) {
-      boolean worker = workers.contains(node);
-      String own = worker && places.hasNext() ? places.next() : "";
-      placed.add(!worker ? node : team.contains(own) ? own : standIns.removeFirst());
-    }
-    return placed;
+        .or(() -> fresh.flatMap(Optional::stream).findFirst());
   }
 
   /**
@@ -156,11 +136,12 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
     List<Candidate> fit = withRoom(available, needs, ranks);
     List<Member> voters = voters(fit);
     Stream<Member> first = voters.stream().limit(enoughWorkers(fit, ranks) ? 0 : voters.size());
+    List<Member> followers = choose(fit);
     Stream<Member> leader =
-        Stream.of(self).filter(_ -> voters.stream().noneMatch(self::sharesWith));
+        Stream.of(self).filter(_ -> followers.stream().noneMatch(self::sharesWith));
     Map<Member, Candidate> byMember = new HashMap<>();
     fit.forEach(node -> byMember.put(node.member, node));
-    return Stream.of(first, workers(fit), voters.stream(), leader)
+    return Stream.of(first, workers(fit), voters.stream(), followers.stream(), leader)
         .flatMap(nodes -> nodes)
         .distinct()
         .flatMap(node -> Stream.ofNullable(byMember.get(node)))
@@ -184,16 +165,12 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   /** The voters that compute if any do. */
   private List<Member> voters(Collection<Candidate> available) {
     List<Member> followers = choose(available);
-    long machines = members.stream().filter(Member::voter).map(Member::place).distinct().count();
-    boolean spared =
-        (hasClients && followers.size() > machines / 2)
-            || available.stream().noneMatch(node -> node.member.equals(self));
-    Optional<Member> here =
-        followers.stream()
-            .filter(self::sharesWith)
-            .findAny()
-            .or(() -> Optional.of(self).filter(node -> node.voter() && !spared));
-    return Stream.concat(here.stream(), followers.stream()).distinct().toList();
+    Stream<Member> leader =
+        available.stream().map(Candidate::member).filter(node -> node.voter() && node.equals(self));
+    if (hasClients) return Stream.concat(followers.stream(), leader).limit(1).toList();
+    Stream<Member> here =
+        Stream.concat(followers.stream().filter(self::sharesWith), leader).limit(1);
+    return Stream.concat(here, followers.stream()).distinct().toList();
   }
 
   private List<Candidate> everyone() {

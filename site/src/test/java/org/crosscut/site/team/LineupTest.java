@@ -77,13 +77,12 @@ class LineupTest {
   }
 
   @Test
-  void aLeaderWithClientsComputesOnlyWhileAFollowerIsMissingOrItsMemoryIsNeeded() {
+  void whereThereAreClientsOneFollowerComputesUnlessMoreMemoryIsNeeded() {
     List<Member> all = List.of(A, D, E);
     Lineup lineup = new Lineup(all, D, true);
-    assertEquals(2, lineup.ranks(1));
-    assertEquals(2, lineup.ranks(9));
-    assertEquals(List.of("a", "e"), team(lineup, up(all), 2));
-    assertEquals(List.of("d", "e"), team(lineup, up(List.of(D, E)), 2));
+    assertEquals(1, lineup.ranks(9));
+    assertEquals(List.of("a"), team(lineup, up(all), 2));
+    assertEquals(List.of("e"), team(lineup, up(List.of(D, E)), 2));
     assertEquals(Optional.of(List.of("a", "e", "d")), lineup.team(up(all), needs(2, 2.5), 0));
     assertEquals(1, new Lineup(List.of(D), D, true).ranks(9));
   }
@@ -122,15 +121,6 @@ class LineupTest {
   }
 
   @Test
-  void aStandInTakesTheMissingWorkersRankAndTheOthersKeepTheirs() {
-    List<Member> all = withWorkers(5, A);
-    List<Member> left = all.stream().filter(node -> !node.name().equals("w1")).toList();
-    assertEquals(
-        Optional.of(List.of("w0", "w4", "w2", "w3")),
-        new Lineup(all, A, true).team(up(left), needs(4, 1), 4));
-  }
-
-  @Test
   void aColdSpareDoesNotReplaceAWorkerThatIsOnlyALittleSlow() {
     assertEquals(Collections.nCopies(5, "w3"), spares(20_000, 30_000, 21_000, 28_000));
   }
@@ -156,13 +146,13 @@ class LineupTest {
   }
 
   @Test
-  void besideFewWorkersOneVoterOfEachMachineComputesToo() {
+  void besideFewWorkersOneFollowerComputesToo() {
     Member e = voter("e", "two", null);
     List<Member> all = withWorkers(1, A, B, D, e);
     Lineup lineup = new Lineup(all, A, true);
-    assertEquals(3, lineup.ranks(9));
+    assertEquals(2, lineup.ranks(9));
     assertTrue(new Lineup(all, all.getLast(), true).indispensable());
-    assertEquals(List.of("b", "e", "w0"), team(lineup, up(all, e), 9));
+    assertEquals(List.of("b", "w0"), team(lineup, up(all, e), 9));
   }
 
   @Test
