@@ -1,7 +1,9 @@
 package org.crosscut.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.crosscut.bank.node.BankNode;
 import org.crosscut.base.Errors;
 import org.crosscut.hub.node.HubNode;
@@ -19,12 +21,22 @@ public final class EngineMain {
   /** An engine keeps nothing, so however it ends, it just halts. */
   public static void main(String[] arguments) {
     Errors.endProcessWith(_ -> Runtime.getRuntime().halt(1));
+    offerToDieFirst();
     try {
       Ranks.serve(new Program(arguments.length == 0 ? null : arguments[0]));
       Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
       LoggerFactory.getLogger(EngineMain.class).error("The engine cannot go on", e);
       Runtime.getRuntime().halt(1);
+    }
+  }
+
+  /** Has Linux kill this process, and not a voter, if the machine runs out of memory. */
+  private static void offerToDieFirst() {
+    try {
+      Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000", StandardOpenOption.WRITE);
+    } catch (IOException _) {
+      // Other systems have no such file.
     }
   }
 

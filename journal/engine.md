@@ -1,0 +1,53 @@
+# Computing in a process of its own
+
+## The problem
+
+Ranks ran in the JVM that holds a site's log. A round's collections paused its clients: at full size, 29% of ten-second spans had an acknowledgment p99 over 25 ms.
+And a full heap ends a JVM, so [a class loader](a-round-kills-voters.md) rewrote every array allocation to ask first. That knew G1's regions, turned class sharing off, and could not see inside libraries.
+That page had rejected a second process because memory would have to be split beforehand. Since account ids [went to disk](bins.md), a voter's heap is small, and there is nothing to split.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The child is a whole worker, with the node's keys and a port of its own | Not built. Every deployment would need a new port in its settings and firewall. Renewed keys and retired nodes would be watched twice, and each child would pay for TLS at its start. |
+| The same, with the node splicing connections through to it | Not built. It saves the port, and nothing else. |
+| **A thin child, whose every call goes through the node** | Chosen. It has no keys. Pausing or cutting off the node does the same to its ranks, so no rule for failures changed. |
+| Standard input and output as the pipe | The JVM writes its own warnings and logs to both of its outputs |
+| A socket file | Its path may have 108 bytes, and a temporary folder may not exist. So it is one loopback connection, with a secret, whose port closes at once. |
+
+The thin child's danger is that data still crosses the voter's heap. Three things bound that.
+
+- A message between ranks is cut into pieces of 1 MiB in the engine. The mesh already held only so many unread bytes.
+- Eight calls to voters are answered at a time.
+- A seat kept all that it had sent to other sites, for a new leader. With 77 ranks that was 2% of a heap; with one it is the whole upload, near 1 GB. All but 4 MiB now wait on disk.
+
+## What went with it
+
+- The class loader, and the counting of small objects and of gaps in regions. Nine places in the node that allocate by the size of a clustering or a message now ask for themselves.
+- The second try after a narrow miss. It was for peaks that depended on the voter's other work.
+- Filling a heap ahead of a round. It moved page faults out of the timed part, and saved none.
+- Workers' copies of the ledger. The usual rank now reads from the voter on its own machine.
+
+A rank that ignores its halt for 10 s is now killed, which a thread could not be.
+
+## Advice on memory
+
+A refusal asked for twice an estimate from before the round, plus five copies of every id, and once advised 150 GiB where 96 did. A rank now says what it expects as it learns the true sizes, and the advice is 15% more.
+What a team has outgrown is kept as a multiple of the estimate. It used to be divided by the number of ranks, which is wrong for a bank, whose ranks each hold all accounts.
+
+## The compiler
+
+With the round gone, the node's JVM could be tuned for itself. CPU seconds until ten nodes were ready, one run each, at a load of about 95 on 32 cores:
+
+| Options | All | In the compilers, by the end of a small round |
+|---|--:|--:|
+| The usual thresholds | 106 | 98 |
+| Two compiler threads | 61 | 53 |
+| **Thresholds of the optimizing compiler 10 to 20 times as high** | 51 | 26 |
+| No optimizing compiler | 44 | 21 |
+
+**A trap.** AES-GCM uses the processor's instructions only from optimized callers, and a call is a 16 kB record. With the higher thresholds a follower decrypted its first gigabyte at 200 MB/s, a sixth of its work in a load.
+The cipher and digest packages now have their own low thresholds.
+
+**Tests.** `EngineTest` on a real child, `OutgrownRoundTest`, `AdviceTest`, `StalledRoundsTest` and `RoomTest`. `OutgrownRoundTest` needed a larger k, since the old one now fits its 144 MiB.
