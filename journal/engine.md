@@ -24,7 +24,7 @@ The thin child's danger is that data still crosses the voter's heap. Three thing
 
 ## What went with it
 
-- The class loader, and the counting of small objects and of gaps in regions. Nine places in the node that allocate by the size of a clustering or a message now ask for themselves.
+- The class loader, and the counting of small objects and of gaps in regions. Ten places in the node that allocate by the size of a clustering or a message now ask for themselves.
 - The second try after a narrow miss. It was for peaks that depended on the voter's other work.
 - Filling a heap ahead of a round. It moved page faults out of the timed part, and saved none.
 - Workers' copies of the ledger. The usual rank now reads from the voter on its own machine.

@@ -20,9 +20,9 @@ import org.crosscut.site.node.Node;
 /** The JVM options of a node, and the command with which it starts its engine. */
 public final class JvmOptions {
   /**
-   * Set on a node whose engine should start cheaply instead of computing fast. That halves the CPU
-   * of a small first round. It is off because a large one then takes several times as long; {@code
-   * up --small} sets it at banks (journal/node-jvm.md).
+   * Set on a node whose engine should optimize code as late as the node does. That saves much of a
+   * small first round's CPU. It is off because a large one then stays in slow code for longer;
+   * {@code up --small} sets it at banks (journal/engine.md).
    */
   public static final String QUICK_PROPERTY = "crosscut.quick";
 
@@ -68,9 +68,7 @@ public final class JvmOptions {
     command.add("-Xmx" + heapMib + "m");
     command.add("-Djava.io.tmpdir=" + scratch);
     if (Boolean.getBoolean(QUICK_PROPERTY)) {
-      // Without the optimizing compiler, scalar kernels beat the Vector API's.
-      command.remove("--add-modules=jdk.incubator.vector");
-      command.add("-XX:TieredStopAtLevel=1");
+      ofNode().stream().filter(option -> option.startsWith("-XX:Tier4")).forEach(command::add);
     }
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(INHERITED.asMatchPredicate())
