@@ -61,8 +61,8 @@ public final class Ingest implements AutoCloseable {
       long skipped,
       boolean named) {}
 
-  /** What the user has said about the whole load. */
-  record Order(String loadId, Doubts doubts, String source, String currency) {}
+  /** What the user has said about the whole load, and into how many shares it falls. */
+  record Order(String loadId, Doubts doubts, String source, String currency, int shares) {}
 
   private Ingest(List<String> banks, String loadId, Reporter reporter) {
     this.banks = banks;
@@ -171,7 +171,8 @@ public final class Ingest implements AutoCloseable {
   /** {@code currencies} gives those of all banks that can be asked. */
   Totals send(
       IntFunction<Bank> sites, Supplier<List<String>> currencies, Doubts doubts, String source) {
-    Order order = new Order(loadId, doubts, source, currency);
+    int parts = files.stream().mapToInt(file -> file.contents().size()).sum();
+    Order order = new Order(loadId, doubts, source, currency, parts);
     Tally done = new Tally();
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
       List<Share> shares = shares(sites, order);

@@ -42,6 +42,9 @@ final class Share {
   /** Enough for one batch each to be crossing, parsed, replicated and applied, and some spare. */
   private static final int BATCHES_IN_FLIGHT = 12;
 
+  /** Of all banks together, or their batches would outlive the young space of the heap. */
+  private static final int BATCHES_IN_ALL = 36;
+
   private static final int ID_DIGITS = 32;
 
   final Bank bank;
@@ -263,8 +266,9 @@ final class Share {
 
   private void forEachBatch(IntConsumer work) {
     AtomicInteger next = new AtomicInteger();
+    int inFlight = Math.clamp(BATCHES_IN_ALL / order.shares(), 2, BATCHES_IN_FLIGHT);
     Tasks.map(
-        Collections.nCopies(Math.min(BATCHES_IN_FLIGHT, spool.batches()), next),
+        Collections.nCopies(Math.min(inFlight, spool.batches()), next),
         _ -> {
           for (int at; !overtaken && (at = next.getAndIncrement()) < spool.batches(); ) {
             int index = at;
