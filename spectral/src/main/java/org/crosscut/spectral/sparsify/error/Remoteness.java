@@ -17,7 +17,7 @@ public final class Remoteness {
   private static final long FEW_PAIRS = 750_000;
 
   /** A share with more of its entries in remote rows has many small communities, or is smooth. */
-  private static final double MOST_REMOTE_PART = 0.15;
+  static final double MOST_REMOTE_PART = 0.15;
 
   private static final int GRAIN = 1 << 14;
 

@@ -15,7 +15,7 @@ import java.util.List;
  * largest of those, as Andersen, Chung and Lang (2006) push PageRank. So the memory does not grow
  * with the share.
  */
-final class Ripples implements Scan {
+final class Ripples implements Scan, Leads {
   /** A region has this many times the entries that a hop follows for its side. */
   private static final int HOPS_A_REGION = 8;
 
@@ -111,13 +111,13 @@ final class Ripples implements Scan {
             force / StarSums.stiffness(limit, Comparison.sign(side), diagonal.degree(v), change));
   }
 
-  /** Where one side's vector has gathered. */
+  @Override public
   Region region(int side) {
     Vector vector = sides.get(side);
     return new Region(comparison, vector.largest(vector.value, Region.entries(comparison)));
   }
 
-  /** At a vertex of its region. */
+  @Override public
   float value(int side, int v) {
     return (float) sides.get(side).value.getDouble(sides.get(side).placeOf.get(v));
   }

@@ -14,7 +14,7 @@ import org.crosscut.spectral.sparsify.slow.Halves;
  * only two vectors a side, in {@link Halves}. Any vector is a witness, so rounding them does no
  * harm.
  */
-final class WideSearch {
+final class WideSearch implements Leads {
   /** For each side, a vertex's product with G and then with H. */
   private static final int SUMS = 2 * Comparison.SIDES;
 
@@ -145,7 +145,7 @@ final class WideSearch {
                 - Halves.second(previous[v]));
   }
 
-  float value(int side, int v) {
+  @Override public float value(int side, int v) {
     return side == 0 ? Halves.first(current[v]) : Halves.second(current[v]);
   }
 
@@ -177,7 +177,7 @@ final class WideSearch {
         });
   }
 
-  /** Where one side's vector has gathered. */
+  @Override public
   Region region(int side) {
     return new Region(
         comparison,

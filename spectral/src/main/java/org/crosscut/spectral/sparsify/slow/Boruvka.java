@@ -48,13 +48,11 @@ final class Boruvka {
    * Adds at least one level, and goes on while sets join and none has nearly all accounts.
    * Collective.
    *
-   * @param omitted by account; see {@link Skeleton#omitted}
    */
-  void begin(Pairs candidates, char[] omitted) {
-    for (boolean goesOn = true; goesOn; ) {
-      Round round = join(choose(candidates), omitted);
-      omitted = round.omitted;
-      goesOn = round.goesOn;
+  void begin(Pairs candidates, Skeleton skeleton) {
+    Round round = join(choose(candidates), skeleton.omitted(), skeleton.followers());
+    while (round.goesOn) {
+      round = join(choose(candidates), round.omitted);
     }
   }
 
@@ -112,8 +110,12 @@ final class Boruvka {
 
   private record Round(char[] omitted, boolean goesOn) {}
 
-  private Round join(long[] choice, char[] omitted) {
+  /** {@code followers} has sets that join without a choice, each before the one that it joins. */
+  private Round join(long[] choice, char[] omitted, int... followers) {
     DisjointSets trees = new DisjointSets(sets);
+    for (int i = 0; i < followers.length; i += 2) {
+      trees.union(followers[i], followers[i + 1]);
+    }
     Parallel.forRange(
         sets,
         GRAIN,

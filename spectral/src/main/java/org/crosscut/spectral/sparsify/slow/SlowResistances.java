@@ -88,7 +88,7 @@ public final class SlowResistances {
       Modes modes = Filter.run(skeleton, local, Hashing.mix(seed, 2));
       Boruvka boruvka = new Boruvka(share.own());
       try (Pairs candidates = new Candidates(share, modes).among(skeleton.pairs(), true)) {
-        boruvka.begin(candidates, skeleton.omitted());
+        boruvka.begin(candidates, skeleton);
       }
       return new Search(modes, boruvka);
     }
