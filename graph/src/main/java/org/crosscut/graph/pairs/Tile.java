@@ -42,6 +42,7 @@ public final class Tile implements AutoCloseable {
   private final Pages.Reader pages;
   private final Queue<Tile> idle;
   private List<Chunk> chunks = List.of();
+  private boolean isOpen;
   private int index;
   private int nextChunk;
   private int kind;
@@ -55,6 +56,7 @@ public final class Tile implements AutoCloseable {
   }
 
   void open(int tile, List<Chunk> ofTile) {
+    isOpen = true;
     index = tile;
     chunks = ofTile;
     rewind();
@@ -96,6 +98,9 @@ public final class Tile implements AutoCloseable {
 
   /** Decodes the next chunk of one of these kinds, if there is one. Others cost nothing. */
   public boolean next(int kinds) {
+    if (!isOpen) {
+      throw new IllegalStateException("tile " + index + " was closed, and may be another reader's");
+    }
     while (nextChunk < chunks.size()) {
       Chunk chunk = chunks.get(nextChunk++);
       position += size;
@@ -151,6 +156,7 @@ public final class Tile implements AutoCloseable {
   /** Gives the arrays back for another reader. */
   @Override
   public void close() {
+    isOpen = false;
     idle.add(this);
   }
 }

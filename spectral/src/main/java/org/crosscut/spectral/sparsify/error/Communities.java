@@ -40,7 +40,11 @@ final class Communities implements Scan {
   Communities(Tiles tiles, Remoteness remoteness, char[] noise) {
     IntUnaryOperator cost = remoteness.slow()::neighbours;
     long entries = remoteness.entries();
-    long remoteEntries = Math.clamp(remoteness.remoteEntries(), (long) (LEAST_REMOTE_PART * entries), (long) (Remoteness.MOST_REMOTE_PART * entries));
+    long remoteEntries =
+        Math.clamp(
+            remoteness.remoteEntries(),
+            (long) (LEAST_REMOTE_PART * entries),
+            (long) (Remoteness.MOST_REMOTE_PART * entries));
     float remote = Largest.threshold(tiles.own(), remoteness::of, cost, remoteEntries);
     float noisy =
         Largest.threshold(

@@ -111,14 +111,14 @@ final class Ripples implements Scan, Leads {
             force / StarSums.stiffness(limit, Comparison.sign(side), diagonal.degree(v), change));
   }
 
-  @Override public
-  Region region(int side) {
+  @Override
+  public Region region(int side) {
     Vector vector = sides.get(side);
     return new Region(comparison, vector.largest(vector.value, Region.entries(comparison)));
   }
 
-  @Override public
-  float value(int side, int v) {
+  @Override
+  public float value(int side, int v) {
     return (float) sides.get(side).value.getDouble(sides.get(side).placeOf.get(v));
   }
 

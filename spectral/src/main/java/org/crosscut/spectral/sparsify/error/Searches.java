@@ -10,12 +10,12 @@ import org.crosscut.base.Parallel;
  * <p>{@link Ripples} from the worst {@link Stars} mark out a small {@link Region}, where a {@link
  * Probe} takes many steps. No star shows a fault that is spread over many vertices. That of a weak
  * set shows in the {@link KeptCuts}. Where others are likely, a {@link WideSearch} finds the
- * region. Those of small {@link Communities} are probed for apart, as a long search finds them late.
+ * region. Those of small {@link Communities} are probed for apart, as a long search finds them
+ * late.
  */
 final class Searches {
   /** Enough to lift a fault of any shape out of the noise of a million vertices. */
   private static final int WIDE_STEPS = 32;
-  
 
   private static final int PROBE_STEPS = 48;
 
@@ -89,7 +89,8 @@ final class Searches {
   private Leads searchEverywhere(int[][] suspects, Communities communities) {
     comparison.pass(communities, cuts);
     comparison.pass(communities);
-    WideSearch wide = new WideSearch(comparison, diagonal, limit, Start.atSuspects(diagonal, suspects, seed));
+    WideSearch wide =
+        new WideSearch(comparison, diagonal, limit, Start.atSuspects(diagonal, suspects, seed));
     wide.run(WIDE_STEPS);
     findings.addAll(List.of(wide.finding(0), wide.finding(1)));
     return wide;

@@ -51,7 +51,9 @@ final class StarSums {
 
   /** The size of the error for each side of each vertex of the tile. */
   float[] errors(Comparison comparison) {
-    comparison.kept().read(tile.index(), this::sum).end();
+    try (Tile kept = comparison.kept().open(tile.index())) {
+      sum(new Changes(kept));
+    }
     float[] error = new float[sums.length / 2];
     for (int v = tile.from(), at = 0; at < sums.length; v++, at += SUMS) {
       float ground = (float) comparison.ground(v, Diagonal.degreeIn(codes[v]));
@@ -61,14 +63,13 @@ final class StarSums {
     return error;
   }
 
-  private Changes sum(Tile kept) {
-    Changes changes = new Changes(kept);
+  private void sum(Changes changes) {
     while (tile.next()) {
       changes.of(tile, change);
       add(tile.size(), tile.near, tile.far);
       add(tile.isInside() ? tile.size() : 0, tile.far, tile.near);
     }
-    return changes;
+    changes.end();
   }
 
   private void add(int size, int[] end, int[] other) {

@@ -145,7 +145,8 @@ final class WideSearch implements Leads {
                 - Halves.second(previous[v]));
   }
 
-  @Override public float value(int side, int v) {
+  @Override
+  public float value(int side, int v) {
     return side == 0 ? Halves.first(current[v]) : Halves.second(current[v]);
   }
 
@@ -177,8 +178,8 @@ final class WideSearch implements Leads {
         });
   }
 
-  @Override public
-  Region region(int side) {
+  @Override
+  public Region region(int side) {
     return new Region(
         comparison,
         Largest.items(current.length, parts(side), diagonal::pairs, Region.entries(comparison)));

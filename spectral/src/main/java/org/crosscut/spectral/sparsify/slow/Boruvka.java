@@ -47,7 +47,6 @@ final class Boruvka {
   /**
    * Adds at least one level, and goes on while sets join and none has nearly all accounts.
    * Collective.
-   *
    */
   void begin(Pairs candidates, Skeleton skeleton) {
     Round round = join(choose(candidates), skeleton.omitted(), skeleton.followers());

@@ -27,9 +27,9 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
   private static final float QUANTA_A_VERTEX = 6;
 
   /** A weight's last bits are random here, or equal ones would favour the farthest neighbour. */
- private static final int TIE_BITS = 11;
+  private static final int TIE_BITS = 11;
 
- private static final int HIGHEST_LEVEL = Note.level(Float.MAX_VALUE);
+  private static final int HIGHEST_LEVEL = Note.level(Float.MAX_VALUE);
   private static final long GOLDEN = 0x9e3779b97f4a7c15L;
 
   /** Collective. */
@@ -113,8 +113,9 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
       Hoist.arrays(end, other, weight, heaviestOmitted, isKept);
       for (int i = 0; i < size; i++) {
         int at = end[i] - from;
-        long pair = Heaviest.of(weight[i], other[i]) | other[i] * GOLDEN >>> -TIE_BITS << Integer.SIZE;
- heaviestOmitted[at] = Heaviest.larger(heaviestOmitted[at], pair & isKept[i] - 1);
+        long pair =
+            Heaviest.of(weight[i], other[i]) | other[i] * GOLDEN >>> -TIE_BITS << Integer.SIZE;
+        heaviestOmitted[at] = Heaviest.larger(heaviestOmitted[at], pair & isKept[i] - 1);
       }
     }
 
