@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
@@ -142,6 +143,20 @@ final class Ghosts {
       int at = firstTicket(team.rank(), payer) - firstTicket(team.rank(), 0) + before[page][payer];
       vertices.read(page, coder, lists.first(payer), lists.first(payer + 1), table, at);
     }
+  }
+
+  /** The vertices in this rank's stretch of a payer's lists at some peers, end to end. */
+  int[] of(int payer, IntPredicate peers) {
+    List<int[]> stretches = new ArrayList<>();
+    Column.Coder coder = new Column.Coder();
+    for (int page = 0; page < pages.size(); page++) {
+      if (!peers.test(pages.get(page).bank())) continue;
+      Partition lists = byPayer[page];
+      stretches.add(new int[lists.count(payer)]);
+      vertices.read(
+          page, coder, lists.first(payer), lists.first(payer + 1), stretches.getLast(), 0);
+    }
+    return Tables.join(stretches);
   }
 
   /**

@@ -73,12 +73,12 @@ public final class HubRound {
     int limit = k + solution.islands();
 
     progress.stage("labels");
-    LabelPost post = new LabelPost(merged, solution.label(), limit);
-    post.send(courier, k);
+    LabelPost post = new LabelPost(merged, solution.label(), k, limit);
+    post.send(courier);
     progress.stage("refine at banks");
     Shortlist found = new Screening(merged, courier).run(solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
-    int[] refined = post.receiveChanges(courier, k);
+    int[] refined = post.receiveChanges(courier);
     History.Names names = history.name(refined, k, limit, previous);
     post.sendIds(courier, names.ids());
     RingPost rings = proposing.finish();

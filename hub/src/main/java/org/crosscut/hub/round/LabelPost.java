@@ -17,28 +17,35 @@ import org.crosscut.spectral.refine.Holds;
 
 /**
  * Sends the hub's labels to the banks, and takes their changes back. Each rank sends its own pages,
- * and banks tell each other of their ghosts. All methods are collective.
+ * and banks tell each other of their ghosts, but for {@link ShortLists}. All methods are
+ * collective.
  */
 final class LabelPost {
   private final Merged merged;
   private final Team team;
   private final int[] label;
+  private final int k;
   private final int limit;
+  private final ShortLists shortLists;
 
   /** {@code label} is by slot, and {@code limit} counts clusters and islands. */
-  LabelPost(Merged merged, int[] label, int limit) {
+  LabelPost(Merged merged, int[] label, int k, int limit) {
     this.merged = merged;
     this.team = merged.graph().team();
     this.label = label;
+    this.k = k;
     this.limit = limit;
+    this.shortLists = new ShortLists(merged, label, k, limit);
   }
 
   /** In the order in which the banks need them. */
-  void send(Courier courier, int k) {
+  void send(Courier courier) {
     tellBanks(courier, Assignment.TOPIC, new Assignment(limit)::encode);
     sendPages(courier, Holds.measure(merged.graph(), label, k));
+    shortLists.send(courier);
     byte[] totals = ClusterTotals.measure(merged.graph(), label, k).encode();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));
+    shortLists.mend(courier);
   }
 
   /** The ids are by label. */
@@ -74,7 +81,7 @@ final class LabelPost {
   }
 
   /** Waits for the banks' refinement, and returns a new array of the final labels by slot. */
-  int[] receiveChanges(Courier courier, int k) {
+  int[] receiveChanges(Courier courier) {
     List<Page> own = merged.pages();
     List<byte[]> coded =
         courier.receiveAll(own.stream().map(page -> page.said(LabelChanges.TOPIC)).toList());
@@ -92,6 +99,7 @@ final class LabelPost {
       }
     }
     graph.refreshChanged(changed, moved);
+    shortLists.sendChanges(courier, changed);
     return changed;
   }
 }

@@ -19,21 +19,25 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds in which customers have chosen their banks freely, so that most pairs cross. */
 class CrossingTest extends Rounds {
   private static final int CLUSTERS = 150;
 
-  @Test
-  void payersGuessTheirGhostsClustersWhateverTheTeamsAndMirrors() {
+  /** With twenty banks the labels come from the hub. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 20})
+  void payersGuessTheirGhostsClustersWhateverTheTeamsAndMirrors(int banks) {
     Dataset data =
         new Payments(20_000, 300_000, CLUSTERS, 1)
-            .banks(6)
+            .banks(banks)
             .mixing(0.1)
             .market(new Market(0, 1, 0, 0, 0))
             .build();
     Switchboard links = new Switchboard();
-    Result result = withManyClusters(data, true).attempt(links, _ -> 1);
+    Result result = withManyClusters(data, true).attempt(links, site -> site == banks ? 3 : 1);
     assertTableIsTrue(data, result);
     long ghosts =
         links.messages().stream()
@@ -45,7 +49,7 @@ class CrossingTest extends Rounds {
     assertTrue(bits < 4, bits + " bits a ghost, where a label has 7");
 
     Switchboard others = new Switchboard();
-    withManyClusters(data, false).attempt(others, site -> site == data.banks() ? 1 : 1 + site % 3);
+    withManyClusters(data, false).attempt(others, site -> site == banks ? 3 : 1 + site % 3);
     Predicate<Message> afterAlignment = message -> !message.kind().equals("align");
     assertTrue(bodies(links, afterAlignment).equals(bodies(others, afterAlignment)));
   }
@@ -58,7 +62,7 @@ class CrossingTest extends Rounds {
     assertTableIsTrue(data, round(data, true, 1).attempt(links, _ -> 1));
     List<Message> ofLast =
         links.messages().stream().filter(m -> m.from() == 130 && m.to() < 130).toList();
-    assertTrue(ofLast.size() < 130 * 4, ofLast.size() + " messages");
+    assertTrue(ofLast.size() < 130 * 3, ofLast.size() + " messages");
     assertTrue(ofLast.stream().mapToInt(message -> message.body().length).sum() < 130 * 100);
     assertFalse(links.messages().stream().anyMatch(m -> m.topic().startsWith("align/reply")));
   }

@@ -17,9 +17,9 @@ import org.crosscut.graph.Tables;
 
 /**
  * {@link GhostLabels} for a payer that can guess most of them, since a ghost's cluster is mostly
- * its payers'. The ghosts' bank does not know those guesses, and never learns them. It sends the
- * first few labels, by which the payer judges its guess; then as many {@link ReedSolomon} syndromes
- * of each word of the others as the payer asks for; and last, in full, the words that those did not
+ * its payers'. The sender does not know those guesses, and never learns them. It sends the first
+ * few labels, by which the payer judges its guess; then as many {@link ReedSolomon} syndromes of
+ * each word of the others as the payer asks for; and last, in full, the words that those did not
  * mend.
  *
  * <pre>
@@ -34,8 +34,16 @@ import org.crosscut.graph.Tables;
  * check} covers all true labels, so a wrong one cannot pass.
  */
 public final class GuessedLabels {
+  public static final String WISH_TOPIC = GhostLabels.TOPIC + "/wish";
+  public static final String ANSWER_TOPIC = GhostLabels.TOPIC + "/more";
+  public static final String FAILURES_TOPIC = GhostLabels.TOPIC + "/left";
+  public static final String REST_TOPIC = GhostLabels.TOPIC + "/rest";
+
+  /** Where so many banks pay an account, the pairs that cross are mostly inside communities. */
+  private static final int FEWEST_GHOSTS_A_ROW = 3;
+
   /** A shorter list would save less than its further messages cost. */
-  public static final int FEWEST_GHOSTS = 1000;
+  static final int FEWEST_GHOSTS = 1000;
 
   private static final String SAMPLE = "label-sample";
   private static final String WISH = "label-wish";
@@ -61,6 +69,13 @@ public final class GuessedLabels {
     this.code =
         new ReedSolomon(
             Math.max(ReedSolomon.FEWEST_BITS, BitWriter.widthBelow(Math.min(limit, k + 1))));
+  }
+
+  /**
+   * Whether they are worth two more round trips for a list, if so many rows have so many ghosts.
+   */
+  public static boolean suit(int length, long ghosts, long rows) {
+    return length >= FEWEST_GHOSTS && ghosts >= FEWEST_GHOSTS_A_ROW * rows;
   }
 
   /** Whether a first message is a sample, and not all labels. */

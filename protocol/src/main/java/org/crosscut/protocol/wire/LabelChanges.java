@@ -9,8 +9,8 @@ import org.crosscut.base.codec.FormatException;
 /**
  * The accounts that a bank's refinement moved: to the hub for each {@link EdgePage} of rows, and to
  * each peer for each {@link GhostLabels#SEGMENT} of its list of ghosts. Those are the topic's
- * {@linkplain Topics#piece pieces}, and places count from the piece's first. Only the k clusters
- * gain accounts.
+ * {@linkplain Topics#piece pieces}, and places count from the piece's first. The hub passes on
+ * those in lists that go {@linkplain GhostLabels#viaHub by it}. Only the k clusters gain accounts.
  *
  * <pre>
  * Changes = Envelope("label-changes", 2, count:varint Bits((gap:rice label){count}))

@@ -151,6 +151,12 @@ public final class RowMap implements AutoCloseable {
     return ghostStarts[peer];
   }
 
+  /** The vertices of a stretch of a peer's list. */
+  public int[] ghosts(int peer, int from, int to) {
+    int first = ghostStarts[peer] - rows;
+    return Arrays.copyOfRange(vertexOfGhost, first + from, first + to);
+  }
+
   public int seatOf(int vertex) {
     return vertex < own ? vertex : seatOfGhost[vertex - own];
   }

@@ -72,7 +72,7 @@ public record HubPost(Post post) {
     Arrays.stream(Indices.where(post.map().rows(), row -> beforeByRow[row] != afterByRow[row]))
         .forEach(moved::set);
     post.send(
-        post.paidPieces(),
+        post.labelledPaidPieces(),
         LabelChanges.TOPIC,
         piece -> {
           int[] rows = Arrays.copyOfRange(post.map().paid(piece.site()), piece.from(), piece.to());
@@ -91,12 +91,13 @@ public record HubPost(Post post) {
   /** Waits for the peers' changes, and makes them to the ghosts' labels. */
   public void receiveChanges(int[] byVertex) {
     post.receive(
-        post.ghostPieces(),
+        post.labelledGhostPieces(),
         LabelChanges.TOPIC,
         (piece, message) -> {
           LabelChanges changes = LabelChanges.decode(message, post.spec().k(), piece.size());
+          int[] ghosts = post.ghosts(piece);
           for (int i = 0; i < changes.places().length; i++) {
-            byVertex[post.ghost(piece, changes.places()[i])] = changes.labels()[i];
+            byVertex[ghosts[changes.places()[i]]] = changes.labels()[i];
           }
         });
   }

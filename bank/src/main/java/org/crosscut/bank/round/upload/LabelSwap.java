@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.crosscut.base.Parallel;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.GuessedLabels;
 
@@ -14,16 +15,6 @@ import org.crosscut.protocol.wire.GuessedLabels;
  * All lists take each step together, and a bank sends all of a step before it waits for any.
  */
 final class LabelSwap {
-  /**
-   * {@link GuessedLabels} cost two more round trips. They pay where an account has about this many
-   * payers' banks, since pairs that cross so often are those inside communities.
-   */
-  private static final int FEWEST_PAYERS_A_ROW = 3;
-
-  private static final String WISH = GhostLabels.TOPIC + "/wish";
-  private static final String ANSWER = GhostLabels.TOPIC + "/more";
-  private static final String FAILURES = GhostLabels.TOPIC + "/left";
-  private static final String REST = GhostLabels.TOPIC + "/rest";
 
   private final Post post;
   private final int limit;
@@ -43,12 +34,10 @@ final class LabelSwap {
 
   /** Collective, as the guess may be. */
   void run(HubPost.Guess guess) {
-    List<Post.Piece> paid = post.paidPieces();
-    boolean mostCross =
-        paid.stream().mapToLong(Post.Piece::size).sum()
-            >= (long) FEWEST_PAYERS_A_ROW * byRow.length;
+    List<Post.Piece> paid = post.labelledPaidPieces();
+    long allPaid = post.paidPieces().stream().mapToLong(Post.Piece::size).sum();
     Predicate<Post.Piece> isSampled =
-        piece -> mostCross && piece.size() >= GuessedLabels.FEWEST_GHOSTS;
+        piece -> GuessedLabels.suit(piece.size(), allPaid, byRow.length);
     post.send(
         paid,
         GhostLabels.TOPIC,
@@ -57,7 +46,7 @@ final class LabelSwap {
                 ? coder.sample(labelsOf(piece))
                 : GhostLabels.encode(limit, labelsOf(piece), 0, piece.size()));
 
-    List<Post.Piece> ghosts = post.ghostPieces();
+    List<Post.Piece> ghosts = post.labelledGhostPieces();
     Map<Post.Piece, byte[]> heard = post.await(ghosts, GhostLabels.TOPIC);
     List<Post.Piece> open = where(heard, GuessedLabels::isSample);
     if (!open.isEmpty()) guess.fill(byVertex);
@@ -67,12 +56,11 @@ final class LabelSwap {
   }
 
   private void begin(Post.Piece piece, byte[] message) {
-    int[] labels = new int[piece.size()];
     if (GuessedLabels.isSample(message)) {
-      for (int i = 0; i < labels.length; i++) labels[i] = byVertex[post.ghost(piece, i)];
-      guesses.put(piece, coder.guess(labels, message));
+      guesses.put(piece, coder.guess(Tables.select(byVertex, post.ghosts(piece)), message));
     } else {
-      GhostLabels.decode(message, limit, labels, 0, labels.length);
+      int[] labels = new int[piece.size()];
+      GhostLabels.decode(message, limit, labels, post.runs(piece));
       store(piece, labels);
     }
   }
@@ -84,26 +72,32 @@ final class LabelSwap {
     double rate = GuessedLabels.Guess.errorRate(List.copyOf(guesses.values()));
     Map<Post.Piece, byte[]> said = new ConcurrentHashMap<>();
     open.forEach(piece -> said.put(piece, at(guesses, piece).wish(rate)));
-    post.send(open, WISH, piece -> at(said, piece));
-    Map<Post.Piece, byte[]> wishes = post.await(sampled, WISH);
-    post.send(sampled, ANSWER, piece -> coder.answerWish(labelsOf(piece), at(wishes, piece)));
+    post.send(open, GuessedLabels.WISH_TOPIC, piece -> at(said, piece));
+    Map<Post.Piece, byte[]> wishes = post.await(sampled, GuessedLabels.WISH_TOPIC);
+    post.send(
+        sampled,
+        GuessedLabels.ANSWER_TOPIC,
+        piece -> coder.answerWish(labelsOf(piece), at(wishes, piece)));
 
     said.clear();
     post.receive(
         open,
-        ANSWER,
+        GuessedLabels.ANSWER_TOPIC,
         (piece, answer) ->
             at(guesses, piece).hear(answer).ifPresent(failures -> said.put(piece, failures)));
-    post.send(open.stream().filter(said::containsKey).toList(), FAILURES, piece -> at(said, piece));
+    post.send(
+        open.stream().filter(said::containsKey).toList(),
+        GuessedLabels.FAILURES_TOPIC,
+        piece -> at(said, piece));
     Map<Post.Piece, byte[]> failures =
-        post.await(where(wishes, GuessedLabels::asksForSyndromes), FAILURES);
+        post.await(where(wishes, GuessedLabels::asksForSyndromes), GuessedLabels.FAILURES_TOPIC);
     post.send(
         where(failures, GuessedLabels::hasFailures),
-        REST,
+        GuessedLabels.REST_TOPIC,
         piece -> coder.answerFailures(labelsOf(piece), at(failures, piece)));
     post.receive(
         open.stream().filter(piece -> at(guesses, piece).awaitsRest()).toList(),
-        REST,
+        GuessedLabels.REST_TOPIC,
         (piece, rest) -> at(guesses, piece).hearRest(rest));
   }
 
@@ -112,7 +106,8 @@ final class LabelSwap {
   }
 
   private void store(Post.Piece piece, int[] labels) {
-    for (int i = 0; i < labels.length; i++) byVertex[post.ghost(piece, i)] = labels[i];
+    int[] ghosts = post.ghosts(piece);
+    for (int i = 0; i < labels.length; i++) byVertex[ghosts[i]] = labels[i];
   }
 
   private static <T> T at(Map<Post.Piece, T> byPiece, Post.Piece piece) {

@@ -13,6 +13,7 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
@@ -82,7 +83,8 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
                 "expected bank %d's classes at cut %d, found cut %d"
                     .formatted(piece.site, cut, answer.cut()));
           }
-          for (int i = 0; i < piece.size(); i++) byVertex[ghost(piece, i)] = answer.classes()[i];
+          int[] ghosts = ghosts(piece);
+          for (int i = 0; i < ghosts.length; i++) byVertex[ghosts[i]] = answer.classes()[i];
         });
   }
 
@@ -98,12 +100,47 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
 
   /** Of this bank's list of ghosts at each peer. */
   List<Piece> ghostPieces() {
-    return ofPeers(peer -> map.ghostStart(peer + 1) - map.ghostStart(peer));
+    return ofPeers(this::ghostsAt);
   }
 
-  /** The vertex of a piece's i-th ghost. */
-  int ghost(Piece piece, int i) {
-    return map.vertexOf(map.ghostStart(piece.site) + piece.from + i);
+  /** The paid pieces whose labels this bank tells, and not the hub. */
+  List<Piece> labelledPaidPieces() {
+    return paidPieces().stream().filter(piece -> !viaHub(map.paid(piece.site).length)).toList();
+  }
+
+  /** The ghosts as their labels come: the short lists are one piece, from the hub. */
+  List<Piece> labelledGhostPieces() {
+    int joined = shortLists().map(this::ghostsAt).sum();
+    return Stream.concat(
+            ghostPieces().stream().filter(piece -> !viaHub(ghostsAt(piece.site))),
+            cut(spec.hub(), joined, GhostLabels.SEGMENT))
+        .toList();
+  }
+
+  /** The vertices of a piece of ghosts. */
+  int[] ghosts(Piece piece) {
+    return piece.site == spec.hub()
+        ? Tables.join(shortLists().mapToObj(peer -> map.ghosts(peer, 0, ghostsAt(peer))).toList())
+        : map.ghosts(piece.site, piece.from, piece.to);
+  }
+
+  /** Where each list begins in a piece of ghosts, and then its size. */
+  int[] runs(Piece piece) {
+    return piece.site == spec.hub()
+        ? GhostLabels.runsViaHub(spec.hub(), this::ghostsAt)
+        : new int[] {0, piece.size()};
+  }
+
+  private IntStream shortLists() {
+    return IntStream.range(0, spec.hub()).filter(peer -> viaHub(ghostsAt(peer)));
+  }
+
+  private boolean viaHub(int length) {
+    return GhostLabels.viaHub(spec.hub(), length);
+  }
+
+  private int ghostsAt(int peer) {
+    return map.ghostStart(peer + 1) - map.ghostStart(peer);
   }
 
   /** The values of the rows in a piece of a peer's list. */
