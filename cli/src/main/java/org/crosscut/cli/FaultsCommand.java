@@ -1,4 +1,5 @@
 package org.crosscut.cli;
+import org.crosscut.lab.faults.nemesis.Guests;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,6 +72,9 @@ final class FaultsCommand extends Action {
             "Have two hubs take turns in mid-round, with a further fault during each promotion.")
     private boolean promotions;
 
+ @Option(names = "--members", description = "Have banks join and leave, with a further fault during each change.")
+ private boolean members;
+
     @Option(
         names = "--against",
         paramLabel = "DIR",
@@ -119,7 +123,7 @@ final class FaultsCommand extends Action {
       names = "--staffed",
       paramLabel = "N",
       description =
-          "Sites that also have four workers: the hub, then the first banks. None with --sweep, --stages or --promotions.")
+          "Sites that also have four workers: the hub, then the first banks. None with --sweep, --stages, --promotions or --members.")
   private int staffed = 2;
 
   /**
@@ -191,7 +195,8 @@ final class FaultsCommand extends Action {
       if (source.promotions) {
         return run.record(bed, new Promotions(chosen, count)::run);
       }
-      if (source.sweep) {
+      if (source.members) { return run.record(bed, new Guests(run.plan(), count)::run); }
+ if (source.sweep) {
         return run.record(bed, new Sweep(cluster, chosen, count)::run);
       }
       if (source.stages) {

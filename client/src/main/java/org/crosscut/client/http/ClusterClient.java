@@ -1,4 +1,5 @@
 package org.crosscut.client.http;
+import org.crosscut.protocol.control.Ended;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -168,6 +169,9 @@ public final class ClusterClient implements AutoCloseable {
         Request.postJson("/v1/rounds", request)
             .withHeader("Idempotency-Key", UUID.randomUUID().toString());
     Reply reply = hub().send(keyed, ROUND_REQUEST_PATIENCE);
+ while (reply.status() == UNAVAILABLE && reply.detail().equals(Ended.UNHEARD)) {
+ reply = hub().send(keyed, ROUND_REQUEST_PATIENCE);
+ }
     if (!reply.succeeded()) {
       throw new Failure("the round was refused: " + reply.detail());
     }

@@ -48,9 +48,14 @@ final class RoundDesk {
           + " tell whether it had been published; ask again once they are reachable";
 
   private static final String OFFERED =
-      "round %s is published only if a bank has heard of its commit, and this hub reaches none; ask again once it does, or ask the hub that takes over";
+      "round %s is published only if a bank has heard of its commit, and this hub reaches none; ask again once it does, or ask a standby that has taken over";
   private static final Duration LOOK = Duration.ofMillis(50);
-  private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
+  private static final Duration GLANCE = Duration.ofMillis(5);
+
+ /** A bank logs a round within a round trip, unless it is electing. Clients wait 10 s. */
+ private static final Duration HEARING = Duration.ofSeconds(5);
+
+ private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
   /**
    * By then voters that reach each other have a leader or a verdict, unless the leader is beyond
@@ -96,8 +101,8 @@ final class RoundDesk {
   }
 
   /**
-   * The new round's id, or that of the round which the same caller, request and key have opened.
-   * Throws {@link ApiError} or {@link Unavailable} with the cause.
+   * The new round's id, or that of the round which the same caller, request and key have opened, once a bank has logged it.
+ * Throws {@link ApiError} or {@link Unavailable} with the cause.
    */
   long open(RoundRequest request, String by, @Nullable String key) {
     String digest =
@@ -112,7 +117,23 @@ final class RoundDesk {
     if (answer.round == 0) {
       throw new ApiError(answer.status, answer.detail);
     }
+    deadlineNanos = System.nanoTime() + HEARING.toNanos();
+    while (!shows(voter.served().orElseGet(voter::state), answer.round)) {
+      HubState state = voter.state();
+      Optional<String> refusal = state.isHeard(answer.round) ? Optional.empty() : refusal(state, answer.round);
+      if (refusal.isPresent() || System.nanoTime() > deadlineNanos) {
+        throw new ApiError(503, refusal.orElse(Ended.UNHEARD));
+      }
+      LockSupport.parkNanos(GLANCE.toNanos());
+    }
     return answer.round;
+  }
+
+  private static boolean shows(HubState state, long round) { return round <= state.attempt().round() && state.isHeard(round); }
+
+ private Optional<String> refusal(HubState state, long round) {
+    return state.ended().stream().filter(each -> each.round() == round).findAny().map(Ended::refusal)
+        .or(() -> jury.verdict(round).map(HubEvent.Refused::reason));
   }
 
   private Answer askLeader(Ask ask) {
@@ -170,8 +191,9 @@ final class RoundDesk {
     if (awaitsLog(state)) {
       return new Answer(0, 503, "the hub has yet to log its last refusal; see its status");
     }
-    if (state.current() != null) {
-      return new Answer(0, 409, "round " + state.attempt().round() + " is running");
+    // An offer cannot end while no bank is in reach.
+ if (state.current() != null && !(state.offered().isPresent() && reachesNoBank())) { long running = state.attempt().round();
+ return state.isHeard(running) ? new Answer(0, 409, "round " + running + " is running") : new Answer(0, 503, Ended.UNHEARD);
     }
     Optional<String> discord = MembersRoute.discord(voter);
     if (discord.isPresent()) {
@@ -254,7 +276,7 @@ final class RoundDesk {
     }
     Stream<Standing> current = Optional.ofNullable(state.current()).map(this::standing).stream();
     Stream<Ended> known = state.ended().reversed().stream().filter(round -> !round.forgotten());
-    return Stream.concat(current, known.map(Standing::of)).toList();
+    return Stream.concat(current, known.map(Standing::of)).filter(round -> state.isHeard(round.id)).toList();
   }
 
   /** Whether this voter may not have heard of the latest rounds. */
@@ -287,7 +309,10 @@ final class RoundDesk {
         && reachesNoBank()) {
       throw new Unavailable(OFFERED.formatted(id));
     }
-    Optional<Ended> unconfirmed =
+    if (found.isEmpty() && state.current() != null && Long.toString(state.attempt().round()).equals(id)) {
+ throw new Unavailable(Ended.UNHEARD);
+ }
+ Optional<Ended> unconfirmed =
         voter.state().unconfirmed().filter(round -> Long.toString(round.round()).equals(id));
     if (found.isEmpty() && unconfirmed.isPresent()) {
       throw new Unavailable(UNCONFIRMED.formatted(id, unconfirmed.get().refusal()));

@@ -1,4 +1,5 @@
 package org.crosscut.lab.faults;
+import org.crosscut.lab.faults.nemesis.Guests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -53,7 +54,7 @@ class FaultRunTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
     Set<Fault.Kind> quick = EnumSet.complementOf(SLOW);
     quick.removeAll(HINDRANCES);
-    quick.removeIf(Fault.Kind::needsStandby);
+    quick.removeIf(kind -> kind.needsStandby() || kind.changesMembers());
     assertPromisesHold(folder, quick, false, List.of("north"));
   }
 
@@ -89,6 +90,25 @@ class FaultRunTest {
             .filter(fault -> fault.kind() == Fault.Kind.PROMOTION)
             .map(Fault::site)
             .toList());
+  }
+
+  @Test
+  void everyPromiseHoldsWhileABankComesAndGoesAndAChangeWithNoWordIsCaught(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000);
+    History history;
+    try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
+      bed.cluster().up(Testbed.spec(plan.banks(), 0, false), Reporter.SILENT);
+      history = new FaultRun(plan, folder, Reporter.SILENT).record(bed, new Guests(plan, 1)::run);
+    }
+
+    Findings findings = Checker.check(history, Reporter.SILENT);
+    String report = String.join("\n", findings.lines()) + "\nThe evidence is in " + folder;
+    assertEquals(Set.of(), findings.broken().keySet(), report);
+    for (Fault.Kind word : List.of(Fault.Kind.ADMISSION, Fault.Kind.DEPARTURE)) {
+      List<Fault> rest = history.faults().stream().filter(fault -> fault.kind() != word).toList();
+      History unasked = new History(folder, plan, history.calls(), rest);
+      assertTrue(Checker.check(unasked, Reporter.SILENT).broken().containsKey(Promise.MEMBERS));
+    }
   }
 
   private static void assertPromisesHold(

@@ -149,7 +149,10 @@ final class Banks {
     return newest.values().stream().mapToLong(Report::latest).max().orElse(0);
   }
 
-  /** Whether some bank knows of a second hub. */
+  /** The highest number of a round in any bank's log. */
+ long newestTaken() { return newest.values().stream().mapToLong(report -> report.fence().taken()).max().orElse(0); }
+
+ /** Whether some bank knows of a second hub. */
   boolean haveStandby() {
     return newest.values().stream().anyMatch(report -> report.standby() != null);
   }
@@ -218,9 +221,11 @@ final class Banks {
     return round >= unpreparedFrom || Boolean.FALSE.equals(published(round));
   }
 
-  private @Nullable Boolean published(long round) {
+  /** A bank that still holds its labels may yet hear of an offer from before the hub's loss. */
+ private @Nullable Boolean published(long round) {
     if (newest.values().stream().anyMatch(report -> report.latest() == round)) return true;
-    return allHeard() ? false : null;
+    boolean open = newest.values().stream().anyMatch(report -> report.doubted() == round || (report.attempt().round() == round && report.cut() != null));
+    return allHeard() && !open ? false : null;
   }
 
   private static boolean isAhead(Report report, HubState state) {

@@ -64,7 +64,8 @@ public final class Coordinator implements Decider<HubState> {
   private final Steering steering;
   private final Directives directives;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
-  private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
+  private final Pacer hearings = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+ private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private Pace pace = Pace.USUAL;
 
   Coordinator(
@@ -119,6 +120,8 @@ public final class Coordinator implements Decider<HubState> {
     if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
       effects.propose(event.get());
     }
+    long taken = banks.newestTaken();
+    if (!state.isHeard(taken) && !banks.areAhead(state) && hearings.due(taken, nowMillis)) effects.propose(new HubEvent.Heard(taken));
     Tally.Count count =
         round == null ? null : treasury.count(state, round, Traffic.NONE, nowMillis);
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
 @JsonSubTypes({
   @JsonSubTypes.Type(name = "Requested", value = HubEvent.Requested.class),
-  @JsonSubTypes.Type(name = "Retried", value = HubEvent.Retried.class),
+  @JsonSubTypes.Type(name = "Heard", value = HubEvent.Heard.class),
+@JsonSubTypes.Type(name = "Retried", value = HubEvent.Retried.class),
   @JsonSubTypes.Type(name = "Spending", value = HubEvent.Spending.class),
   @JsonSubTypes.Type(name = "Published", value = HubEvent.Published.class),
   @JsonSubTypes.Type(name = "Offered", value = HubEvent.Offered.class),
@@ -46,8 +47,11 @@ public sealed interface HubEvent {
     }
   }
 
-  /**
-   * Has sites begin again, with the next attempt's number.
+  /** Some bank has logged this number as taken. */
+ record Heard(long round) implements HubEvent {}
+
+ /**
+ * Has sites begin again, with the next attempt's number.
    *
    * @param alone those sites; absent if all do, which voids every message so far
    * @param cause for operators; absent in older logs
@@ -64,12 +68,11 @@ public sealed interface HubEvent {
   /** A leader's process may send so many bytes in all, in a round of at least these vertices. */
   record Spending(long round, long process, long bytes, long vertices) implements HubEvent {}
 
-  /** The commit point, in a cluster with one hub. */
+  /** What is offered. Up to release 0.4, this was the commit point by itself. */
   record Published(Clustering clustering, int kept, Traffic traffic) implements HubEvent {}
 
   /**
-   * With two hubs, the commit point is in the first bank's log to serve the clustering, which the
-   * other hub may yet fence. This hub can no longer refuse the round, and shows nobody else its
+   * The commit point is in the first bank's log to serve the clustering, since this hub may yet be fenced or lose its data. This hub can no longer refuse the round, and shows nobody else its
    * result.
    */
   record Offered(Published commit) implements HubEvent {}

@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * none      → open       Requested, with the next round's number, if this hub publishes
  * open      → open       Retried, with the next attempt's number
- * open      → committed  Published, with the newest attempt's number
- * open      → offered    Offered, likewise
+ * open      → offered    Offered, with the newest attempt's number
+ * open      → committed  Published, likewise, in older logs
  * offered   → committed  Confirmed
  * open      → none       Refused
  * committed → none       Finished
- * any       → the same   Spending
+ * any       → the same   Spending, Heard
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * any       → none       NewEpoch, for a later epoch
  * none      → none       Adopted, for a newer clustering; TookOver, in the epoch that it claims
@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param ended the latest rounds that are over, oldest first
  * @param publishedBy the attempts that made the newest clustering
  * @param members absent until they first change
+ * @param unheardFrom the first round that this hub has opened and no bank is known to have logged, or 0
  */
 public record HubState(
     long version,
@@ -47,8 +48,7 @@ public record HubState(
     Attempts publishedBy,
     Reserved reserved,
     Office office,
-    @Nullable Membership members)
-    implements SiteState {
+    @Nullable Membership members, long unheardFrom) implements SiteState {
   public static final HubState EMPTY =
       new HubState(
           0,
@@ -59,8 +59,7 @@ public record HubState(
           List.of(),
           Attempts.together(0),
           Reserved.NONE,
-          Office.FIRST,
-          null);
+          Office.FIRST, null, 0);
 
   /** Checkpoints from when sites only ever began together do not list their attempts. */
   public HubState {
@@ -83,8 +82,7 @@ public record HubState(
         List.of(),
         EMPTY.publishedBy,
         Reserved.NONE,
-        office,
-        null);
+        office, null, 0);
   }
 
   /**
@@ -135,6 +133,14 @@ public record HubState(
 
   Attempts committedBy() {
     return offered().isPresent() ? attempts : publishedBy;
+  }
+
+  /**
+   * Whether clients may be told of the round. A number that no bank has logged could be given out
+   * again by a hub that has lost its data.
+   */
+  public boolean isHeard(long round) {
+    return unheardFrom == 0 || round < unheardFrom;
   }
 
   /** The number that the next round gets. */
@@ -221,7 +227,8 @@ public record HubState(
   public HubState apply(HubEvent event) {
     Current round = current;
     return switch (event) {
-      case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
+      case HubEvent.Heard e -> heard(e.round());
+ case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
       case HubEvent.NewEpoch e -> e.epoch() > epoch() ? newEpoch(e) : this;
       default -> round == null ? betweenRounds(event) : during(round, event);
     };
@@ -237,12 +244,12 @@ public record HubState(
               new AttemptId(e.spec().round(), 1),
               Attempts.together(1),
               new Current(
-                  e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key(), e.overrule(), null));
+                  e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key(), e.overrule(), null)).withUnheardFrom(unheardFrom == 0 ? e.spec().round() : unheardFrom);
       case HubEvent.Adopted e
           when Held.of(e.clustering().manifest()).compareTo(Held.by(this)) > 0 ->
-          adopted(e);
+          adopted(e).heard(e.clustering().manifest().id());
       case HubEvent.TookOver e when e.epoch() == epoch() && office.duty() == Duty.TAKING_OVER ->
-          tookOver(e);
+          tookOver(e).heard(e.skipped());
       case HubEvent.Seated(Membership next)
           when members == null || next.changes() > members.changes() ->
           new HubState(
@@ -254,8 +261,7 @@ public record HubState(
               clusterings,
               publishedBy,
               reserved,
-              office,
-              next);
+              office, next, unheardFrom);
       default -> this;
     };
   }
@@ -266,10 +272,10 @@ public record HubState(
     return switch (event) {
       case HubEvent.Retried e when open && e.attempt().equals(attempt.next()) -> retried(round, e);
       case HubEvent.Published e when open && e.clustering().attempt().equals(attempt) ->
-          published(round, e);
+          published(round, e).heard(attempt.round());
       case HubEvent.Offered(HubEvent.Published e)
           when open && e.clustering().attempt().equals(attempt) ->
-          next(attempt, attempts, round.with(round.tenure, e.traffic(), e));
+          next(attempt, attempts, round.with(round.tenure, e.traffic(), e)).heard(attempt.round());
       case HubEvent.Confirmed e when offer != null && e.round() == attempt.round() ->
           published(round, offer);
       case HubEvent.Spending e when e.round() == attempt.round() -> {
@@ -283,8 +289,7 @@ public record HubState(
             clusterings,
             publishedBy,
             more,
-            office,
-            members);
+            office, members, unheardFrom);
       }
       case HubEvent.Refused e when open && e.round() == attempt.round() ->
           end(round, e.at(), e.reason(), e.unconfirmed(), clusterings);
@@ -293,6 +298,14 @@ public record HubState(
           finished(round, e);
       default -> this;
     };
+  }
+
+  private HubState heard(long round) {
+    return isHeard(round) ? this : withUnheardFrom(round >= attempt.round() ? 0 : round + 1);
+  }
+
+  private HubState withUnheardFrom(long round) {
+    return new HubState(version, attempt, attempts, current, ended, clusterings, publishedBy, reserved, office, members, round);
   }
 
   private HubState retried(Current round, HubEvent.Retried e) {
@@ -315,8 +328,7 @@ public record HubState(
         kept,
         attempts,
         reserved,
-        office,
-        members);
+        office, members, unheardFrom);
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {
@@ -377,8 +389,7 @@ public record HubState(
         kept,
         e.by(),
         reserved,
-        office,
-        members);
+        office, members, unheardFrom);
   }
 
   /** The rounds that are over, with any that is in progress: refused, unless it is committed. */
@@ -394,7 +405,7 @@ public record HubState(
     AttemptId newest = known.isAfter(attempt) ? known : attempt;
     Attempts all = Attempts.together(newest.number());
     return new HubState(
-        after + 1, newest, all, null, history, clusterings, publishedBy, reserved, held, members);
+        after + 1, newest, all, null, history, clusterings, publishedBy, reserved, held, members, unheardFrom);
   }
 
   private HubState next(AttemptId newest, Attempts bySite, Current round) {
@@ -407,8 +418,7 @@ public record HubState(
         clusterings,
         publishedBy,
         reserved,
-        office,
-        members);
+        office, members, unheardFrom);
   }
 
   private HubState end(
@@ -436,7 +446,6 @@ public record HubState(
         kept,
         publishedBy,
         reserved,
-        office,
-        members);
+        office, members, unheardFrom);
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantedBytes what it has sent in the round, and what it has queued
  * @param allowance the one that it goes by
  * @param count of the round's bytes; between steps of the round, only the bank's own total
+ * @param doubted as {@link BankState#doubted}
  * @param standby absent if the bank knows of only one hub
  */
 public record Report(
@@ -43,7 +44,7 @@ public record Report(
     long wantedBytes,
     long allowance,
     Tally.@Nullable Count count,
-    Stance stance,
+    long doubted, Stance stance,
     @Nullable Standby standby)
     implements Signal {
   /**

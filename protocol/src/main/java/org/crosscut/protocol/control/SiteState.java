@@ -8,7 +8,7 @@ import org.crosscut.protocol.members.Membership;
 
 /** What the replicated states of banks and hub have in common. */
 public interface SiteState {
-  /** The number of events that have taken effect, but for what was {@link Reserved}. */
+  /** The number of events that have taken effect, but for what was {@link Reserved} or {@linkplain HubEvent.Heard heard}. */
   long version();
 
   /** The newest that the site knows of, at any round. */

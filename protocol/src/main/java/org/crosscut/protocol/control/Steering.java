@@ -205,7 +205,7 @@ final class Steering {
     Clustering clustering = Clustering.of(round, attempt, result, cuts, bytes, clock.instant());
     HubEvent.Published commit =
         new HubEvent.Published(clustering, charter.keptClusterings(), effects.tally().traffic());
-    return Optional.of(banks.haveStandby() ? new HubEvent.Offered(commit) : commit);
+    return Optional.of(new HubEvent.Offered(commit));
   }
 
   /** An offer that all banks have lost with their data can be withdrawn only by fencing them. */

@@ -2,7 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.util.Set;
 
-/** The faults and orders that only a cluster with two hubs meets, beside the usual ones. */
+/** The faults and orders that replace a hub, beside the usual ones. */
 final class HubFaults {
   private final Simulation world;
   private final Scheduler time;
@@ -14,8 +14,24 @@ final class HubFaults {
   }
 
   void start() {
+    if (world.hubs.size() == 1) {
+      time.every(time.between(9000, 25_000), () -> world.whileStormy(this::loseTheOnlyHub));
+      time.every(20, () -> {
+        if (isAboutToCommit() && time.chance(0.05)) world.whileStormy(this::loseTheOnlyHub);
+      });
+      return;
+    }
     time.every(time.between(2000, 15_000), () -> world.whileStormy(this::strike));
     time.every(20, () -> world.whileStormy(this::strikeACommit));
+  }
+
+  /** It goes on for a while, unheard, and comes back on empty disks or as it was before that. */
+  private void loseTheOnlyHub() {
+    if (world.cutSince[world.hub.site] >= 0) return;
+    HubState backup = world.hub.state;
+    int millis = time.between(3000, 25_000);
+    world.cut(world.hub.site, millis + 3000);
+    time.after(millis, millis < Timing.OUTAGE_MILLIS || time.chance(0.3) ? world.hub::wipe : () -> world.hub.restoreLate(backup));
   }
 
   private void strike() {

@@ -75,6 +75,7 @@ final class Invariants {
   void restored(int site) {
     failed(site);
     newestServed.remove(site);
+ if (world.losesHubs) computations.removeIf(each -> each.startsWith(site + " "));
     deliveries.forEach(delivery -> delivery.forgotten.add(site));
     restoredAfter = countedRound;
   }
@@ -171,7 +172,7 @@ final class Invariants {
   }
 
   void committed(SimulatedHub hub, HubState before) {
-    if (world.hubs.size() > 1) oneHub.committed(hub, before);
+    if (world.losesHubs) oneHub.committed(hub);
     if (before.open().isPresent() && hub.state.current() != null && hub.state.open().isEmpty()) {
       Clustering made = hub.state.committed().orElseThrow();
       countedRound = made.manifest().id();
@@ -183,9 +184,10 @@ final class Invariants {
   void afterCommit() {
     world.hubs.forEach(hub -> hub.state.committed().ifPresent(this::published));
     world.banks.forEach(this::neverPartial);
-    if (world.hubs.size() > 1) {
+    if (world.losesHubs) {
       world.banks.forEach(bank -> bank.state.latest().ifPresent(oneHub::serves));
-      oneHub.noBankIsLeftOut();
+      // An only hub fences nobody, so a bank may log its offer after others have given that up.
+ if (world.hubs.size() > 1) oneHub.noBankIsLeftOut();
     }
     List<Ended> ended = world.publisher().state.ended();
     assertTrue(

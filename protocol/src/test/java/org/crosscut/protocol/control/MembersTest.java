@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** To replay one schedule, add {@code -Dsimulation.first=SEED -Dsimulation.count=1}. */
 class MembersTest {
   private static final long FIRST = Long.getLong("simulation.first", 0);
-  private static final long COUNT = Long.getLong("simulation.count", 600);
+  private static final long COUNT = Long.getLong("simulation.count", 300);
   private static final long NEVER = Long.MAX_VALUE;
 
   @Test

@@ -20,19 +20,17 @@ final class OneHub {
   }
 
   /** Its log has taken an event. */
-  void committed(SimulatedHub hub, HubState before) {
+  void committed(SimulatedHub hub) {
     HubState state = hub.state;
-    if (before.current() == null && state.current() != null) {
-      String opener = hub.identity + " in epoch " + state.epoch();
-      String earlier = openedBy.put(state.attempt().round(), opener);
-      // A hub that loses its disks cannot know of a round that no bank had heard of.
-      assertTrue(earlier == null || earlier.equals(opener), "ANumberIsGivenInOneEpoch");
-      if (earlier != null) results.remove(state.attempt().round(), "refused");
+    HubState.Current current = state.current();
+    if (current != null && state.isHeard(state.attempt().round())) {
+      String opener = hub.identity + " at " + current.requestedAt();
+      assertEquals(openedBy.computeIfAbsent(state.attempt().round(), _ -> opener), opener, "ANumberIsGivenOnce");
     }
     for (Ended round : state.ended()) {
       if (round.refusal() == null) {
         assertTrue(published.containsKey(round.round()), "ABankServesWhatIsPublished");
-      } else if (!round.forgotten()) {
+      } else if (!round.forgotten() && state.isHeard(round.round())) {
         told(round.round(), "refused");
       }
     }

@@ -1,4 +1,5 @@
 package org.crosscut.protocol.control;
+import java.util.stream.LongStream;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -34,7 +35,15 @@ class RestoredDataTest {
   }
 
   @Test
-  void aRebuiltHubInventsNoTimes() {
+  void anOnlyHubThatLosesItsDataGivesNoNumberTwoResults() {
+    LongStream.range(0, 300).parallel().forEach(seed -> {
+      Simulation world = new Simulation(seed);
+      world.losesHubs = true;
+      MembersTest.run(seed, world);
+    });
+  }
+
+  @Test void aRebuiltHubInventsNoTimes() {
     Simulation world = afterRounds(1, 1);
     world.hub.request();
     world.time.runFor(500);

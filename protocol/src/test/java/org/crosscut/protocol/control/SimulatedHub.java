@@ -31,6 +31,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   final HubSite identity;
   private long restartedAfter;
+ private long givenUp;
 
   SimulatedHub(Simulation world, HubSite identity) {
     super(world, world.siteOf(identity.site()), HubState.empty(identity));
@@ -55,9 +56,13 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     return state.membersOr(world.charter(site, 1).configured());
   }
 
-  /** It comes back at once, on empty disks. */
+  /** Its voters find that they have been down for too long for the backup's round. */
+ void restoreLate(HubState backup) { givenUp = backup.attempt().round(); restore(backup); }
+
+ /** It comes back at once, on empty disks. */
   void wipe() {
-    marks.clear();
+    givenUp = 0;
+ marks.clear();
     stored.clear();
     currency = "";
     restore(HubState.empty(identity));
@@ -178,8 +183,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     }
 
     @Override
-    public Optional<String> unloggedRefusal(long round) {
-      return Optional.empty();
+    public Optional<String> unloggedRefusal(long round) { return Optional.of("the hub was down").filter(_ -> round == givenUp);
     }
 
     @Override

@@ -72,7 +72,10 @@ final class Simulation {
   /** Whether the sessions of broken links stay open. */
   boolean brokenUnnoticed;
 
-  /** What a faulty program never sends, if anything. */
+  /** Whether it has {@link HubFaults}. */
+ boolean losesHubs;
+
+ /** What a faulty program never sends, if anything. */
   String forgottenTopic = "";
 
   long tenures;
@@ -90,6 +93,7 @@ final class Simulation {
 
   Simulation(long seed, boolean standby, long takeoverMillis, int moreFounders, int newcomers) {
     this.takeoverMillis = takeoverMillis;
+ losesHubs = standby;
     time = new Scheduler(seed);
     founders = time.between(1, 4) + moreFounders;
     names = IntStream.range(0, founders + newcomers).mapToObj(i -> "bank" + i).toList();
@@ -173,7 +177,7 @@ final class Simulation {
     start();
     time.every(time.between(500, 6000), this::fault);
     time.every(1300, () -> whileStormy(() -> hubs.forEach(SimulatedHub::request)));
-    if (hubs.size() > 1) new HubFaults(this).start();
+    if (losesHubs) new HubFaults(this).start();
     if (founders < names.size()) admins.start();
     time.runFor(60_000);
     stormy = false;

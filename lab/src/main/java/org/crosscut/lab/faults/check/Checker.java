@@ -19,7 +19,8 @@ public final class Checker {
     new ExportCheck(history, new Snapshots(workload, receipts), findings)
         .run(rounds.manifests(), reporter);
     new ReadCheck(history, workload, rounds, findings).run();
-    new OneHubCheck(history, findings).run();
+    new MembersCheck(history, rounds, findings).run();
+ new OneHubCheck(history, findings).run();
     new StaleCheck(history, rounds, findings).run();
     new ServingCheck(history, rounds, findings).run();
     new MeterCheck(history, rounds, findings).run();

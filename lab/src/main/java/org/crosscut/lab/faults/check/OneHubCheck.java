@@ -53,7 +53,7 @@ record OneHubCheck(History history, Findings findings) {
     Word first = words.computeIfAbsent(round, _ -> new Word(said, call));
     findings.expect(
         Promise.ONE_HUB,
-        first.said.equals(said) || wasLostWithTheHub(first, call),
+        first.said.equals(said),
         "round %d was %s, and then %s: %s and %s",
         round,
         first.said,
@@ -62,12 +62,4 @@ record OneHubCheck(History history, Findings findings) {
         call);
   }
 
-  /**
-   * A cluster's only hub, once rebuilt, cannot know what it had said of a round and no bank had
-   * heard.
-   */
-  private boolean wasLostWithTheHub(Word first, Call later) {
-    return history.calls().stream().noneMatch(call -> call.site().equals(NodeConfig.STANDBY))
-        && history.hadAtHub(Fault.Kind.LOST_HUB, first.call.sentMillis(), later.answeredMillis());
-  }
 }

@@ -12,7 +12,8 @@ public enum Promise {
   CONTAINED("A failure stays in its site"),
   TRAFFIC("Traffic"),
   RAW_EDGES_STAY_HOME("Raw edges stay home"),
-  ONE_HUB("One hub"),
+  MEMBERS("Members"),
+ ONE_HUB("One hub"),
   ROUNDS_SURVIVE("Rounds survive"),
   RECOVERY("Recovery");
 

@@ -76,20 +76,13 @@ final class Rounds {
     polls.forEach((id, all) -> {
       // Only one client asks, and only once the round before is over or the hub denies it.
       long since = byId.isEmpty() ? 0 : byId.lastEntry().getValue().endedMillis();
-      // A new hub gives a number out again if no bank had heard of it.
+      
       Optional<Call> accepted =
           asks.stream()
               .filter(ask -> ask.succeeded() && history.json(ask).path("id").asInt() == id)
               .filter(ask -> ask.answeredMillis() <= all.getLast().sentMillis())
-              .reduce((earlier, later) ->
-                  history.had(
-                          Fault.Kind.LOST_HUB,
-                          NodeConfig.HUB,
-                          earlier.sentMillis(),
-                          later.sentMillis())
-                      ? later
-                      : earlier);
-      // After a denial, the round before may be seen to end only after the last request.
+              .findFirst();
+// After a denial, the round before may be seen to end only after the last request.
       long lastAsked =
           asks.stream()
               .mapToLong(Call::sentMillis)

@@ -1,4 +1,6 @@
 package org.crosscut.lab.faults.check;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
@@ -60,14 +62,16 @@ final class Snapshots {
                         pair.getLongValue());
                   }
                 })));
+    List<String> all = Stream.concat(banks.stream(), manifest.banks().stream()).distinct().toList();
+    for (String guest : all.subList(banks.size(), all.size())) {
+      Files.writeString(file, workload.guestRows(guest), StandardOpenOption.APPEND);
+    }
     WholeGraph summed =
         WholeGraph.read(
             TransferInput.open(
-                file, InputOptions.of(Profile.parse("{\"minus\": \"reversal\"}")), banks));
+                file, InputOptions.of(Profile.parse("{\"minus\": \"reversal\"}")), all));
     List<WholeGraph.Owned> owned =
-        IntStream.range(0, banks.size())
-            .mapToObj(
-                bank -> new WholeGraph.Owned(transfers[bank], BigDecimal.valueOf(cents[bank], 2)))
+        IntStream.range(0, all.size()).mapToObj(bank -> bank >= banks.size() ? new WholeGraph.Owned(Workload.GUEST_ROWS, BigDecimal.valueOf(Workload.GUEST_ROWS)) : new WholeGraph.Owned(transfers[bank], BigDecimal.valueOf(cents[bank], 2)))
             .toList();
     return new WholeGraph(summed.graph(), summed.vertices(), owned);
   }

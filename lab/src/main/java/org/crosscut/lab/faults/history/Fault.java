@@ -74,7 +74,14 @@ public record Fault(
     /** The site, a hub, takes over. It lasts until that is done. */
     PROMOTION,
     /** The hub loses the first bank, and the standby the second. */
-    SPLIT_HUBS;
+    SPLIT_HUBS,
+    /** A bank joins. It lasts from the first admin's word until all sites know. */
+    ADMISSION,
+    /** A bank leaves, likewise. */
+    DEPARTURE;
+
+    /** Such an order is no blow, and only {@code Guests} gives it. */
+    public boolean changesMembers() { return this == ADMISSION || this == DEPARTURE; }
 
     /** Whether it needs a standby, and so is in no {@code Schedule}. */
     public boolean needsStandby() {
@@ -131,8 +138,7 @@ public record Fault(
           && !hitsWorkers()
           && this != CLOCK_JUMP
           && this != SLOW_DISKS
-          && this != CANCEL
-          && this != PROMOTION;
+          && this != CANCEL && this != PROMOTION && !changesMembers();
     }
   }
 

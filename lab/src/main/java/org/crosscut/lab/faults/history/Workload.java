@@ -30,7 +30,10 @@ public final class Workload {
   /** Finds the name of any account. */
   public static final Pattern ANY_NAME = Pattern.compile("AC\\d{10}|tracer-\\d");
 
-  private static final int PAIRS_AN_ACCOUNT = 15;
+  /** Each has the amount 1. */
+ public static final int GUEST_ROWS = 40;
+
+ private static final int PAIRS_AN_ACCOUNT = 15;
   private static final double REVERSED_SHARE = 0.03;
   private static final double WITHHELD_SHARE = 0.1;
   private static final int TRACER_LIFE_TURNS = 32;
@@ -143,6 +146,17 @@ public final class Workload {
     String good = new String(csv(rows -> owned(batch, rows)), UTF_8);
     return (good + "%1$s,a,%1$s,b,much\n".formatted(plan.banks().get(owner(batch))))
         .getBytes(UTF_8);
+  }
+
+  /** All that a bank which joins for a while owns: each of its accounts pays a member's once. */
+  public String guestRows(String guest) {
+    SplittableRandom random = new SplittableRandom(Hashing.mix(plan.seed(), guest.hashCode(), 4));
+    StringBuilder text = new StringBuilder();
+    for (int row = 0; row < GUEST_ROWS; row++) {
+      int bank = row % plan.banks().size();
+      text.append(String.join(",", guest, name(row), plan.banks().get(bank), name(anyAccount(bank, random)), "1\n"));
+    }
+    return text.toString();
   }
 
   /** The rows that {@code source} gives, as a file of transfers. */

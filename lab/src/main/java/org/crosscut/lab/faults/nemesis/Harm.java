@@ -73,6 +73,7 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
       case STALL_IN, STALL_OUT -> setStalled(true);
       case SPLIT_HUBS -> bed.splitHubs(true);
       case PROMOTION -> promote(reporter);
+ case ADMISSION, DEPARTURE -> throw new Failure(blow.kind() + " needs --members.");
     }
   }
 
@@ -103,7 +104,7 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
           nodes.forEach(cluster::resume);
       case HUNG_DISK, FAILING_DISK, FAILING_DISKS, FULL_DISK, SLOW_DISKS -> setDisks(Disk.SOUND);
       case STALL_FOLLOWERS -> nodes.forEach(cluster::resume);
-      case CANCEL, PROMOTION -> {}
+      case CANCEL, PROMOTION, ADMISSION, DEPARTURE -> {}
       case SPLIT_HUBS -> bed.splitHubs(false);
       case CLOCK_JUMP -> setClocks(Duration.ZERO);
       case PART_WORKERS, BROKEN_ROUTE -> nodes.forEach(node -> bed.hosts().cutFromPort(node, 0));

@@ -1,4 +1,7 @@
 package org.crosscut.lab.faults.nemesis;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -42,16 +45,30 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
    * cost a round.
    */
   boolean promote(String hub) {
+    Harm harm = new Harm(bed, new Blow(Fault.Kind.PROMOTION, hub, Duration.ZERO, 0), List.of());
+    return order(Fault.Kind.PROMOTION, hub, () -> harm.promote(reporter));
+  }
+
+  /** Strikes so long after an operator's work has begun. Returns whether both went well. */
+  boolean strikeDuring(BooleanSupplier work, Blow blow, Duration delay) {
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<Boolean> recovered = thread.submit(() -> { Tasks.sleep(delay); return strike(blow); });
+      boolean done = work.getAsBoolean();
+      return Tasks.result(recovered) && done;
+    }
+  }
+
+  /** Logs an operator's order as lasting until it is carried out. Returns whether it was. */
+  boolean order(Fault.Kind kind, String site, Runnable order) {
     long began = history.nowMillis();
     String problem = null;
     try {
-      new Harm(bed, new Blow(Fault.Kind.PROMOTION, hub, Duration.ZERO, 0), List.of())
-          .promote(reporter);
+      order.run();
     } catch (Failure e) {
       problem = e.getMessage();
     }
     long ended = history.nowMillis();
-    return log(new Fault(Fault.Kind.PROMOTION, hub, List.of(), began, ended, ended, null, problem));
+    return log(new Fault(kind, site, List.of(), began, ended, ended, null, problem));
   }
 
   /** Keeps the fault in force while {@code meanwhile} runs. */

@@ -54,7 +54,7 @@ public record Promotions(long seed, int count) {
       Blow blow = Blow.draw(BLOWS.get(random.nextInt(BLOWS.size())), victim, random);
       Duration delay = Duration.ofMillis(random.nextInt(LATEST_BLOW_MILLIS));
       AtomicBoolean promoted = new AtomicBoolean();
-      Runnable promotion = () -> promoted.set(promoteUnder(nemesis, next, blow, delay));
+      Runnable promotion = () -> promoted.set(nemesis.strikeDuring(() -> nemesis.promote(next), blow, delay));
 
       awaitMoment(nemesis.bed(), old, random);
       if (!strike(nemesis, cause, promotion) || !promoted.get()) return;
@@ -78,18 +78,6 @@ public record Promotions(long seed, int count) {
             thread.execute(promotion);
             Tasks.sleep(cause.length());
           });
-    }
-  }
-
-  private static boolean promoteUnder(Nemesis nemesis, String hub, Blow blow, Duration delay) {
-    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-      Future<Boolean> recovered =
-          thread.submit(() -> {
-            Tasks.sleep(delay);
-            return nemesis.strike(blow);
-          });
-      boolean promoted = nemesis.promote(hub);
-      return Tasks.result(recovered) && promoted;
     }
   }
 
