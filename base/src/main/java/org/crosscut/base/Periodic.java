@@ -1,4 +1,5 @@
 package org.crosscut.base;
+import java.util.function.Supplier;
 
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -15,6 +16,11 @@ public final class Periodic implements AutoCloseable {
 
   /** Starts at once, with a pause before each run. */
   public Periodic(String name, Duration pause, Runnable task, Consumer<Throwable> onFailure) {
+    this(name, () -> pause, task, onFailure);
+  }
+
+  /** The same, asking for each pause. */
+  public Periodic(String name, Supplier<Duration> pause, Runnable task, Consumer<Throwable> onFailure) {
     thread =
         ThreadSupply.start(() ->
             Thread.ofPlatform()
@@ -23,10 +29,10 @@ public final class Periodic implements AutoCloseable {
                 .unstarted(() -> repeat(pause, task, onFailure)));
   }
 
-  private void repeat(Duration pause, Runnable task, Consumer<Throwable> onFailure) {
+  private void repeat(Supplier<Duration> pause, Runnable task, Consumer<Throwable> onFailure) {
     while (closed.getCount() > 0) {
       try {
-        if (!closed.await(pause.toNanos(), TimeUnit.NANOSECONDS)) task.run();
+        if (!closed.await(pause.get().toNanos(), TimeUnit.NANOSECONDS)) task.run();
       } catch (InterruptedException | RuntimeException | Error e) {
         Errors.outlive(e);
         if (closed.getCount() > 0) onFailure.accept(e);

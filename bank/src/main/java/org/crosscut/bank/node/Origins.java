@@ -1,4 +1,5 @@
 package org.crosscut.bank.node;
+import org.crosscut.net.socket.Threads;
 
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +21,8 @@ final class Origins {
   private static final String METHOD = "bank.origin";
 
   /** Short, since the next voter may be moved as soon as this one is ready. */
-  private static final Duration LOOK = Duration.ofMillis(50);
+  private static final Duration REST = Duration.ofSeconds(5);
+ private static final Duration LOOK = Duration.ofMillis(50);
 
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
 
@@ -41,7 +43,7 @@ final class Origins {
 
   void start() {
     node.rpc().handle(METHOD, (_, _) -> Json.write(answer()));
-    node.repeat("origin", LOOK, this::look);
+    node.own(Threads.repeat("origin", () -> own.standing().vouched() ? REST : LOOK, this::look));
   }
 
   /**

@@ -1,4 +1,7 @@
 package org.crosscut.bank.node;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.crosscut.net.socket.Threads;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -32,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedCurrency implements Participant.Currency {
   private static final byte WISH = 80;
-  private static final Duration ADOPT_EVERY = Duration.ofMillis(100);
+  private static final Duration FORGET_EVERY = Duration.ofSeconds(1);
+ private static final Duration LOOK = Duration.ofMillis(10);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private record Wish(String code, long sinceNanos) {}
@@ -42,6 +46,8 @@ final class SharedCurrency implements Participant.Currency {
   private final Map<Integer, String> ofPeers = new ConcurrentSkipListMap<>();
   private volatile @Nullable Wish wish;
   private volatile @Nullable String granted;
+ private volatile Runnable adoption = () -> {};
+ private final Semaphore adopting = new Semaphore(1);
 
   SharedCurrency(Supplier<Membership> members, Ledger ledger) {
     this.members = members;
@@ -49,7 +55,8 @@ final class SharedCurrency implements Participant.Currency {
   }
 
   void start(Node node, ReplicatedLog log, Intake intake) {
-    node.repeat("currency", ADOPT_EVERY, () -> adopt(log, intake));
+    adoption = () -> adopt(log, intake);
+ node.repeat("currency", FORGET_EVERY, adoption);
     node.troubles().watch("currency", this::clash);
     intake.agreeOnCurrency(code -> {
       if (members.get().numbers().size() > 1) await(log, code);
@@ -80,7 +87,7 @@ final class SharedCurrency implements Participant.Currency {
             "this bank has no currency yet, and the hub has not said which the cluster keeps."
                 + " Nothing was saved; send the batch again once the hub is in reach");
       }
-      LockSupport.parkNanos(ADOPT_EVERY.toNanos() / 10);
+      LockSupport.parkNanos(LOOK.toNanos());
     }
   }
 
@@ -101,6 +108,7 @@ final class SharedCurrency implements Participant.Currency {
   @Override
   public void granted(String code) {
     granted = code;
+ adoptSoon();
   }
 
   @Override
@@ -109,6 +117,13 @@ final class SharedCurrency implements Participant.Currency {
       ofPeers.remove(bank);
     } else {
       ofPeers.put(bank, code);
+ adoptSoon();
+    }
+  }
+
+  private void adoptSoon() {
+    if (own() == null && adopting.tryAcquire()) {
+      var _ = CompletableFuture.runAsync(adoption, Threads.POOL).whenComplete((_, _) -> adopting.release());
     }
   }
 

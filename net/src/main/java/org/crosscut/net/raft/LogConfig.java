@@ -116,9 +116,9 @@ public record LogConfig(
     return electionTimeout.dividedBy(8);
   }
 
-  /** How often a voter looks at its clock. */
+  /** How often a voter looks at its clock. An only voter has no heartbeats to time. */
   Duration tick() {
-    return heartbeat().dividedBy(4);
+    return others().isEmpty() ? heartbeat() : heartbeat().dividedBy(4);
   }
 
   /** How often a voter calls each other one, whoever leads. */

@@ -1,4 +1,5 @@
 package org.crosscut.site.node;
+import java.util.function.LongSupplier;
 
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -13,12 +14,14 @@ final class Loop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
 
   private final String name;
-  private final long tickMillis;
+  private final LongSupplier tickMillis;
   private final Semaphore wakeups = new Semaphore(0);
   private volatile @Nullable String failure;
   private volatile boolean closed;
 
-  Loop(String name, long tickMillis) {
+  Loop(String name, long tickMillis) { this(name, () -> tickMillis); }
+
+ Loop(String name, LongSupplier tickMillis) {
     this.name = name;
     this.tickMillis = tickMillis;
   }
@@ -49,7 +52,7 @@ final class Loop implements AutoCloseable {
         failure = kind;
       }
       try {
-        if (wakeups.tryAcquire(tickMillis, TimeUnit.MILLISECONDS)) wakeups.drainPermits();
+        if (wakeups.tryAcquire(tickMillis.getAsLong(), TimeUnit.MILLISECONDS)) wakeups.drainPermits();
       } catch (InterruptedException e) {
         LOG.debug("a step left its thread interrupted");
       }

@@ -62,7 +62,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Helm<S, E, R> helm;
   private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
-  private final Loop loop = new Loop("voter", TICK_MILLIS);
+  private final Loop loop = new Loop("voter", this::tickMillis);
 
   private volatile Told lastSilence = new Told(Silence.NONE, 0);
   private volatile Told recalled = lastSilence;
@@ -314,6 +314,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   Tally tally() {
     return tally;
+  }
+
+  /** Between rounds only heartbeats wait for a tick. */
+  private long tickMillis() {
+    S state = state();
+    return state.newestRoundOver() < state.attempt().round() || !log.caughtUp() ? TICK_MILLIS : 2 * TICK_MILLIS;
   }
 
   private void step(long nowMillis) {
