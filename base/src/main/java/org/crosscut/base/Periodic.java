@@ -1,10 +1,10 @@
 package org.crosscut.base;
-import java.util.function.Supplier;
 
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A task that repeats on a thread of its own until it is closed, whatever it throws. A scheduled
@@ -20,7 +20,8 @@ public final class Periodic implements AutoCloseable {
   }
 
   /** The same, asking for each pause. */
-  public Periodic(String name, Supplier<Duration> pause, Runnable task, Consumer<Throwable> onFailure) {
+  public Periodic(
+      String name, Supplier<Duration> pause, Runnable task, Consumer<Throwable> onFailure) {
     thread =
         ThreadSupply.start(() ->
             Thread.ofPlatform()

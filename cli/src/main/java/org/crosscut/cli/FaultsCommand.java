@@ -1,5 +1,4 @@
 package org.crosscut.cli;
-import org.crosscut.lab.faults.nemesis.Guests;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +25,7 @@ import org.crosscut.lab.faults.clients.Wire;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.nemesis.Guests;
 import org.crosscut.lab.faults.nemesis.Promotions;
 import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.StageSweep;
@@ -72,8 +72,10 @@ final class FaultsCommand extends Action {
             "Have two hubs take turns in mid-round, with a further fault during each promotion.")
     private boolean promotions;
 
- @Option(names = "--members", description = "Have banks join and leave, with a further fault during each change.")
- private boolean members;
+    @Option(
+        names = "--members",
+        description = "Have banks join and leave, with a further fault during each change.")
+    private boolean members;
 
     @Option(
         names = "--against",
@@ -195,8 +197,10 @@ final class FaultsCommand extends Action {
       if (source.promotions) {
         return run.record(bed, new Promotions(chosen, count)::run);
       }
-      if (source.members) { return run.record(bed, new Guests(run.plan(), count)::run); }
- if (source.sweep) {
+      if (source.members) {
+        return run.record(bed, new Guests(run.plan(), count)::run);
+      }
+      if (source.sweep) {
         return run.record(bed, new Sweep(cluster, chosen, count)::run);
       }
       if (source.stages) {

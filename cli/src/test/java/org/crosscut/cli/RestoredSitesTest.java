@@ -209,7 +209,7 @@ class RestoredSitesTest {
       Path dir = cluster.folder().path();
       post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
       cluster.client().hub().send(Request.postJson("/v1/rounds", RoundRequest.of(2))).orFail();
- cluster.pause("bank1-1");
+      cluster.pause("bank1-1");
       cluster.pause("hub-1");
       copy(cluster.data("hub-1"), scratch.resolve("backup"));
       cluster.resume("bank1-1");

@@ -192,7 +192,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Makes and starts a bank that is yet to be admitted. It takes batches already. */
- public void startNewcomer(String bank, Reporter reporter) {
+  public void startNewcomer(String bank, Reporter reporter) {
     Admissions admissions = new Admissions(folder, reporter);
     MemberList now = admissions.checkNew(bank);
     for (String other : settings().banks()) {
@@ -215,12 +215,12 @@ public final class LocalCluster implements AutoCloseable {
       List<String> nodes = file().site(bank).all().map(Node::name).toList();
       readiness(reporter).await(nodes, Goal.READY, Readiness.PATIENCE);
     }
-    }
+  }
 
- /** Starts a bank, has all members admit it, and waits until it is one of them. */
- public void admit(String bank, Reporter reporter) {
- startNewcomer(bank, reporter);
- new Admissions(folder, reporter).admit(bank, settings().banks().indexOf(bank));
+  /** Starts a bank, has all members admit it, and waits until it is one of them. */
+  public void admit(String bank, Reporter reporter) {
+    startNewcomer(bank, reporter);
+    new Admissions(folder, reporter).admit(bank, settings().banks().indexOf(bank));
     // Its sessions with the other banks follow at once, unless one of those is out.
     Tasks.await(
         MEETING,

@@ -1,5 +1,4 @@
 package org.crosscut.bank.node;
-import org.crosscut.net.socket.Threads;
 
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.node.Node;
 
@@ -22,7 +22,8 @@ final class Origins {
 
   /** Short, since the next voter may be moved as soon as this one is ready. */
   private static final Duration REST = Duration.ofSeconds(5);
- private static final Duration LOOK = Duration.ofMillis(50);
+
+  private static final Duration LOOK = Duration.ofMillis(50);
 
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
 

@@ -1,14 +1,13 @@
 package org.crosscut.bank.node;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import org.crosscut.net.socket.Threads;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
@@ -16,6 +15,7 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.node.Node;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class SharedCurrency implements Participant.Currency {
   private static final byte WISH = 80;
   private static final Duration FORGET_EVERY = Duration.ofSeconds(1);
- private static final Duration LOOK = Duration.ofMillis(10);
+  private static final Duration LOOK = Duration.ofMillis(10);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private record Wish(String code, long sinceNanos) {}
@@ -46,8 +46,8 @@ final class SharedCurrency implements Participant.Currency {
   private final Map<Integer, String> ofPeers = new ConcurrentSkipListMap<>();
   private volatile @Nullable Wish wish;
   private volatile @Nullable String granted;
- private volatile Runnable adoption = () -> {};
- private final Semaphore adopting = new Semaphore(1);
+  private volatile Runnable adoption = () -> {};
+  private final Semaphore adopting = new Semaphore(1);
 
   SharedCurrency(Supplier<Membership> members, Ledger ledger) {
     this.members = members;
@@ -56,7 +56,7 @@ final class SharedCurrency implements Participant.Currency {
 
   void start(Node node, ReplicatedLog log, Intake intake) {
     adoption = () -> adopt(log, intake);
- node.repeat("currency", FORGET_EVERY, adoption);
+    node.repeat("currency", FORGET_EVERY, adoption);
     node.troubles().watch("currency", this::clash);
     intake.agreeOnCurrency(code -> {
       if (members.get().numbers().size() > 1) await(log, code);
@@ -108,7 +108,7 @@ final class SharedCurrency implements Participant.Currency {
   @Override
   public void granted(String code) {
     granted = code;
- adoptSoon();
+    adoptSoon();
   }
 
   @Override
@@ -117,13 +117,15 @@ final class SharedCurrency implements Participant.Currency {
       ofPeers.remove(bank);
     } else {
       ofPeers.put(bank, code);
- adoptSoon();
+      adoptSoon();
     }
   }
 
   private void adoptSoon() {
     if (own() == null && adopting.tryAcquire()) {
-      var _ = CompletableFuture.runAsync(adoption, Threads.POOL).whenComplete((_, _) -> adopting.release());
+      var _ =
+          CompletableFuture.runAsync(adoption, Threads.POOL)
+              .whenComplete((_, _) -> adopting.release());
     }
   }
 

@@ -1,5 +1,4 @@
 package org.crosscut.client.http;
-import org.crosscut.protocol.control.Ended;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.control.Ended;
 import org.crosscut.site.http.NodeStatus;
 import tools.jackson.databind.JsonNode;
 
@@ -169,9 +169,9 @@ public final class ClusterClient implements AutoCloseable {
         Request.postJson("/v1/rounds", request)
             .withHeader("Idempotency-Key", UUID.randomUUID().toString());
     Reply reply = hub().send(keyed, ROUND_REQUEST_PATIENCE);
- while (reply.status() == UNAVAILABLE && reply.detail().equals(Ended.UNHEARD)) {
- reply = hub().send(keyed, ROUND_REQUEST_PATIENCE);
- }
+    while (reply.status() == UNAVAILABLE && reply.detail().equals(Ended.UNHEARD)) {
+      reply = hub().send(keyed, ROUND_REQUEST_PATIENCE);
+    }
     if (!reply.succeeded()) {
       throw new Failure("the round was refused: " + reply.detail());
     }

@@ -52,10 +52,10 @@ final class RoundDesk {
   private static final Duration LOOK = Duration.ofMillis(50);
   private static final Duration GLANCE = Duration.ofMillis(5);
 
- /** A bank logs a round within a round trip, unless it is electing. Clients wait 10 s. */
- private static final Duration HEARING = Duration.ofSeconds(5);
+  /** A bank logs a round within a round trip, unless it is electing. Clients wait 10 s. */
+  private static final Duration HEARING = Duration.ofSeconds(5);
 
- private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
+  private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
   /**
    * By then voters that reach each other have a leader or a verdict, unless the leader is beyond
@@ -101,8 +101,8 @@ final class RoundDesk {
   }
 
   /**
-   * The new round's id, or that of the round which the same caller, request and key have opened, once a bank has logged it.
- * Throws {@link ApiError} or {@link Unavailable} with the cause.
+   * The new round's id, or that of the round which the same caller, request and key have opened,
+   * once a bank has logged it. Throws {@link ApiError} or {@link Unavailable} with the cause.
    */
   long open(RoundRequest request, String by, @Nullable String key) {
     String digest =
@@ -120,7 +120,8 @@ final class RoundDesk {
     deadlineNanos = System.nanoTime() + HEARING.toNanos();
     while (!shows(voter.served().orElseGet(voter::state), answer.round)) {
       HubState state = voter.state();
-      Optional<String> refusal = state.isHeard(answer.round) ? Optional.empty() : refusal(state, answer.round);
+      Optional<String> refusal =
+          state.isHeard(answer.round) ? Optional.empty() : refusal(state, answer.round);
       if (refusal.isPresent() || System.nanoTime() > deadlineNanos) {
         throw new ApiError(503, refusal.orElse(Ended.UNHEARD));
       }
@@ -129,10 +130,15 @@ final class RoundDesk {
     return answer.round;
   }
 
-  private static boolean shows(HubState state, long round) { return round <= state.attempt().round() && state.isHeard(round); }
+  private static boolean shows(HubState state, long round) {
+    return round <= state.attempt().round() && state.isHeard(round);
+  }
 
- private Optional<String> refusal(HubState state, long round) {
-    return state.ended().stream().filter(each -> each.round() == round).findAny().map(Ended::refusal)
+  private Optional<String> refusal(HubState state, long round) {
+    return state.ended().stream()
+        .filter(each -> each.round() == round)
+        .findAny()
+        .map(Ended::refusal)
         .or(() -> jury.verdict(round).map(HubEvent.Refused::reason));
   }
 
@@ -192,8 +198,11 @@ final class RoundDesk {
       return new Answer(0, 503, "the hub has yet to log its last refusal; see its status");
     }
     // An offer cannot end while no bank is in reach.
- if (state.current() != null && !(state.offered().isPresent() && reachesNoBank())) { long running = state.attempt().round();
- return state.isHeard(running) ? new Answer(0, 409, "round " + running + " is running") : new Answer(0, 503, Ended.UNHEARD);
+    if (state.current() != null && !(state.offered().isPresent() && reachesNoBank())) {
+      long running = state.attempt().round();
+      return state.isHeard(running)
+          ? new Answer(0, 409, "round " + running + " is running")
+          : new Answer(0, 503, Ended.UNHEARD);
     }
     Optional<String> discord = MembersRoute.discord(voter);
     if (discord.isPresent()) {
@@ -276,7 +285,9 @@ final class RoundDesk {
     }
     Stream<Standing> current = Optional.ofNullable(state.current()).map(this::standing).stream();
     Stream<Ended> known = state.ended().reversed().stream().filter(round -> !round.forgotten());
-    return Stream.concat(current, known.map(Standing::of)).filter(round -> state.isHeard(round.id)).toList();
+    return Stream.concat(current, known.map(Standing::of))
+        .filter(round -> state.isHeard(round.id))
+        .toList();
   }
 
   /** Whether this voter may not have heard of the latest rounds. */
@@ -309,10 +320,12 @@ final class RoundDesk {
         && reachesNoBank()) {
       throw new Unavailable(OFFERED.formatted(id));
     }
-    if (found.isEmpty() && state.current() != null && Long.toString(state.attempt().round()).equals(id)) {
- throw new Unavailable(Ended.UNHEARD);
- }
- Optional<Ended> unconfirmed =
+    if (found.isEmpty()
+        && state.current() != null
+        && Long.toString(state.attempt().round()).equals(id)) {
+      throw new Unavailable(Ended.UNHEARD);
+    }
+    Optional<Ended> unconfirmed =
         voter.state().unconfirmed().filter(round -> Long.toString(round.round()).equals(id));
     if (found.isEmpty() && unconfirmed.isPresent()) {
       throw new Unavailable(UNCONFIRMED.formatted(id, unconfirmed.get().refusal()));

@@ -1,5 +1,4 @@
 package org.crosscut.lab.faults;
-import org.crosscut.lab.faults.nemesis.Guests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,6 +17,7 @@ import org.crosscut.lab.faults.check.Promise;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.nemesis.Guests;
 import org.crosscut.lab.faults.nemesis.Promotions;
 import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.Testbed;
@@ -93,7 +93,8 @@ class FaultRunTest {
   }
 
   @Test
-  void everyPromiseHoldsWhileABankComesAndGoesAndAChangeWithNoWordIsCaught(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+  void everyPromiseHoldsWhileABankComesAndGoesAndAChangeWithNoWordIsCaught(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
     Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000);
     History history;
     try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {

@@ -1,5 +1,4 @@
 package org.crosscut.net.socket;
-import java.util.function.Supplier;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -10,6 +9,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.crosscut.base.Errors;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.ThreadSupply;
@@ -44,10 +44,12 @@ public final class Threads {
   private Threads() {}
 
   /** Starts a task that repeats, and logs whatever it throws. */
-  public static Periodic repeat(String name, Duration pause, Runnable task) { return repeat(name, () -> pause, task); }
+  public static Periodic repeat(String name, Duration pause, Runnable task) {
+    return repeat(name, () -> pause, task);
+  }
 
- /** The same for a task that is seldom urgent, and says before each pause how long that is. */
- public static Periodic repeat(String name, Supplier<Duration> pause, Runnable task) {
+  /** The same for a task that is seldom urgent, and says before each pause how long that is. */
+  public static Periodic repeat(String name, Supplier<Duration> pause, Runnable task) {
     Logger log = LoggerFactory.getLogger(Threads.class);
     return new Periodic(
         name, pause, task, e -> log.error("{} failed, and will run again", name, e));

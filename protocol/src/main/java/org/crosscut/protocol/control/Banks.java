@@ -150,9 +150,11 @@ final class Banks {
   }
 
   /** The highest number of a round in any bank's log. */
- long newestTaken() { return newest.values().stream().mapToLong(report -> report.fence().taken()).max().orElse(0); }
+  long newestTaken() {
+    return newest.values().stream().mapToLong(report -> report.fence().taken()).max().orElse(0);
+  }
 
- /** Whether some bank knows of a second hub. */
+  /** Whether some bank knows of a second hub. */
   boolean haveStandby() {
     return newest.values().stream().anyMatch(report -> report.standby() != null);
   }
@@ -222,9 +224,13 @@ final class Banks {
   }
 
   /** A bank that still holds its labels may yet hear of an offer from before the hub's loss. */
- private @Nullable Boolean published(long round) {
+  private @Nullable Boolean published(long round) {
     if (newest.values().stream().anyMatch(report -> report.latest() == round)) return true;
-    boolean open = newest.values().stream().anyMatch(report -> report.doubted() == round || (report.attempt().round() == round && report.cut() != null));
+    boolean open =
+        newest.values().stream()
+            .anyMatch(report ->
+                report.doubted() == round
+                    || (report.attempt().round() == round && report.cut() != null));
     return allHeard() && !open ? false : null;
   }
 

@@ -65,7 +65,7 @@ public final class Coordinator implements Decider<HubState> {
   private final Directives directives;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Pacer hearings = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
- private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
+  private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private Pace pace = Pace.USUAL;
 
   Coordinator(
@@ -121,7 +121,8 @@ public final class Coordinator implements Decider<HubState> {
       effects.propose(event.get());
     }
     long taken = banks.newestTaken();
-    if (!state.isHeard(taken) && !banks.areAhead(state) && hearings.due(taken, nowMillis)) effects.propose(new HubEvent.Heard(taken));
+    if (!state.isHeard(taken) && !banks.areAhead(state) && hearings.due(taken, nowMillis))
+      effects.propose(new HubEvent.Heard(taken));
     Tally.Count count =
         round == null ? null : treasury.count(state, round, Traffic.NONE, nowMillis);
 

@@ -25,9 +25,9 @@ public record Ended(
       "the hub's data was lost or restored, and it has no record of how this round ended";
 
   /** Why a request has no number yet. The same request, with its key, goes on waiting. */
- public static final String UNHEARD = "no bank has heard of the round; it may yet begin";
+  public static final String UNHEARD = "no bank has heard of the round; it may yet begin";
 
- static final String BROKEN_OFF =
+  static final String BROKEN_OFF =
       "the hub's data was lost or restored, and no bank serves this round";
 
   static final String TAKEN_OVER = "the hub was replaced before any bank served this round";

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(name = "Requested", value = HubEvent.Requested.class),
   @JsonSubTypes.Type(name = "Heard", value = HubEvent.Heard.class),
-@JsonSubTypes.Type(name = "Retried", value = HubEvent.Retried.class),
+  @JsonSubTypes.Type(name = "Retried", value = HubEvent.Retried.class),
   @JsonSubTypes.Type(name = "Spending", value = HubEvent.Spending.class),
   @JsonSubTypes.Type(name = "Published", value = HubEvent.Published.class),
   @JsonSubTypes.Type(name = "Offered", value = HubEvent.Offered.class),
@@ -48,10 +48,10 @@ public sealed interface HubEvent {
   }
 
   /** Some bank has logged this number as taken. */
- record Heard(long round) implements HubEvent {}
+  record Heard(long round) implements HubEvent {}
 
- /**
- * Has sites begin again, with the next attempt's number.
+  /**
+   * Has sites begin again, with the next attempt's number.
    *
    * @param alone those sites; absent if all do, which voids every message so far
    * @param cause for operators; absent in older logs
@@ -72,7 +72,8 @@ public sealed interface HubEvent {
   record Published(Clustering clustering, int kept, Traffic traffic) implements HubEvent {}
 
   /**
-   * The commit point is in the first bank's log to serve the clustering, since this hub may yet be fenced or lose its data. This hub can no longer refuse the round, and shows nobody else its
+   * The commit point is in the first bank's log to serve the clustering, since this hub may yet be
+   * fenced or lose its data. This hub can no longer refuse the round, and shows nobody else its
    * result.
    */
   record Offered(Published commit) implements HubEvent {}

@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param ended the latest rounds that are over, oldest first
  * @param publishedBy the attempts that made the newest clustering
  * @param members absent until they first change
- * @param unheardFrom the first round that this hub has opened and no bank is known to have logged, or 0
+ * @param unheardFrom the first round that this hub has opened and no bank is known to have logged,
+ *     or 0
  */
 public record HubState(
     long version,
@@ -48,7 +49,9 @@ public record HubState(
     Attempts publishedBy,
     Reserved reserved,
     Office office,
-    @Nullable Membership members, long unheardFrom) implements SiteState {
+    @Nullable Membership members,
+    long unheardFrom)
+    implements SiteState {
   public static final HubState EMPTY =
       new HubState(
           0,
@@ -59,7 +62,9 @@ public record HubState(
           List.of(),
           Attempts.together(0),
           Reserved.NONE,
-          Office.FIRST, null, 0);
+          Office.FIRST,
+          null,
+          0);
 
   /** Checkpoints from when sites only ever began together do not list their attempts. */
   public HubState {
@@ -82,7 +87,9 @@ public record HubState(
         List.of(),
         EMPTY.publishedBy,
         Reserved.NONE,
-        office, null, 0);
+        office,
+        null,
+        0);
   }
 
   /**
@@ -228,7 +235,7 @@ public record HubState(
     Current round = current;
     return switch (event) {
       case HubEvent.Heard e -> heard(e.round());
- case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
+      case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
       case HubEvent.NewEpoch e -> e.epoch() > epoch() ? newEpoch(e) : this;
       default -> round == null ? betweenRounds(event) : during(round, event);
     };
@@ -241,10 +248,18 @@ public record HubState(
               && e.spec().round() == nextRound()
               && (members == null || members.numbers().equals(e.spec().numbers())) ->
           next(
-              new AttemptId(e.spec().round(), 1),
-              Attempts.together(1),
-              new Current(
-                  e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key(), e.overrule(), null)).withUnheardFrom(unheardFrom == 0 ? e.spec().round() : unheardFrom);
+                  new AttemptId(e.spec().round(), 1),
+                  Attempts.together(1),
+                  new Current(
+                      e.spec(),
+                      e.at(),
+                      e.by(),
+                      e.tenure(),
+                      Traffic.NONE,
+                      e.key(),
+                      e.overrule(),
+                      null))
+              .withUnheardFrom(unheardFrom == 0 ? e.spec().round() : unheardFrom);
       case HubEvent.Adopted e
           when Held.of(e.clustering().manifest()).compareTo(Held.by(this)) > 0 ->
           adopted(e).heard(e.clustering().manifest().id());
@@ -261,7 +276,9 @@ public record HubState(
               clusterings,
               publishedBy,
               reserved,
-              office, next, unheardFrom);
+              office,
+              next,
+              unheardFrom);
       default -> this;
     };
   }
@@ -289,7 +306,9 @@ public record HubState(
             clusterings,
             publishedBy,
             more,
-            office, members, unheardFrom);
+            office,
+            members,
+            unheardFrom);
       }
       case HubEvent.Refused e when open && e.round() == attempt.round() ->
           end(round, e.at(), e.reason(), e.unconfirmed(), clusterings);
@@ -305,7 +324,18 @@ public record HubState(
   }
 
   private HubState withUnheardFrom(long round) {
-    return new HubState(version, attempt, attempts, current, ended, clusterings, publishedBy, reserved, office, members, round);
+    return new HubState(
+        version,
+        attempt,
+        attempts,
+        current,
+        ended,
+        clusterings,
+        publishedBy,
+        reserved,
+        office,
+        members,
+        round);
   }
 
   private HubState retried(Current round, HubEvent.Retried e) {
@@ -328,7 +358,9 @@ public record HubState(
         kept,
         attempts,
         reserved,
-        office, members, unheardFrom);
+        office,
+        members,
+        unheardFrom);
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {
@@ -389,7 +421,9 @@ public record HubState(
         kept,
         e.by(),
         reserved,
-        office, members, unheardFrom);
+        office,
+        members,
+        unheardFrom);
   }
 
   /** The rounds that are over, with any that is in progress: refused, unless it is committed. */
@@ -405,7 +439,17 @@ public record HubState(
     AttemptId newest = known.isAfter(attempt) ? known : attempt;
     Attempts all = Attempts.together(newest.number());
     return new HubState(
-        after + 1, newest, all, null, history, clusterings, publishedBy, reserved, held, members, unheardFrom);
+        after + 1,
+        newest,
+        all,
+        null,
+        history,
+        clusterings,
+        publishedBy,
+        reserved,
+        held,
+        members,
+        unheardFrom);
   }
 
   private HubState next(AttemptId newest, Attempts bySite, Current round) {
@@ -418,7 +462,9 @@ public record HubState(
         clusterings,
         publishedBy,
         reserved,
-        office, members, unheardFrom);
+        office,
+        members,
+        unheardFrom);
   }
 
   private HubState end(
@@ -446,6 +492,8 @@ public record HubState(
         kept,
         publishedBy,
         reserved,
-        office, members, unheardFrom);
+        office,
+        members,
+        unheardFrom);
   }
 }

@@ -44,7 +44,8 @@ public record Report(
     long wantedBytes,
     long allowance,
     Tally.@Nullable Count count,
-    long doubted, Stance stance,
+    long doubted,
+    Stance stance,
     @Nullable Standby standby)
     implements Signal {
   /**

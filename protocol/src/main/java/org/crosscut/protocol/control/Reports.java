@@ -115,7 +115,9 @@ final class Reports {
             wantedBytes,
             allowance,
             count == null ? null : toTell(count, List.of(state.version(), hubVersion)),
-            state.doubted(), stance, standby);
+            state.doubted(),
+            stance,
+            standby);
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
     hubs.tell(report);

@@ -16,9 +16,11 @@ final class HubFaults {
   void start() {
     if (world.hubs.size() == 1) {
       time.every(time.between(9000, 25_000), () -> world.whileStormy(this::loseTheOnlyHub));
-      time.every(20, () -> {
-        if (isAboutToCommit() && time.chance(0.05)) world.whileStormy(this::loseTheOnlyHub);
-      });
+      time.every(
+          20,
+          () -> {
+            if (isAboutToCommit() && time.chance(0.05)) world.whileStormy(this::loseTheOnlyHub);
+          });
       return;
     }
     time.every(time.between(2000, 15_000), () -> world.whileStormy(this::strike));
@@ -31,7 +33,11 @@ final class HubFaults {
     HubState backup = world.hub.state;
     int millis = time.between(3000, 25_000);
     world.cut(world.hub.site, millis + 3000);
-    time.after(millis, millis < Timing.OUTAGE_MILLIS || time.chance(0.3) ? world.hub::wipe : () -> world.hub.restoreLate(backup));
+    time.after(
+        millis,
+        millis < Timing.OUTAGE_MILLIS || time.chance(0.3)
+            ? world.hub::wipe
+            : () -> world.hub.restoreLate(backup));
   }
 
   private void strike() {

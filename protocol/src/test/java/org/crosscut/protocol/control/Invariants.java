@@ -75,7 +75,7 @@ final class Invariants {
   void restored(int site) {
     failed(site);
     newestServed.remove(site);
- if (world.losesHubs) computations.removeIf(each -> each.startsWith(site + " "));
+    if (world.losesHubs) computations.removeIf(each -> each.startsWith(site + " "));
     deliveries.forEach(delivery -> delivery.forgotten.add(site));
     restoredAfter = countedRound;
   }
@@ -187,7 +187,7 @@ final class Invariants {
     if (world.losesHubs) {
       world.banks.forEach(bank -> bank.state.latest().ifPresent(oneHub::serves));
       // An only hub fences nobody, so a bank may log its offer after others have given that up.
- if (world.hubs.size() > 1) oneHub.noBankIsLeftOut();
+      if (world.hubs.size() > 1) oneHub.noBankIsLeftOut();
     }
     List<Ended> ended = world.publisher().state.ended();
     assertTrue(

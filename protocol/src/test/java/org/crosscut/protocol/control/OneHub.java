@@ -25,7 +25,10 @@ final class OneHub {
     HubState.Current current = state.current();
     if (current != null && state.isHeard(state.attempt().round())) {
       String opener = hub.identity + " at " + current.requestedAt();
-      assertEquals(openedBy.computeIfAbsent(state.attempt().round(), _ -> opener), opener, "ANumberIsGivenOnce");
+      assertEquals(
+          openedBy.computeIfAbsent(state.attempt().round(), _ -> opener),
+          opener,
+          "ANumberIsGivenOnce");
     }
     for (Ended round : state.ended()) {
       if (round.refusal() == null) {

@@ -1,5 +1,4 @@
 package org.crosscut.protocol.control;
-import java.util.stream.LongStream;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -36,14 +36,17 @@ class RestoredDataTest {
 
   @Test
   void anOnlyHubThatLosesItsDataGivesNoNumberTwoResults() {
-    LongStream.range(0, 300).parallel().forEach(seed -> {
-      Simulation world = new Simulation(seed);
-      world.losesHubs = true;
-      MembersTest.run(seed, world);
-    });
+    LongStream.range(0, 300)
+        .parallel()
+        .forEach(seed -> {
+          Simulation world = new Simulation(seed);
+          world.losesHubs = true;
+          MembersTest.run(seed, world);
+        });
   }
 
-  @Test void aRebuiltHubInventsNoTimes() {
+  @Test
+  void aRebuiltHubInventsNoTimes() {
     Simulation world = afterRounds(1, 1);
     world.hub.request();
     world.time.runFor(500);

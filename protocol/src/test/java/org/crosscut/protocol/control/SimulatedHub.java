@@ -31,7 +31,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   final HubSite identity;
   private long restartedAfter;
- private long givenUp;
+  private long givenUp;
 
   SimulatedHub(Simulation world, HubSite identity) {
     super(world, world.siteOf(identity.site()), HubState.empty(identity));
@@ -57,12 +57,15 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   }
 
   /** Its voters find that they have been down for too long for the backup's round. */
- void restoreLate(HubState backup) { givenUp = backup.attempt().round(); restore(backup); }
+  void restoreLate(HubState backup) {
+    givenUp = backup.attempt().round();
+    restore(backup);
+  }
 
- /** It comes back at once, on empty disks. */
+  /** It comes back at once, on empty disks. */
   void wipe() {
     givenUp = 0;
- marks.clear();
+    marks.clear();
     stored.clear();
     currency = "";
     restore(HubState.empty(identity));
@@ -183,7 +186,8 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     }
 
     @Override
-    public Optional<String> unloggedRefusal(long round) { return Optional.of("the hub was down").filter(_ -> round == givenUp);
+    public Optional<String> unloggedRefusal(long round) {
+      return Optional.of("the hub was down").filter(_ -> round == givenUp);
     }
 
     @Override

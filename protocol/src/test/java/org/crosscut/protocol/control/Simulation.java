@@ -73,9 +73,9 @@ final class Simulation {
   boolean brokenUnnoticed;
 
   /** Whether it has {@link HubFaults}. */
- boolean losesHubs;
+  boolean losesHubs;
 
- /** What a faulty program never sends, if anything. */
+  /** What a faulty program never sends, if anything. */
   String forgottenTopic = "";
 
   long tenures;
@@ -93,7 +93,7 @@ final class Simulation {
 
   Simulation(long seed, boolean standby, long takeoverMillis, int moreFounders, int newcomers) {
     this.takeoverMillis = takeoverMillis;
- losesHubs = standby;
+    losesHubs = standby;
     time = new Scheduler(seed);
     founders = time.between(1, 4) + moreFounders;
     names = IntStream.range(0, founders + newcomers).mapToObj(i -> "bank" + i).toList();

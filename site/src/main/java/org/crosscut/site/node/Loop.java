@@ -1,9 +1,9 @@
 package org.crosscut.site.node;
-import java.util.function.LongSupplier;
 
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.crosscut.base.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,9 +19,11 @@ final class Loop implements AutoCloseable {
   private volatile @Nullable String failure;
   private volatile boolean closed;
 
-  Loop(String name, long tickMillis) { this(name, () -> tickMillis); }
+  Loop(String name, long tickMillis) {
+    this(name, () -> tickMillis);
+  }
 
- Loop(String name, LongSupplier tickMillis) {
+  Loop(String name, LongSupplier tickMillis) {
     this.name = name;
     this.tickMillis = tickMillis;
   }
@@ -52,7 +54,8 @@ final class Loop implements AutoCloseable {
         failure = kind;
       }
       try {
-        if (wakeups.tryAcquire(tickMillis.getAsLong(), TimeUnit.MILLISECONDS)) wakeups.drainPermits();
+        if (wakeups.tryAcquire(tickMillis.getAsLong(), TimeUnit.MILLISECONDS))
+          wakeups.drainPermits();
       } catch (InterruptedException e) {
         LOG.debug("a step left its thread interrupted");
       }

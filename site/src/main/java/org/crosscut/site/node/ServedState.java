@@ -116,8 +116,9 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
 
   /** A log that is being replayed passes through older states, which are not served again. */
   private synchronized void offer(S state) {
- // Some events leave the version as it is.
-    if (served == null || state.version() >= served.version()) { served = state;
+    // Some events leave the version as it is.
+    if (served == null || state.version() >= served.version()) {
+      served = state;
       notifyAll();
     }
   }

@@ -319,7 +319,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   /** Between rounds only heartbeats wait for a tick. */
   private long tickMillis() {
     S state = state();
-    return state.newestRoundOver() < state.attempt().round() || !log.caughtUp() ? TICK_MILLIS : 2 * TICK_MILLIS;
+    return state.newestRoundOver() < state.attempt().round() || !log.caughtUp()
+        ? TICK_MILLIS
+        : 2 * TICK_MILLIS;
   }
 
   private void step(long nowMillis) {

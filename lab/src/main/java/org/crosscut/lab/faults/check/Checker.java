@@ -20,7 +20,7 @@ public final class Checker {
         .run(rounds.manifests(), reporter);
     new ReadCheck(history, workload, rounds, findings).run();
     new MembersCheck(history, rounds, findings).run();
- new OneHubCheck(history, findings).run();
+    new OneHubCheck(history, findings).run();
     new StaleCheck(history, rounds, findings).run();
     new ServingCheck(history, rounds, findings).run();
     new MeterCheck(history, rounds, findings).run();

@@ -1,9 +1,10 @@
 package org.crosscut.lab.faults.check;
-import org.crosscut.protocol.Manifest;
+
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
+import org.crosscut.protocol.Manifest;
 
 /** Checks that each clustering has a cut for exactly the banks that admins had made members. */
 record MembersCheck(History history, Rounds rounds, Findings findings) {
@@ -28,7 +29,10 @@ record MembersCheck(History history, Rounds rounds, Findings findings) {
           Promise.MEMBERS,
           manifest.banks().containsAll(sure) && possible.containsAll(manifest.banks()),
           "clustering %d has cuts of %s, but needs those of %s, and may have only those of %s",
-          round.id(), manifest.banks(), sure, possible);
+          round.id(),
+          manifest.banks(),
+          sure,
+          possible);
     }
   }
 }

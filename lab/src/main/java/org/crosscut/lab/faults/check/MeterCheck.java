@@ -56,7 +56,12 @@ record MeterCheck(History history, Rounds rounds, Findings findings) {
             .orElse(rounds.manifests().stream().mapToLong(Manifest::vertices).max().orElse(1));
     double bound =
         n * Math.log(n) / Math.log(2) / (EPSILON * EPSILON)
-            + OVERHEAD_BYTES_A_BANK * round.map(Rounds.Round::manifest).map(Manifest::banks).orElse(history.plan().banks()).size();
+            + OVERHEAD_BYTES_A_BANK
+                * round
+                    .map(Rounds.Round::manifest)
+                    .map(Manifest::banks)
+                    .orElse(history.plan().banks())
+                    .size();
     findings.expect(
         Promise.TRAFFIC,
         Long.parseLong(count.reply()) <= bound,

@@ -4,9 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.lab.faults.history.Call;
-import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
-import org.crosscut.site.NodeConfig;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -61,5 +59,4 @@ record OneHubCheck(History history, Findings findings) {
         first.call,
         call);
   }
-
 }

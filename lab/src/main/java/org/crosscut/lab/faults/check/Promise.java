@@ -13,7 +13,7 @@ public enum Promise {
   TRAFFIC("Traffic"),
   RAW_EDGES_STAY_HOME("Raw edges stay home"),
   MEMBERS("Members"),
- ONE_HUB("One hub"),
+  ONE_HUB("One hub"),
   ROUNDS_SURVIVE("Rounds survive"),
   RECOVERY("Recovery");
 

@@ -76,7 +76,8 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
             .filter(fault ->
                 fault.kind().hindersVoters()
                     || fault.kind().hitsLink()
-                    || fault.kind().changesMembers() || fault.kind() == Fault.Kind.PROMOTION)
+                    || fault.kind().changesMembers()
+                    || fault.kind() == Fault.Kind.PROMOTION)
             .anyMatch(fault -> blamed.contains(fault.site()) || fault.kind().changesMembers()),
         "a round was turned away with no fault at the hub or a site that it names: %s",
         ask);

@@ -12,10 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.client.Folders;
 import org.crosscut.lab.faults.history.Call;
-import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.protocol.Manifest;
-import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -76,13 +74,13 @@ final class Rounds {
     polls.forEach((id, all) -> {
       // Only one client asks, and only once the round before is over or the hub denies it.
       long since = byId.isEmpty() ? 0 : byId.lastEntry().getValue().endedMillis();
-      
+
       Optional<Call> accepted =
           asks.stream()
               .filter(ask -> ask.succeeded() && history.json(ask).path("id").asInt() == id)
               .filter(ask -> ask.answeredMillis() <= all.getLast().sentMillis())
               .findFirst();
-// After a denial, the round before may be seen to end only after the last request.
+      // After a denial, the round before may be seen to end only after the last request.
       long lastAsked =
           asks.stream()
               .mapToLong(Call::sentMillis)

@@ -1,15 +1,15 @@
 package org.crosscut.lab.faults.check;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.lab.central.WholeGraph;
@@ -71,7 +71,12 @@ final class Snapshots {
             TransferInput.open(
                 file, InputOptions.of(Profile.parse("{\"minus\": \"reversal\"}")), all));
     List<WholeGraph.Owned> owned =
-        IntStream.range(0, all.size()).mapToObj(bank -> bank >= banks.size() ? new WholeGraph.Owned(Workload.GUEST_ROWS, BigDecimal.valueOf(Workload.GUEST_ROWS)) : new WholeGraph.Owned(transfers[bank], BigDecimal.valueOf(cents[bank], 2)))
+        IntStream.range(0, all.size())
+            .mapToObj(bank ->
+                bank >= banks.size()
+                    ? new WholeGraph.Owned(
+                        Workload.GUEST_ROWS, BigDecimal.valueOf(Workload.GUEST_ROWS))
+                    : new WholeGraph.Owned(transfers[bank], BigDecimal.valueOf(cents[bank], 2)))
             .toList();
     return new WholeGraph(summed.graph(), summed.vertices(), owned);
   }

@@ -50,7 +50,8 @@ public record Call(
     READ_NUMBERED,
     STATUS,
     /** The link process's count for a round, between the call's two times. */
-    COUNT_BYTES }
+    COUNT_BYTES
+  }
 
   public boolean reads() {
     return kind.name().startsWith("READ");

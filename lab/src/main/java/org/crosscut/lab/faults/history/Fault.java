@@ -81,7 +81,9 @@ public record Fault(
     DEPARTURE;
 
     /** Such an order is no blow, and only {@code Guests} gives it. */
-    public boolean changesMembers() { return this == ADMISSION || this == DEPARTURE; }
+    public boolean changesMembers() {
+      return this == ADMISSION || this == DEPARTURE;
+    }
 
     /** Whether it needs a standby, and so is in no {@code Schedule}. */
     public boolean needsStandby() {
@@ -138,7 +140,9 @@ public record Fault(
           && !hitsWorkers()
           && this != CLOCK_JUMP
           && this != SLOW_DISKS
-          && this != CANCEL && this != PROMOTION && !changesMembers();
+          && this != CANCEL
+          && this != PROMOTION
+          && !changesMembers();
     }
   }
 

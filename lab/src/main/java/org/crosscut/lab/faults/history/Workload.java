@@ -31,9 +31,9 @@ public final class Workload {
   public static final Pattern ANY_NAME = Pattern.compile("AC\\d{10}|tracer-\\d");
 
   /** Each has the amount 1. */
- public static final int GUEST_ROWS = 40;
+  public static final int GUEST_ROWS = 40;
 
- private static final int PAIRS_AN_ACCOUNT = 15;
+  private static final int PAIRS_AN_ACCOUNT = 15;
   private static final double REVERSED_SHARE = 0.03;
   private static final double WITHHELD_SHARE = 0.1;
   private static final int TRACER_LIFE_TURNS = 32;
@@ -154,7 +154,14 @@ public final class Workload {
     StringBuilder text = new StringBuilder();
     for (int row = 0; row < GUEST_ROWS; row++) {
       int bank = row % plan.banks().size();
-      text.append(String.join(",", guest, name(row), plan.banks().get(bank), name(anyAccount(bank, random)), "1\n"));
+      text.append(
+          String.join(
+              ",",
+              guest,
+              name(row),
+              plan.banks().get(bank),
+              name(anyAccount(bank, random)),
+              "1\n"));
     }
     return text.toString();
   }

@@ -57,7 +57,16 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
         yield victim;
       }
       case PART_WORKERS -> computing(2);
-      case SHORT_CUT, LONG_CUT, STALL_IN, STALL_OUT, CANCEL, PROMOTION, SPLIT_HUBS, ADMISSION, DEPARTURE -> List.of();
+      case SHORT_CUT,
+          LONG_CUT,
+          STALL_IN,
+          STALL_OUT,
+          CANCEL,
+          PROMOTION,
+          SPLIT_HUBS,
+          ADMISSION,
+          DEPARTURE ->
+          List.of();
     };
   }
 

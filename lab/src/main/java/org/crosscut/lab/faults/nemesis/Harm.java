@@ -73,7 +73,7 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
       case STALL_IN, STALL_OUT -> setStalled(true);
       case SPLIT_HUBS -> bed.splitHubs(true);
       case PROMOTION -> promote(reporter);
- case ADMISSION, DEPARTURE -> throw new Failure(blow.kind() + " needs --members.");
+      case ADMISSION, DEPARTURE -> throw new Failure(blow.kind() + " needs --members.");
     }
   }
 

@@ -1,7 +1,4 @@
 package org.crosscut.lab.faults.nemesis;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +7,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,7 +52,11 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
   /** Strikes so long after an operator's work has begun. Returns whether both went well. */
   boolean strikeDuring(BooleanSupplier work, Blow blow, Duration delay) {
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-      Future<Boolean> recovered = thread.submit(() -> { Tasks.sleep(delay); return strike(blow); });
+      Future<Boolean> recovered =
+          thread.submit(() -> {
+            Tasks.sleep(delay);
+            return strike(blow);
+          });
       boolean done = work.getAsBoolean();
       return Tasks.result(recovered) && done;
     }

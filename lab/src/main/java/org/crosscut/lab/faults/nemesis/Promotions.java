@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.crosscut.client.Tasks;
@@ -54,7 +53,8 @@ public record Promotions(long seed, int count) {
       Blow blow = Blow.draw(BLOWS.get(random.nextInt(BLOWS.size())), victim, random);
       Duration delay = Duration.ofMillis(random.nextInt(LATEST_BLOW_MILLIS));
       AtomicBoolean promoted = new AtomicBoolean();
-      Runnable promotion = () -> promoted.set(nemesis.strikeDuring(() -> nemesis.promote(next), blow, delay));
+      Runnable promotion =
+          () -> promoted.set(nemesis.strikeDuring(() -> nemesis.promote(next), blow, delay));
 
       awaitMoment(nemesis.bed(), old, random);
       if (!strike(nemesis, cause, promotion) || !promoted.get()) return;

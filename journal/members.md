@@ -1,0 +1,62 @@
+# Banks that join and leave
+
+**The problem.** To admit or release a bank, every site had to discard its data. A bank was its place in a list, the hub was the list's length, and the data folder, the ledger and
+each handshake pinned that list. Trust was read once, at the start.
+
+## Who decides
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Each operator edits the configuration, and nodes reload it | A site's voters would number banks differently for a while, and nothing says when the change has happened. |
+| The hub logs the change, and tells the banks | A hub that is lost just then comes back with a member that no bank has, while the standby may have given that number to another. It would need the offer and the fence that a round has. |
+| **One bank logs it first, and hubs log only what some bank has** | The hub only counts the admins' words, which are in the banks' logs. So an empty, restored or standby hub needs no code of its own. |
+
+A membership only grows: a bank is appended, or marked as having left. So two of them merge in any order, and one signal serves to announce a change, to catch up a restored bank and to teach an empty hub.
+Only admissions do not commute, so the lowest-numbered member logs all of them first. A site's configured list counts for itself until it has logged one, and is never passed on. Otherwise a newcomer, whose list
+has itself, or one edited file could add a member with nobody's word.
+
+The price of the merge is that a name is used once. Giving a returning bank its old number would bring its old edges back, and a new number under the old name would leave its earlier rows "already saved" and in no graph.
+
+## Three numberings
+
+| Number | Used by | The hub's |
+|---|---|---|
+| Permanent | Ledgers, links, watermarks, byte counts | 256, and the standby 257 |
+| Place in a round | The computation, its messages, attempts, an outcome's counts | The number of banks |
+| Place in a clustering | Whoever reads one later, by the order of its manifest's cuts | The same |
+
+Permanent numbers everywhere would have put holes into every array of the round. Keeping attempts by place also lets all earlier logs be read as they are. A hub changes its members only between rounds, so places hold for a whole round.
+The link process dealt sites to continents by their numbers. With 256 the hub would have moved to the middle continent, and every round under `--wan` have become faster for nothing, so it has its old turn.
+
+## What a leaver takes with it
+
+- **A number.** A hub opened round n once one bank had logged n − 1. It now waits for all of them, and a departure is first logged by a bank that knows of as many rounds as the leaver.
+- **A clustering** that only it had logged, if the hub is lost too. A bank notes the round whose labels it held while the members changed, and the next hub leaves that round's end unknown. The first version passed on only whether
+  the newest round was such a one, and seed 806 of the simulation had a round published and then refused. With the round's number passed on, it holds.
+- **A takeover** waits for every bank, so a hub that is still taking over also counts words. Otherwise the loss of the hub and one bank together would stop the consortium for good.
+
+## Payments with it
+
+| Option for new rows that name it | Verdict |
+|---|---|
+| Refuse them, as with any unknown bank | Every other bank's feed would stop at the moment of the departure. |
+| Save them as before, and leave them out of rounds | Its ids would go on piling up, and the money would be in no total that rings are judged by. |
+| **Payments with a non-member, with no declaration** | Chosen. A row with an id that was saved as an edge counts as repeated when it comes again, where it would have been a conflict. |
+
+Earlier rows stay in their owner's `transfers` and `amount`, which count what a bank owns. Taking them out needs counts by bin and bank. Rounds drop their pairs, but **their ids stay in the dictionary**. The ledger knows
+which banks have left, for whoever erases ids. The comparison above reads those ids, and will need their tags kept.
+
+## Evidence
+
+`MembersTest` adds random admissions, departures and second thoughts to the round's simulation, in two thirds of the seeds with two hubs, takeovers and emptied hubs. Each log's first sight of a change is checked against the words that were given.
+It showed that an emptied hub finds nobody once all the banks that it lists have left. That was left: such a hub is made again from today's list, and the simulation keeps one founder.
+
+`ChangingMembersTest` runs the runbook's own lines on five separate sites, and on a local cluster checks exact counts and vertices after a newcomer's history is loaded twice, and after a departure.
+
+## What is left
+
+- Two banks that are both gone for good cannot be removed, since each removal needs the other's word. One must be started on empty disks to give it. Letting a set leave on the word of the rest would let one bank remove all others.
+- In the fault test a guest pays the others, and nobody pays it. Its own nodes are struck only by a cut.
+- A file with no ids that extends a day which had rows with a leaver has not been tried. It no longer has all of that day's rows, so I expect it to be refused until `--resume`.
