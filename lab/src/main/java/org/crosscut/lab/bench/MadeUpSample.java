@@ -119,13 +119,13 @@ final class MadeUpSample {
       int place = (first + i) / blocks.total();
       int itsUnit = Math.floorMod(first + i - turn(place), blocks.total());
       row[i] = itsUnit * unit + place;
-      block[i] = blocks.owner(itsUnit);
+      block[i] = itsUnit;
       for (int peer = place % PERIOD; peer < BANKS; peer += PERIOD) {
         if (peer != bank) paid.get(peer).add(i);
       }
     }
     int[][] paidBy = paid.stream().map(IntArrayList::toIntArray).toArray(int[][]::new);
-    return RosterPage.encode(new Roster(blocks.ranks(), block, paidBy), row, rows, 0, row.length);
+    return RosterPage.encode(new Roster(blocks.total(), block, paidBy), row, rows, 0, row.length);
   }
 
   /** The target of a random ghost in some units of a peer. */
