@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
@@ -27,7 +26,7 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
   private static final int SAMPLED = 128;
   private static final int WORDS_A_COUNT = 8;
   private static final ValueLayout.OfLong FLAGS =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+      ValueLayout.JAVA_LONG_UNALIGNED;
 
   /** A part of each number: the base, plus so many bits shifted up. */
   public record Field(int base, int shift, int width) {
@@ -129,6 +128,7 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
   public static final class Coder {
     private final Lanes lanes = new Lanes();
     private long[] flags = new long[0];
+    private MemorySegment flagBytes = MemorySegment.ofArray(flags);
     private int[] highs = new int[0];
 
     /** A column on the heap. */
@@ -142,7 +142,7 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
           MemorySegment.ofArray(new byte[Math.toIntExact(column.countAt(column.words()))]);
       lanes.pack(values, from, to, low, bytes, 0);
       lanes.pack(highs, 0, outside, high, bytes, column.highAt());
-      MemorySegment.copy(flags, 0, bytes, FLAGS, column.flagsAt(), column.words());
+      MemorySegment.copy(flagBytes, FLAGS, 0, bytes, FLAGS, column.flagsAt(), column.words());
       for (int word = 0, words = column.words(), before = 0; word < words; word++) {
         if (word % WORDS_A_COUNT == 0) {
           bytes.set(Lanes.WORD, column.countAt(word), before);
@@ -153,7 +153,7 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
     }
 
     private int listOutside(int[] values, int from, int to, Field low) {
-      flags = LongArrays.grow(flags, Math.ceilDiv(to - from, Long.SIZE), 0);
+      makeRoom(Math.ceilDiv(to - from, Long.SIZE));
       highs = IntArrays.grow(highs, to - from, 0);
       int[] listed = highs;
       Hoist.arrays(values, listed);
@@ -181,9 +181,9 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
       }
       int first = from / Long.SIZE & -WORDS_A_COUNT;
       int words = Math.ceilDiv(to, Long.SIZE) - first;
-      flags = LongArrays.grow(flags, words, 0);
+      makeRoom(words);
       long flagsAt = column.flagsAt() + (long) first * Long.BYTES;
-      MemorySegment.copy(column.bytes, FLAGS, flagsAt, flags, 0, words);
+      MemorySegment.copy(column.bytes, FLAGS, flagsAt, flagBytes, FLAGS, 0, words);
       int skipped = from / Long.SIZE - first;
       int before = column.bytes.get(Lanes.WORD, column.countAt(first)) + ones(0, skipped);
       before += Long.bitCount(flags[skipped] & ~(-1L << from));
@@ -195,6 +195,13 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
       lanes.unpack(
           column.bytes, highAt, column.outside, column.high, before, before + count, highs, 0);
       patch(flags, skipped, words, highs, into, at - from + first * Long.SIZE);
+    }
+
+    private void makeRoom(int words) {
+      if (flags.length < words) {
+        flags = LongArrays.grow(flags, words, 0);
+        flagBytes = MemorySegment.ofArray(flags);
+      }
     }
 
     private int ones(int from, int to) {

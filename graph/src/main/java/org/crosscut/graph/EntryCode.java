@@ -105,7 +105,9 @@ public final class EntryCode {
   /** A loop that converts bits gets no vector instructions. */
   static void asFloats(int[] bits, int from, int to, float[] into) {
     long offset = (long) from * Float.BYTES;
-    MemorySegment.copy(bits, from, MemorySegment.ofArray(into), JAVA_INT, offset, to - from);
+    long length = (long) (to - from) * Float.BYTES;
+    MemorySegment.copy(
+        MemorySegment.ofArray(bits), offset, MemorySegment.ofArray(into), offset, length);
   }
 
   static void paid(int[] code, int from, int to, float[] paid) {

@@ -2,7 +2,6 @@ package org.crosscut.graph;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.crosscut.base.Hoist;
 
@@ -16,13 +15,17 @@ import org.crosscut.base.Hoist;
  */
 final class Lanes {
   static final ValueLayout.OfInt WORD =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+      ValueLayout.JAVA_INT_UNALIGNED;
 
   private static final int AT_ONCE = 2048;
 
   // The JIT vectorizes a loop over two arrays only if it uses one index for both.
   private final int[] first = new int[AT_ONCE];
   private final int[] second = new int[AT_ONCE];
+
+  // A copy that is given an array asks the JVM for its length, by a native call.
+  private final MemorySegment firstBytes = MemorySegment.ofArray(first);
+  private final MemorySegment secondBytes = MemorySegment.ofArray(second);
 
   static long bytes(int count, int width) {
     return (long) Math.ceilDiv(count, Integer.SIZE) * width * Integer.BYTES;
@@ -43,7 +46,7 @@ final class Lanes {
         deposit(first, second, count, field, up, 0);
         if (up + width >= Integer.SIZE) {
           long word = (long) (bit / Integer.SIZE) * lanes + lane;
-          MemorySegment.copy(second, 0, into, WORD, offset + word * Integer.BYTES, length);
+          copy(secondBytes, 0, into, offset + word * Integer.BYTES, length);
           Arrays.fill(second, 0, length, 0);
           deposit(first, second, up + width > Integer.SIZE ? count : 0, field, 0, -up);
         }
@@ -82,13 +85,17 @@ final class Lanes {
       int bit = next / lanes * field.width();
       length = Math.min(AT_ONCE, Math.min(lanes - lane, to - next));
       long word = offset + ((long) (bit / Integer.SIZE) * lanes + lane) * Integer.BYTES;
-      MemorySegment.copy(bytes, WORD, word, first, 0, length);
+      copy(bytes, word, firstBytes, 0, length);
       if (bit % Integer.SIZE + field.width() > Integer.SIZE) {
-        MemorySegment.copy(bytes, WORD, word + (long) lanes * Integer.BYTES, second, 0, length);
+        copy(bytes, word + (long) lanes * Integer.BYTES, secondBytes, 0, length);
       }
       extract(first, second, length, field, bit % Integer.SIZE);
       System.arraycopy(first, 0, into, at + next - from, length);
     }
+  }
+
+  private static void copy(MemorySegment from, long offset, MemorySegment to, long at, int words) {
+    MemorySegment.copy(from, WORD, offset, to, WORD, at, words);
   }
 
   private static void extract(int[] words, int[] next, int count, Column.Field field, int down) {
