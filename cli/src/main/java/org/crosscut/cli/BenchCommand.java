@@ -53,6 +53,9 @@ final class BenchCommand extends Action {
   @Option(names = "--k", description = "Clusters, planted and sought.")
   private int k = 2000;
 
+  @Option(names = "--planted", paramLabel = "N", description = "hub: plant so many, and not k.")
+  private @Nullable Integer planted;
+
   @Option(names = "--seed", description = "Default: a fresh one, which is printed.")
   private @Nullable Long seed;
 
@@ -104,7 +107,13 @@ final class BenchCommand extends Action {
         }
         case BULK -> new BulkBench(accounts, chosen).run(rig);
         case HUB ->
-            HubBench.run(accounts, k, nodesPerSite, chosen, line -> terminal.print("%s", line));
+            HubBench.run(
+                accounts,
+                Objects.requireNonNullElse(planted, k),
+                k,
+                nodesPerSite,
+                chosen,
+                line -> terminal.print("%s", line));
         case NAMES -> NameBench.run(names, chosen, line -> terminal.print("%s", line));
       }
     }

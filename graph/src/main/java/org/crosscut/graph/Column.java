@@ -25,8 +25,7 @@ import org.crosscut.base.codec.ByteWriter;
 public record Column(int count, Field low, int outside, Field high, MemorySegment bytes) {
   private static final int SAMPLED = 128;
   private static final int WORDS_A_COUNT = 8;
-  private static final ValueLayout.OfLong FLAGS =
-      ValueLayout.JAVA_LONG_UNALIGNED;
+  private static final ValueLayout.OfLong FLAGS = ValueLayout.JAVA_LONG_UNALIGNED;
 
   /** A part of each number: the base, plus so many bits shifted up. */
   public record Field(int base, int shift, int width) {

@@ -28,6 +28,7 @@ public final class Halo {
   /** The stretches of one exchange, to all ranks together. This bounds the messages in the heap. */
   private static final int STRETCHES_A_WAVE = 1 << 10;
 
+  private static final int IDS_AT_ONCE = 1 << 10;
   private static final byte[] NOTHING = new byte[0];
 
   private final Team team;
@@ -137,13 +138,20 @@ public final class Halo {
 
   /** Replaces each id in {@code [from, to)}, which is owned or in the halo, by its slot. */
   public void toSlotsInPlace(int[] values, int from, int to) {
+    int[] outside = new int[IDS_AT_ONCE];
     Hoist.arrays(values, ids);
-    for (int i = team.size() == 1 ? to : from; i < to; i++) {
-      // An owned id looks up id zero, which is in the cache, as a branch would be a guess.
-      int own = values[i] - first;
-      int isOutside = (own | (owned - 1 - own)) >> 31;
-      int slot = owned + ids.numberOf(values[i] & isOutside);
-      values[i] = own ^ ((own ^ slot) & isOutside);
+    for (int next = team.size() == 1 ? to : from; next < to; ) {
+      // Listed without a branch, their look-ups miss the cache many at once.
+      int count = 0;
+      for (int end = next + Math.min(to - next, IDS_AT_ONCE); next < end; next++) {
+        int own = values[next] - first;
+        values[next] = own;
+        outside[count] = next;
+        count += (own | (owned - 1 - own)) >>> 31;
+      }
+      for (int i = 0; i < count; i++) {
+        values[outside[i]] = owned + ids.numberOf(values[outside[i]] + first);
+      }
     }
   }
 

@@ -14,8 +14,7 @@ import org.crosscut.base.Hoist;
  * come first, and so on. Consecutive numbers thus lie at the same bits of consecutive words.
  */
 final class Lanes {
-  static final ValueLayout.OfInt WORD =
-      ValueLayout.JAVA_INT_UNALIGNED;
+  static final ValueLayout.OfInt WORD = ValueLayout.JAVA_INT_UNALIGNED;
 
   private static final int AT_ONCE = 2048;
 

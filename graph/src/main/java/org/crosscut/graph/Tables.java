@@ -76,11 +76,6 @@ public final class Tables {
     return values;
   }
 
-  /** Replaces each place by the table's entry there. Not collective. */
-  public static void selectInPlace(int[] table, int[] places) {
-    selectInto(places, table, places);
-  }
-
   private static void selectInto(int[] values, int[] table, int[] places) {
     Parallel.forRange(
         places.length,

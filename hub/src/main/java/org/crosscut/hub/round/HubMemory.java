@@ -1,39 +1,77 @@
 package org.crosscut.hub.round;
 
-/** An estimate, for choosing a team, of the heap that one of the hub's ranks fills as it solves. */
+import org.crosscut.base.Method;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.spectral.eigen.SpectralClustering;
+
+/**
+ * An estimate of the heap that one of the hub's ranks fills: at the end of the merge, or as it
+ * solves. The rows themselves are in files. See journal/compact-hub.md for the measurements.
+ */
 public final class HubMemory {
-  private static final double BYTES_A_VERTEX = 100;
-  private static final double BYTES_AN_EDGE = 32;
-  private static final double BYTES_A_HALO_VERTEX = 50;
-  private static final double HALO_AN_EDGE = 0.55;
+  // While it merges: each edge as it was uploaded and reversed, and where the rows begin.
+  private static final double MERGING_AN_EDGE = 8.6;
+  private static final double MERGING_A_VERTEX = 7;
+
+  // While it solves.
+  private static final double SOLVING_A_SLOT = 14;
+  private static final double SOLVING_A_VERTEX = 14;
 
   /** For the sets that have a bit for each vertex of the whole graph. */
-  private static final double BYTES_ANY_VERTEX = 0.3;
+  private static final double BYTES_ANY_VERTEX = 0.4;
 
-  /** Of a payments graph at the default epsilon. */
-  private static final double USUAL_EDGES_A_VERTEX = 5.3;
+  /** The threads' scratch space grows with the graph, up to a limit. */
+  private static final double SCRATCH_ANY_VERTEX = 8;
 
-  /** Of a payments graph: an account is known to its own bank, and to those that pay it. */
-  private static final double USUAL_BANKS_AN_ACCOUNT = 2.2;
+  private static final double MOST_SCRATCH = 400e6;
+
+  /** The textbook method has the rows in arrays, with a second set of weights. */
+  private static final double TEXTBOOK_AN_EDGE = 24;
+
+  // A sample of a payments graph at the default epsilon.
+  private static final double EDGES_A_VERTEX = 4.5;
+  private static final double EDGES_A_GHOST = 0.6;
+
+  /** A sample grows as epsilon falls, until it has about all pairs. */
+  private static final double MOST_GROWTH = 3;
+
+  /** Of a payments graph: the other banks that pay an account. */
+  private static final double USUAL_GHOSTS_A_VERTEX = 1.3;
 
   private HubMemory() {}
 
   /** Before any upload, from the accounts that the banks know together. */
   public static long expectedBytes(long known, int ranks) {
-    return bytes(known / USUAL_BANKS_AN_ACCOUNT, ranks);
+    double vertices = known / (1 + USUAL_GHOSTS_A_VERTEX);
+    double ghosts = known - vertices;
+    return bytes(vertices, ghosts, edges(vertices, ghosts, RoundSpec.DEFAULT_EPSILON), ranks);
   }
 
-  /** From the number of vertices. */
-  public static long bytes(double vertices, int ranks) {
-    return bytes(vertices, USUAL_EDGES_A_VERTEX * vertices, ranks);
+  /** From the whole graph's sizes, as the uploads' headers give them. */
+  public static long bytes(RoundSpec spec, long vertices, long ghosts, int ranks) {
+    double edges = edges((double) vertices, (double) ghosts, spec.epsilon());
+    long bytes = bytes((double) vertices, (double) ghosts, edges, ranks);
+    return spec.method() == Method.TEXTBOOK
+        ? bytes
+            + (long) (TEXTBOOK_AN_EDGE * edges / ranks)
+            + SpectralClustering.vectorBytes(vertices / ranks, vertices, spec.k())
+        : bytes;
   }
 
-  /** {@code vertices} and {@code edges} are the whole graph's. */
-  private static long bytes(double vertices, double edges, int ranks) {
-    double halo = Math.min(HALO_AN_EDGE * edges / ranks, vertices - vertices / ranks);
-    return (long)
-        ((BYTES_A_VERTEX * vertices + BYTES_AN_EDGE * edges) / ranks
-            + BYTES_A_HALO_VERTEX * halo
-            + BYTES_ANY_VERTEX * vertices);
+  private static double edges(double vertices, double ghosts, double epsilon) {
+    double growth = Math.pow(RoundSpec.DEFAULT_EPSILON / epsilon, 2);
+    return (EDGES_A_VERTEX * vertices + EDGES_A_GHOST * ghosts)
+        * Math.clamp(growth, 1, MOST_GROWTH);
+  }
+
+  private static long bytes(double vertices, double ghosts, double edges, int ranks) {
+    int workers = Tiling.workers(ranks);
+    double owned = vertices / workers;
+    // About one edge is kept for each ghost, and its two entries lead anywhere.
+    double halo = (owned - vertices) * Math.expm1(-2 * ghosts / workers / Math.max(1, vertices));
+    double merging = MERGING_AN_EDGE * edges / workers + MERGING_A_VERTEX * owned;
+    double solving = SOLVING_A_SLOT * (owned + halo) + SOLVING_A_VERTEX * owned;
+    double scratch = Math.min(SCRATCH_ANY_VERTEX * vertices, MOST_SCRATCH);
+    return (long) (Math.max(merging + scratch, solving) + BYTES_ANY_VERTEX * vertices);
   }
 }

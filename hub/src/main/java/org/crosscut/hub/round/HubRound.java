@@ -5,12 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LastingTeam;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Tables;
 import org.crosscut.hub.analysis.Shortlist;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
@@ -74,7 +74,7 @@ public final class HubRound {
 
     progress.stage("labels");
     LabelPost post = new LabelPost(merged, solution.label(), k, limit);
-    post.send(courier);
+    ClusterTotals sent = post.send(courier);
     progress.stage("refine at banks");
     Shortlist found = new Screening(merged, courier).run(solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
@@ -82,15 +82,16 @@ public final class HubRound {
     History.Names names = history.name(refined, k, limit, previous);
     post.sendIds(courier, names.ids());
     RingPost rings = proposing.finish();
-    Tables.selectInPlace(names.ids(), refined);
     Lineage lineage = names.lineage();
-    ClusterTotals kept = ClusterTotals.measure(graph, refined, k);
+    double[] cuts = KeptCuts.after(graph, sent, solution.label(), refined);
     if (team.rank() > 0) {
       return Optional.empty();
     }
 
     progress.stage("score");
     ClusterTable table = receiveSums(courier, limit);
+    double[] kept = new double[k];
+    IntStream.range(0, k).forEach(label -> kept[names.ids()[label]] = cuts[label]);
     Promises.checkClusters(spec, vertices, table, kept);
     List<Candidate> candidates = rings.receive(courier, k, table);
     Succession.Rings past =

@@ -38,14 +38,16 @@ final class LabelPost {
     this.shortLists = new ShortLists(merged, label, k, limit);
   }
 
-  /** In the order in which the banks need them. */
-  void send(Courier courier) {
+  /** In the order in which the banks need them. Returns the totals that it sent. */
+  ClusterTotals send(Courier courier) {
     tellBanks(courier, Assignment.TOPIC, new Assignment(limit)::encode);
-    sendPages(courier, Holds.measure(merged.graph(), label, k));
+    Holds.Measured measured = Holds.measure(merged.graph(), label, k);
+    sendPages(courier, measured.hold());
     shortLists.send(courier);
-    byte[] totals = ClusterTotals.measure(merged.graph(), label, k).encode();
+    byte[] totals = measured.totals().encode();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));
     shortLists.mend(courier);
+    return measured.totals();
   }
 
   /** The ids are by label. */

@@ -8,7 +8,6 @@ import org.crosscut.protocol.outcome.Cluster;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
-import org.crosscut.spectral.refine.ClusterTotals;
 
 /** The checks that stand between a round and its publication. Each throws {@link Refusal}. */
 final class Promises {
@@ -38,7 +37,7 @@ final class Promises {
   }
 
   /** Holds the banks' sums over raw edges against the merged sparsifier, under the final labels. */
-  static void checkClusters(RoundSpec spec, int vertices, ClusterTable exact, ClusterTotals kept) {
+  static void checkClusters(RoundSpec spec, int vertices, ClusterTable exact, double[] keptCuts) {
     if (exact.vertices() != vertices) {
       throw refusal("the banks labelled %d accounts of %d", exact.vertices(), vertices);
     }
@@ -47,7 +46,7 @@ final class Promises {
         throw refusal("cluster %d is empty", cluster.cluster());
       }
       if (cluster.cluster() < spec.k()) {
-        checkCut(spec.epsilon(), cluster, kept.cut(cluster.cluster()));
+        checkCut(spec.epsilon(), cluster, keptCuts[cluster.cluster()]);
       } else if (cluster.cut() > 0) {
         throw refusal(
             "island %d has payments to other accounts, which the sparsifier lost",

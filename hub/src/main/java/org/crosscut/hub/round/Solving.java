@@ -43,6 +43,8 @@ final class Solving {
             .map(UploadHeader::decode)
             .toList();
     Layout layout = Layout.of(headers, bank -> RosterPage.count(headers.get(bank).vertices()));
+    int vertices = Layout.ranges("accounts", IntStream.of(layout.rows())).total();
+    progress.expect(HubMemory.bytes(spec, vertices, layout.ghosts().total(), team.size()));
     try (Aside<List<Upload>> indexes = new Aside<>("indexes", () -> admit(courier, layout))) {
       Delivery delivery = new Delivery(spec.round(), courier, layout, indexes::await);
       Merged merged = merge(delivery, indexes, progress);

@@ -21,6 +21,11 @@ final class StageClock implements Progress {
     listener.stage(name);
   }
 
+  @Override
+  public void expect(long heapBytes) {
+    listener.expect(heapBytes);
+  }
+
   /** Ends the last stage, and returns the seconds of each, in order. */
   synchronized Map<String, Double> stop() {
     lap("");

@@ -8,16 +8,11 @@ import java.util.Map;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
-import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
-import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Graph;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
-import org.crosscut.spectral.refine.ClusterTotals;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -58,11 +53,7 @@ class PromisesTest {
 
   /** The sparsifier joins the two clusters by a weight of 1. */
   private static void checkClusters(int[] accounts, double cut, double islandCut) {
-    EdgeList edges = new EdgeList();
-    edges.add(0, 1, 1);
-    edges.add(2, 3, 1);
-    Graph graph = Graph.build(Team.SOLO, Partition.even(4, 1), List.of(edges));
-    ClusterTotals kept = ClusterTotals.measure(graph, new int[] {0, 1, 2, 2}, 2);
+    double[] kept = {1, 1};
     ClusterSums sums =
         ClusterSums.ofAll(accounts, new double[] {0, 0, 1}, new double[] {cut, cut, islandCut});
     Promises.checkClusters(SPEC, 4, ClusterTable.of(3, List.of(sums)), kept);

@@ -58,15 +58,17 @@ public final class HubBench {
     this.last = first;
   }
 
-  public static void run(int accounts, int k, int ranks, long seed, Consumer<String> out) {
+  /** Seeks k clusters where so many are planted. */
+  public static void run(
+      int accounts, int planted, int k, int ranks, long seed, Consumer<String> out) {
     if (ranks < 1) throw new Refusal("the hub needs at least one rank, got " + ranks);
     List<String> names = IntStream.range(0, MadeUpSample.BANKS).mapToObj(b -> "bank" + b).toList();
     double epsilon = RoundSpec.DEFAULT_EPSILON;
     RoundSpec spec =
         new RoundSpec(
             MadeUpBanks.ROUND, k, epsilon, seed, Method.MULTILEVEL, names, false, Weighting.AMOUNT);
-    HubBench bench = new HubBench(new MadeUpSample(accounts, k, seed), k, out);
-    bench.requireHeap(ranks * HubMemory.bytes(accounts, ranks));
+    HubBench bench = new HubBench(new MadeUpSample(accounts, planted, seed), k, out);
+    bench.requireHeap(ranks * HubMemory.bytes(spec, accounts, bench.sample.ghosts(), ranks));
     out.accept("| Stage | Seconds | CPU seconds | Exchanges | MB sent | Heap, GB | Files, GB |");
     out.accept("|---|--:|--:|--:|--:|--:|--:|");
     LocalTeams.run(ranks, team -> bench.runRank(spec, team));
@@ -76,7 +78,7 @@ public final class HubBench {
   }
 
   private void requireHeap(long bytes) {
-    if (bytes > Runtime.getRuntime().maxMemory()) {
+    if (bytes / 2 > Runtime.getRuntime().maxMemory()) {
       throw new Refusal(
           "these ranks need about %d GiB of heap together; give it with CROSSCUT_OPTS=-Xmx…"
               .formatted(Math.ceilDiv(bytes, 1 << 30)));

@@ -73,6 +73,11 @@ final class MadeUpSample {
     return rows;
   }
 
+  /** Of all banks. */
+  long ghosts() {
+    return BANKS * (BANKS - 1L) * (rows / PERIOD);
+  }
+
   int[] blockStarts() {
     return IntStream.of(blocks.starts()).map(units -> units * unit).toArray();
   }

@@ -14,13 +14,13 @@ class HubBenchTest {
   @Test
   void theHubFindsWhatWasPlantedInTheUploads() {
     List<String> lines = new ArrayList<>();
-    HubBench.run(400_000, 50, 5, 1, lines::add);
+    HubBench.run(400_000, 50, 50, 5, 1, lines::add);
     String last = lines.getLast();
     assertTrue(Double.parseDouble(last.substring(last.lastIndexOf(' '))) > 0.98, last);
   }
 
   @Test
   void tooFewAccountsForTheClustersAreRefused() {
-    assertThrows(Refusal.class, () -> HubBench.run(1000, 50, 1, 1, _ -> {}));
+    assertThrows(Refusal.class, () -> HubBench.run(1000, 50, 50, 1, 1, _ -> {}));
   }
 }

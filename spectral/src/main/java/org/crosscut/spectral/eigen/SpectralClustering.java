@@ -45,7 +45,8 @@ public final class SpectralClustering {
     if (vectorBytes(vertices, vertices, k) > memoryBytes) throw new Refusal(tooLarge(vertices, k));
   }
 
-  private static long vectorBytes(long rows, long vertices, int k) {
+  /** What the vectors of so many rows take. */
+  public static long vectorBytes(long rows, long vertices, int k) {
     return (long) LIVE_BLOCKS * Double.BYTES * rows * Eigensolver.blockWidth(vertices, k);
   }
 

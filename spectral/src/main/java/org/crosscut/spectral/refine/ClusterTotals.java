@@ -61,6 +61,18 @@ public final class ClusterTotals {
     return new ClusterTotals(Arrays.copyOf(all, FIELDS * k));
   }
 
+  /** The same pass, which then shows each chunk to {@code also}, with labels for its targets. */
+  static ClusterTotals measure(Graph graph, int[] label, int k, Graph.Pass also) {
+    long[] loose = Marks.none(graph.owned());
+    Graph.SummingPass both =
+        (rows, from, to, sums) -> {
+          add(rows, from, to, label, loose, sums);
+          also.run(rows, from, to);
+        };
+    double[] own = Arrays.copyOf(graph.sumRows((FIELDS + 1) * k, both), FIELDS * k);
+    return new ClusterTotals(Collectives.sum(graph.team(), own));
+  }
+
   private static void add(Rows rows, int from, int to, int[] label, long[] loose, double[] sums) {
     int k = sums.length / (FIELDS + 1);
     int[] start = rows.start();

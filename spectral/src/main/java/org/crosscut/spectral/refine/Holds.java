@@ -27,19 +27,23 @@ public final class Holds {
   /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
   static final int PAYERS_OF_PROCESSOR = 32;
 
+  /** A class for each owned vertex, and the totals, which the same pass gives. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Measured(byte[] hold, ClusterTotals totals) {}
+
   private Holds() {}
 
-  /** A class for each owned vertex. The labels are by slot. Collective. */
-  public static byte[] measure(Graph merged, int[] label, int k) {
+  /** The labels are by slot. Collective. */
+  public static Measured measure(Graph merged, int[] label, int k) {
     return measure(merged, label, k, (rows, _, _) -> rows.paid());
   }
 
-  static byte[] measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
+  static Measured measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
     byte[] hold = new byte[merged.owned()];
     Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
-    merged.forRows(
-        (rows, from, to) -> classify(rows, from, to, paid.run(rows, from, to), label, hold));
-    return hold;
+    Graph.Pass classes =
+        (rows, from, to) -> classify(rows, from, to, paid.run(rows, from, to), label, hold);
+    return new Measured(hold, ClusterTotals.measure(merged, label, k, classes));
   }
 
   private static void classify(
@@ -48,11 +52,6 @@ public final class Holds {
     int[] heard = rows.target();
     float[] weight = rows.weight();
     Hoist.arrays(start, heard, weight, paid, label);
-    // A loop of its own lets the reads of payers' labels, which miss the cache, overlap. All other
-    // entries read slot zero.
-    for (int e = 0, size = rows.size(); e < size; e++) {
-      heard[e] = label[heard[e] & -Float.floatToRawIntBits(paid[e]) >> 31];
-    }
     for (int v = from; v < to; v++) {
       int payers = 0;
       double degree = 0;

@@ -92,7 +92,8 @@ class RefinementTest {
             vertices,
             whole,
             graph -> {
-              byte[] hold = Holds.measure(graph, byClique(graph), 3, paidTo(graph, boundary));
+              byte[] hold =
+                  Holds.measure(graph, byClique(graph), 3, paidTo(graph.inHeap(), boundary)).hold();
               return IntStream.range(0, hold.length).map(v -> hold[v]).toArray();
             });
     assertEquals(4, Holds.ratio((byte) classes[0]));
@@ -118,7 +119,7 @@ class RefinementTest {
         int row = boundary.to()[i] - graph.first() - from;
         if (row < 0 || row >= to - from) continue;
         for (int e = rows.start()[row]; e < rows.start()[row + 1]; e++) {
-          if (graph.globalId(rows.target()[e]) == boundary.from()[i]) {
+          if (graph.globalId(graph.target()[graph.start()[from] + e]) == boundary.from()[i]) {
             paid[e] += boundary.weight()[i];
           }
         }
