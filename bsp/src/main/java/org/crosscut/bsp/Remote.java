@@ -58,11 +58,6 @@ public final class Remote {
     return values;
   }
 
-  /** Sets each listed id's entry at its owner. No id may be listed twice, on all ranks together. */
-  public void storeInto(int[] owned, int[] values) {
-    place(send(places, values), served, owned);
-  }
-
   private static void place(int[][] values, int[][] places, int[] into) {
     Parallel.forEach(values.length, rank -> place(values[rank], places[rank], into));
   }

@@ -9,8 +9,6 @@
  *       their {@link org.crosscut.bsp.Effort}, and sends short messages through a {@code Grid}.
  *   <li>A {@link org.crosscut.bsp.Partition} deals numbers to ranks, and {@link
  *       org.crosscut.bsp.Remote} fetches values from their {@link org.crosscut.bsp.Owners}.
- *   <li>A {@link org.crosscut.bsp.Shuffle} sorts records into bins, and a {@link
- *       org.crosscut.bsp.Ranking} finds items' places in a sort by key.
  *   <li>{@link org.crosscut.bsp.Kept} holds a stage's result from one attempt to the next, and
  *       {@link org.crosscut.bsp.LastingTeam} lets it outlive its team.
  * </ul>

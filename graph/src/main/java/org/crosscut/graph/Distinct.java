@@ -125,17 +125,6 @@ public final class Distinct {
     return bits;
   }
 
-  /** A new array of the ids, ascending. */
-  public int[] ids() {
-    int[] ids = new int[count];
-    for (int i = 0, next = 0; i < words.length; i++) {
-      for (int bits = (int) words[i]; bits != 0; bits &= bits - 1) {
-        ids[next++] = i * Integer.SIZE + Integer.numberOfTrailingZeros(bits);
-      }
-    }
-    return ids;
-  }
-
   /** One if this is among the ids, and else zero. */
   public int oneIfHas(int id) {
     return (int) words[id >> SHIFT] >>> id & 1;

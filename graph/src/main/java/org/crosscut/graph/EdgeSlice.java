@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The edges of a list from {@code from} to {@code to}: one step of a loop over lists. */
-record EdgeSlice(EdgeList edges, int from, int to) implements EdgeSource {
+record EdgeSlice(EdgeList edges, int from, int to) {
   private static final int MOST_EDGES = 1 << 16;
 
   static List<EdgeSlice> cut(List<EdgeList> lists) {
@@ -17,18 +17,18 @@ record EdgeSlice(EdgeList edges, int from, int to) implements EdgeSource {
     return slices;
   }
 
-  @Override
-  public int size() {
-    return to - from;
-  }
-
-  @Override
-  public boolean isForBothEnds() {
-    return true;
-  }
-
-  @Override
-  public EdgeSlice read(EdgeList buffer) {
-    return this;
+  /** Consecutive slices, as tasks that all but the last have at least so many edges. */
+  static List<List<EdgeSlice>> tasks(List<EdgeSlice> slices, long fewestEdges) {
+    List<List<EdgeSlice>> tasks = new ArrayList<>();
+    long edges = fewestEdges;
+    for (EdgeSlice slice : slices) {
+      if (edges >= fewestEdges) {
+        tasks.add(new ArrayList<>());
+        edges = 0;
+      }
+      tasks.getLast().add(slice);
+      edges += slice.to - slice.from;
+    }
+    return tasks;
   }
 }

@@ -3,7 +3,6 @@ package org.crosscut.graph;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntBinaryOperator;
 import java.util.function.IntConsumer;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
@@ -71,12 +70,7 @@ public final class Graph {
    * up and loops are dropped; the result does not depend on order. Collective.
    */
   public static Graph build(Team team, Partition partition, List<EdgeList> edges) {
-    List<EdgeSlice> slices = EdgeSlice.cut(edges);
-    RowSort rows =
-        RowSort.sort(
-            team.size() == 1 ? slices : EdgeRouter.route(team, partition, slices),
-            partition,
-            team.rank());
+    RowSort rows = RowSort.sort(team, partition, edges);
     return ofRows(team, partition, rows.start(), rows.target(), rows.weight());
   }
 
@@ -346,37 +340,6 @@ public final class Graph {
     halo.refresh(BySlot.of(bySlot, width));
   }
 
-  /** For refreshing values that have a coding of their own. */
-  public Halo halo() {
-    return halo;
-  }
-
-  /**
-   * Refreshes with half the bytes, for vectors that may be a little off. The owned rows are first
-   * rounded in place to 8 significant bits, so all ranks still see one and the same vector. A team
-   * of one has nothing to save, and does not round. Collective.
-   */
-  public void roundAndRefresh(float[] bySlot, int width) {
-    if (team.size() == 1) {
-      return;
-    }
-    Parallel.forRange(
-        owned() * width,
-        PAGE_ROWS * width,
-        (from, to) -> {
-          for (int i = from; i < to; i++) {
-            int bits = Float.floatToRawIntBits(bySlot[i]);
-            bySlot[i] = Float.intBitsToFloat((bits + (1 << (Short.SIZE - 1))) & (-1 << Short.SIZE));
-          }
-        });
-    refresh(bySlot, width);
-  }
-
-  /** Folds the values in halo slots into their owners' entries. Collective. */
-  public void combineHaloIntoOwners(int[] bySlot, IntBinaryOperator combine) {
-    halo.combineIntoOwners(bySlot, combine);
-  }
-
   /** The same edges with other weights, which the caller keeps symmetric. */
   public Graph withWeights(float[] newWeight) {
     return with(new Entries.InArrays(start, target(), newWeight));
@@ -413,18 +376,6 @@ public final class Graph {
     if (entries instanceof Entries.InColumns columns) {
       columns.target().close();
     }
-  }
-
-  /**
-   * Other rows for the owned vertices, whose targets are this graph's slots. Its halo is the part
-   * of this one that they name. Takes over the arrays, and renumbers the targets in place.
-   * Collective.
-   */
-  public Graph withRows(int[] newStart, int[] newTarget, float[] newWeight) {
-    for (int e = 0, end = team.size() == 1 ? 0 : newStart[owned()]; e < end; e++) {
-      newTarget[e] = globalId(newTarget[e]);
-    }
-    return ofRows(team, partition, newStart, newTarget, newWeight);
   }
 
   /**

@@ -2,9 +2,7 @@ package org.crosscut.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntBinaryOperator;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
@@ -12,7 +10,6 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
 import org.crosscut.base.codec.Packed;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 
@@ -284,56 +281,5 @@ public final class Halo {
           Piece piece = pieces.get(i);
           pool.use(scratch -> unpacker.unpack(piece.rank, piece.stretch, piece.in, scratch));
         });
-  }
-
-  /** Writes the rows of {@code vertices[from..to)} to the same places of a message. */
-  public interface Pack {
-    void rows(int[] vertices, int from, int to, byte[] message);
-  }
-
-  /** Reads so many of a message's rows, from its {@code row}-th on, into consecutive slots. */
-  public interface Unpack {
-    void rows(byte[] message, int row, int slot, int count);
-  }
-
-  /** Fills the halo from rows of so many bytes. */
-  public void refresh(int rowBytes, Pack pack, Unpack unpack) {
-    byte[][] messages = new byte[team.size()][];
-    for (int rank = 0; rank < messages.length; rank++) {
-      int[] vertices = servedTo(rank);
-      messages[rank] = new byte[Math.multiplyExact(vertices.length, rowBytes)];
-      if (vertices.length > 0) pack.rows(vertices, 0, vertices.length, messages[rank]);
-    }
-    byte[][] arrived = team.exchange(messages);
-    for (int rank = 0; rank < messages.length; rank++) {
-      unpack.rows(arrived[rank], 0, firstSlot(rank), arrived[rank].length / rowBytes);
-    }
-  }
-
-  private int[] servedTo(int rank) {
-    return BitSet.valueOf(served.get(rank)).stream().toArray();
-  }
-
-  /** The owned vertices that are in another rank's halo, ascending. Not collective. */
-  public int[] seenByOthers() {
-    BitSet seen = new BitSet();
-    served.forEach(bits -> seen.or(BitSet.valueOf(bits)));
-    return seen.stream().toArray();
-  }
-
-  /** Folds the halo slots' values into their owners' entries, in a fixed order. */
-  void combineIntoOwners(int[] bySlot, IntBinaryOperator combine) {
-    if (team.size() == 1) {
-      return;
-    }
-    int[][] parts = new int[team.size()][];
-    Arrays.setAll(parts, r -> Arrays.copyOfRange(bySlot, firstSlot(r), firstSlot(r + 1)));
-    int[][] arrived = Collectives.exchange(team, parts);
-    for (int rank = 0; rank < arrived.length; rank++) {
-      int[] vertices = servedTo(rank);
-      for (int i = 0; i < vertices.length; i++) {
-        bySlot[vertices[i]] = combine.applyAsInt(bySlot[vertices[i]], arrived[rank][i]);
-      }
-    }
   }
 }

@@ -4,10 +4,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 
 /**
  * Sorts edges into compressed rows, with global ids as targets.
@@ -25,23 +28,52 @@ final class RowSort {
 
   private final int first;
   private final int rows;
+
+  /** Whether an edge stands in the rows of both its ends, and not only of the first. */
+  private final boolean bothEnds;
+
   private final int[] start;
   private int[] target = new int[0];
   private float[] weight = new float[0];
 
-  private RowSort(int first, int rows) {
+  private RowSort(int first, int rows, boolean bothEnds) {
+    this.bothEnds = bothEnds;
     this.first = first;
     this.rows = rows;
     this.start = new int[rows + 1];
   }
 
-  /** The rows of the vertices that the partition gives to the rank. */
-  static RowSort sort(List<? extends EdgeSource> sources, Partition partition, int rank) {
-    long edges = sources.stream().mapToLong(EdgeSource::size).sum();
+  /** This rank's rows, of edges that any rank may give. Collective. */
+  static RowSort sort(Team team, Partition partition, List<EdgeList> given) {
+    List<EdgeList> lists = team.size() == 1 ? given : route(team, partition, given);
+    long edges = lists.stream().mapToLong(EdgeList::size).sum();
     long edgesATask = Math.max(FEWEST_EDGES_A_TASK, edges / (TASKS_A_THREAD * Parallel.threads()));
-    RowSort result = new RowSort(partition.first(rank), partition.count(rank));
-    result.fill(EdgeSource.tasks(List.<EdgeSource>copyOf(sources), edgesATask), partition.total());
+    int rank = team.rank();
+    RowSort result = new RowSort(partition.first(rank), partition.count(rank), team.size() == 1);
+    result.fill(EdgeSlice.tasks(EdgeSlice.cut(lists), edgesATask), partition.total());
     return result;
+  }
+
+  /** Sends each edge to the owners of its ends, turned so that it comes from there. */
+  private static List<EdgeList> route(Team team, Partition partition, List<EdgeList> given) {
+    List<EdgeList> byRank = Stream.generate(EdgeList::new).limit(team.size()).toList();
+    for (EdgeList list : given) {
+      for (int i = 0; i < list.size(); i++) {
+        int u = list.from()[i];
+        int v = list.to()[i];
+        byRank.get(partition.owner(u)).add(u, v, list.weight()[i]);
+        byRank.get(partition.owner(v)).add(v, u, list.weight()[i]);
+      }
+    }
+    List<EdgeList> sent = byRank.stream().map(EdgeList::trimmed).toList();
+    int[][] from =
+        Collectives.exchange(team, sent.stream().map(EdgeList::from).toArray(int[][]::new));
+    int[][] to = Collectives.exchange(team, sent.stream().map(EdgeList::to).toArray(int[][]::new));
+    float[][] weight =
+        Collectives.exchange(team, sent.stream().map(EdgeList::weight).toArray(float[][]::new));
+    return IntStream.range(0, team.size())
+        .mapToObj(rank -> new EdgeList(from[rank], to[rank], weight[rank], from[rank].length))
+        .toList();
   }
 
   int[] start() {
@@ -56,7 +88,7 @@ final class RowSort {
     return weight;
   }
 
-  private void fill(List<List<EdgeSource>> tasks, int vertices) {
+  private void fill(List<List<EdgeSlice>> tasks, int vertices) {
     List<int[]> counts = Parallel.map(tasks.size(), i -> countByGranule(tasks.get(i)));
     Buckets buckets = Buckets.of(rows, counts);
     int[][] cursors = counts.stream().map(buckets::add).toArray(int[][]::new);
@@ -88,14 +120,13 @@ final class RowSort {
     closeGaps(firstRow, bucketStart, kept);
   }
 
-  private int[] countByGranule(List<EdgeSource> sources) {
+  private int[] countByGranule(List<EdgeSlice> slices) {
     int[] counts = new int[Math.ceilDiv(rows, 1 << Buckets.shift(rows))];
-    EdgeList buffer = new EdgeList(0);
-    sources.forEach(source -> count(source.read(buffer), source.isForBothEnds(), counts));
+    slices.forEach(slice -> count(slice, counts));
     return counts;
   }
 
-  private void count(EdgeSlice slice, boolean bothEnds, int[] counts) {
+  private void count(EdgeSlice slice, int[] counts) {
     int[] from = slice.edges().from();
     int[] to = slice.edges().to();
     int shift = Buckets.shift(rows);
@@ -108,15 +139,13 @@ final class RowSort {
     }
   }
 
-  private void deal(List<EdgeSource> sources, Buckets buckets, int[] cursor, char[] lowRow) {
-    EdgeList buffer = new EdgeList(0);
-    for (EdgeSource source : sources) {
-      deal(source.read(buffer), source.isForBothEnds(), buckets, cursor, lowRow);
+  private void deal(List<EdgeSlice> slices, Buckets buckets, int[] cursor, char[] lowRow) {
+    for (EdgeSlice slice : slices) {
+      deal(slice, buckets, cursor, lowRow);
     }
   }
 
-  private void deal(
-      EdgeSlice slice, boolean bothEnds, Buckets buckets, int[] cursor, char[] lowRow) {
+  private void deal(EdgeSlice slice, Buckets buckets, int[] cursor, char[] lowRow) {
     int[] from = slice.edges().from();
     int[] to = slice.edges().to();
     float[] given = slice.edges().weight();

@@ -1,12 +1,7 @@
 package org.crosscut.graph;
 
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Narrow;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
 import org.crosscut.bsp.Team;
@@ -16,39 +11,6 @@ public final class Tables {
   private static final int GRAIN = 1 << 16;
 
   private Tables() {}
-
-  /** Consecutive entries of a table, from this id on. */
-  public record Piece(int first, int[] values) {}
-
-  /**
-   * This rank's range of a table whose pieces lie on any ranks. Their order changes no message,
-   * since a rank that is run again must send the same bytes.
-   */
-  public static int[] assemble(Team team, Partition partition, List<Piece> pieces) {
-    int[] owned = new int[partition.count(team.rank())];
-    ByteWriter[] messages = new ByteWriter[team.size()];
-    Arrays.setAll(messages, _ -> new ByteWriter());
-    for (Piece piece : pieces.stream().sorted(Comparator.comparingInt(Piece::first)).toList()) {
-      for (int from = 0, to; from < piece.values.length; from = to) {
-        int rank = partition.owner(piece.first + from);
-        int place = piece.first + from - partition.first(rank);
-        to = Math.min(piece.values.length, partition.first(rank + 1) - piece.first);
-        if (rank == team.rank()) {
-          System.arraycopy(piece.values, from, owned, place, to - from);
-        } else {
-          messages[rank].writeVarInt(place).writeBytes(Narrow.of(piece.values, from, to));
-        }
-      }
-    }
-    for (byte[] message :
-        team.exchange(Arrays.stream(messages).map(ByteWriter::toArray).toArray(byte[][]::new))) {
-      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
-        int place = in.readVarInt();
-        Narrow.unpack(in.readBytes(), owned, place);
-      }
-    }
-    return owned;
-  }
 
   /** The entries for these ids, of a table of which this rank holds the range {@code owned}. */
   public static int[] lookUp(Team team, Partition partition, int[] owned, int[] ids) {

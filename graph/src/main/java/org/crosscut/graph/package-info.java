@@ -3,13 +3,12 @@
  *
  * <ul>
  *   <li>A {@link org.crosscut.graph.Graph} is read through {@link org.crosscut.graph.Rows}. Its
- *       {@code Entries} lie in arrays, or as packed {@link org.crosscut.graph.Column}s on a {@link
- *       org.crosscut.graph.Shelf}, where a weight is mostly an {@link
+ *       {@code Entries} lie in arrays, or as packed {@link org.crosscut.graph.Column}s of {@code
+ *       Lanes} on a {@link org.crosscut.graph.Shelf}, where a weight is mostly an {@link
  *       org.crosscut.graph.EntryCode}. A {@link org.crosscut.graph.GraphWriter} packs rows as they
  *       are made.
- *   <li>To build one from an {@link org.crosscut.graph.EdgeList}, {@code EdgeRouter} sends each
- *       {@code EdgeSlice} to its ranks in {@code EdgeBatch}es. {@code RowSort}, {@code Buckets} and
- *       {@code BucketSorter} sort either {@code EdgeSource} into rows.
+ *   <li>To build one from an {@link org.crosscut.graph.EdgeList}, {@code RowSort} deals each {@code
+ *       EdgeSlice} into {@code Buckets}, for a {@code BucketSorter}.
  *   <li>The {@link org.crosscut.graph.Halo} numbers the {@link org.crosscut.graph.Distinct}
  *       neighbours on other ranks, and fetches their values {@code BySlot}, without {@code
  *       Repeats}.

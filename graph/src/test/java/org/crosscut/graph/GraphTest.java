@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -81,28 +80,31 @@ class GraphTest {
         });
   }
 
-  @Property(seed = "6", tries = 30)
-  void roundedRowsAreCloseAndTheSameAtOwnerAndHalo(
-      @ForAll @IntRange(min = 1, max = 500) int n, @ForAll @IntRange(min = 1, max = 5) int ranks) {
-    IntToDoubleFunction exact = i -> Math.scalb(Hashing.unit(Hashing.mix(6, i)) - 0.5, i % 99 - 50);
-    LocalTeams.run(
-        ranks,
-        team -> {
-          Graph graph = build(team, n, 2 * n);
-          float[] rows = new float[2 * graph.slots()];
-          for (int i = 0; i < 2 * graph.owned(); i++) {
-            rows[i] = (float) exact.applyAsDouble(2 * graph.first() + i);
-          }
-          graph.roundAndRefresh(rows, 2);
-          for (int i = 0; i < rows.length; i++) {
-            double expected = exact.applyAsDouble(2 * graph.globalId(i / 2) + i % 2);
-            assertEquals(expected, rows[i], Math.abs(expected) / 256);
-          }
-          float[] owners = rows.clone();
-          graph.refresh(owners, 2);
-          assertArrayEquals(owners, rows);
-          return true;
-        });
+  /** Each page's entries are all alike, and so take no room. */
+  @Test
+  void aRankMayHaveMoreEntriesThanAnIntCounts() {
+    int length = 64;
+    int pages = 8200;
+    Partition ids = Partition.even(pages * Graph.PAGE_ROWS, 1);
+    GraphWriter writer = new GraphWriter(Team.SOLO, ids, new Distinct(0), 0);
+    int[] start = IntStream.rangeClosed(0, Graph.PAGE_ROWS).map(row -> row * length).toArray();
+    int[] target = new int[Graph.PAGE_ROWS * length];
+    int[] code = new int[target.length];
+    Column.Coder coder = new Column.Coder();
+    for (int page = 0; page < pages; page++) {
+      Arrays.fill(target, page);
+      writer.write(
+          page * Graph.PAGE_ROWS, (page + 1) * Graph.PAGE_ROWS, start, target, code, coder);
+    }
+    Graph graph = writer.finish();
+    assertEquals((long) ids.total() * length, graph.entryCount());
+    int turn = (int) ((1L << 31) / length);
+    Rows rows = graph.rows();
+    rows.read(turn - 1, turn + 1);
+    assertEquals(length, graph.length(turn - 1));
+    assertEquals(2 * length, rows.size());
+    assertEquals(turn / Graph.PAGE_ROWS - 1, rows.target()[length - 1]);
+    assertEquals(turn / Graph.PAGE_ROWS, rows.target()[length]);
   }
 
   @Property(seed = "3", tries = 30)
@@ -120,17 +122,9 @@ class GraphTest {
           }
           graph.refresh(ids);
           graph.refresh(rows, 3);
-          int[] received = new int[graph.slots()];
           for (int slot = 0; slot < graph.slots(); slot++) {
             assertEquals(graph.globalId(slot), ids[slot]);
             assertEquals(graph.globalId(slot), rows[3 * slot + 2]);
-          }
-          for (int e = 0; e < graph.entries(); e++) {
-            received[graph.target()[e]]++;
-          }
-          graph.combineHaloIntoOwners(received, Integer::sum);
-          for (int v = 0; v < graph.owned(); v++) {
-            assertEquals(graph.start()[v + 1] - graph.start()[v], received[v]);
           }
           return 0;
         });

@@ -83,7 +83,7 @@ public final class HubRound {
     post.sendIds(courier, names.ids());
     RingPost rings = proposing.finish();
     Lineage lineage = names.lineage();
-    double[] cuts = KeptCuts.after(graph, sent, solution.label(), refined);
+    double[] cuts = FinalCuts.after(graph, sent, solution.label(), refined);
     if (team.rank() > 0) {
       return Optional.empty();
     }

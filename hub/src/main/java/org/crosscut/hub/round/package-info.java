@@ -11,7 +11,7 @@
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.
  *   <li>{@code Screening} finds ring candidates, and {@code RingPost} has the banks score them.
- *   <li>{@code Promises} refuses a round that has broken one.
+ *   <li>{@code Promises} refuses a round that has broken one, by the {@code FinalCuts}.
  * </ol>
  *
  * <p>{@link org.crosscut.hub.round.AuditGraph} keeps the merged graph for an audit. {@link

@@ -14,7 +14,7 @@ import org.crosscut.spectral.refine.ClusterTotals;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class KeptCutsTest {
+class FinalCutsTest {
   private static final int K = 5;
   private static final int SIZE = 200;
 
@@ -37,7 +37,7 @@ class KeptCutsTest {
           int[] before = labels(graph, id -> id % 7 == 0 ? id % K : id / SIZE);
           int[] after = labels(graph, id -> id / SIZE);
           double[] cuts =
-              KeptCuts.after(graph, ClusterTotals.measure(graph, before, K), before, after);
+              FinalCuts.after(graph, ClusterTotals.measure(graph, before, K), before, after);
           ClusterTotals whole = ClusterTotals.measure(graph, after, K);
           for (int c = 0; c < K; c++) {
             assertEquals(whole.cut(c), cuts[c], 1e-9 * whole.cut(c));

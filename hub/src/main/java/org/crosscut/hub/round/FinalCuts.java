@@ -9,11 +9,11 @@ import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.refine.ClusterTotals;
 
 /** The clusters' cuts in the merged graph once the banks have moved a few accounts. */
-final class KeptCuts {
+final class FinalCuts {
   /** A cut that falls below this share of its volume may be rounding, and is summed anew. */
   private static final double LEAST_SHARE = 1e-6;
 
-  private KeptCuts() {}
+  private FinalCuts() {}
 
   /** By label. The totals are those {@code before}, and both labels are by slot. Collective. */
   static double[] after(Graph graph, ClusterTotals totals, int[] before, int[] after) {
