@@ -73,6 +73,7 @@ class PrivacyTest {
           "tokens",
           "names",
           "ghost-classes",
+          "ghost-support",
           "ghost-labels",
           "credits",
           "label-changes");

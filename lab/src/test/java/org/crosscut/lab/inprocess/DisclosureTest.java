@@ -124,7 +124,13 @@ class DisclosureTest extends Rounds {
     Switchboard links = new Switchboard();
     int[] label = labels(PAYMENTS, round(PAYMENTS, true, 1).attempt(links, _ -> 2));
     assertEquals(
-        Set.of("align", "ghost-classes", GhostLabels.TOPIC, LabelChanges.TOPIC, Credits.TOPIC),
+        Set.of(
+            "align",
+            "ghost-classes",
+            "ghost-support",
+            GhostLabels.TOPIC,
+            LabelChanges.TOPIC,
+            Credits.TOPIC),
         links.messages().stream()
             .filter(message -> message.from() != HUB && message.to() != HUB)
             .map(Message::kind)

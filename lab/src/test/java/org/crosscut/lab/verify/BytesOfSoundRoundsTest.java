@@ -36,8 +36,6 @@ class BytesOfSoundRoundsTest {
   }
 
   @Test
-  @KnownBug(
-      "with an epsilon near 1, a dense graph whose pairs cross banks is refused for its bytes")
   void soItDoesOnADenseGraphWithNoHomeBanks() {
     assertTownsFit(new Towns(20, 3000, 30, 0.1, 1.5), 9);
   }

@@ -7,7 +7,8 @@ import org.crosscut.base.codec.Envelope;
 /**
  * From a bank to a peer: the resistance class of each account that the peer pays. Each {@link
  * GhostLabels#SEGMENT} of its list of ghosts is one of the topic's {@linkplain Topics#piece
- * pieces}.
+ * pieces}. Before that, the support that the payer gives each of them travels the other way, in the
+ * same form.
  *
  * <pre>
  * Classes = Envelope("ghost-classes", 2, cut:varint usual:u8 Symbols((class - usual){ghosts}))
@@ -18,6 +19,7 @@ import org.crosscut.base.codec.Envelope;
  */
 public record GhostClasses(long cut, byte[] classes) {
   public static final String TOPIC = "ghost-classes";
+  public static final String SUPPORT_TOPIC = "ghost-support";
 
   public byte[] encode() {
     int[] counts = new int[1 << Byte.SIZE];

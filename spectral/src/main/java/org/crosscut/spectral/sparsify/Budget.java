@@ -15,7 +15,7 @@ import org.crosscut.spectral.sparsify.draw.Ends;
  *     and measurement sees it least well, but there are few, so a large factor costs little.
  * @param ghost the least rate, in units of a ghost's class. Its inverse caps the error that one
  *     bank makes at an account of another.
- * @param payers how many equal parts an account's allowance for such errors is split into
+ * @param payers how many equal parts an account's allowance for such errors is usually split into
  */
 public record Budget(
     double limit, float rowVariance, float single, float slow, float ghost, float payers) {
@@ -30,9 +30,14 @@ public record Budget(
 
   private static final float FIRST_QUANTUM_IN_VARIANCES = 2;
 
+  /** An account that more banks pay asks for more through its class. */
+  private static final int USUAL_PAYERS = 8;
+
+  /** One that fewer pay asks for a little less. The whole allowance would leave no margin. */
+  private static final double LEAST_CLASS_SCALE = 0.75;
+
   public static Budget of(double epsilon, int banks) {
-    // Independent errors add in quadrature, so beyond two peers a part shrinks only as a root.
-    double payers = Math.max(1, Math.min(banks - 1, Math.sqrt(2.0 * (banks - 1))));
+    double payers = parts(Math.min(banks - 1, USUAL_PAYERS));
     double scale = 0.5 / epsilon;
     double deviation = ROW_DEVIATION_IN_EPSILONS * epsilon;
     return new Budget(
@@ -43,6 +48,16 @@ public record Budget(
         (float) (SLOW_AT_HALF * scale * scale),
         (float) (payers / (GHOST_ERROR_IN_EPSILONS * (epsilon - WeightCode.MAX_ERROR))),
         (float) payers);
+  }
+
+  /** Independent errors add in quadrature, so beyond two banks a part shrinks only as a root. */
+  private static double parts(int payingBanks) {
+    return Math.max(1, Math.min(payingBanks, Math.sqrt(2.0 * payingBanks)));
+  }
+
+  /** The factor on the resistance in the class of an account that so many banks pay. */
+  public float classScale(int payingBanks) {
+    return (float) Math.max(LEAST_CLASS_SCALE, parts(payingBanks) / payers);
   }
 
   /** The price that is right for a vertex with half of its weight in edges that are kept whole. */

@@ -2,19 +2,18 @@ package org.crosscut.spectral.sparsify;
 
 import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.spectral.sparsify.draw.CrossBankBound;
+import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
+import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.draw.Draw;
 import org.crosscut.spectral.sparsify.draw.Ends;
 import org.crosscut.spectral.sparsify.draw.LocalResistances;
 import org.crosscut.spectral.sparsify.error.Comparison;
 import org.crosscut.spectral.sparsify.error.Measurement;
 import org.crosscut.spectral.sparsify.error.Remoteness;
-import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.Bridges;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
@@ -24,21 +23,14 @@ import org.crosscut.spectral.sparsify.slow.SlowResistances;
  * depend on the number of ranks or threads.
  */
 public final class Sparsifier {
-  /** The class of an account whose bank can vouch for no route from it to the bank's bulk. */
-  public static final byte NO_CLASS = 0;
-
   /** Rounding alone moves a bridge's weight by up to 9.1%. */
   public static final double MIN_EPSILON = 0.1;
 
   private static final int MAX_REPAIRS = 30;
-  private static final int GRAIN = 1 << 16;
 
   private final Pairs share;
   private final Ends ends;
   private final Remoteness remoteness;
-
-  /** What stands, in the measurement, for each ghost's other edges at its own bank. */
-  private final IntToDoubleFunction ground;
 
   /**
    * Estimates resistances, samples, measures the sample, and repairs it until the measured error is
@@ -67,22 +59,10 @@ public final class Sparsifier {
     char[] local = LocalResistances.of(share);
     SlowResistances slow = SlowResistances.estimate(share, local, seed);
     progress.stage("sample");
-    byte[] classes = new byte[share.vertices()];
-    Parallel.forRange(
-        share.own(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            classes[v] = CrossBankBound.classOf(Magnitudes.value(local[v]), slow.toBulk(v), budget);
-          }
-        });
-    peers.swapClassesInPlace(classes);
-    CrossBankBound bound =
-        CrossBankBound.of(share, peers.ghostBank(), peers.banks(), local, slow, classes, budget);
+    CrossBankBound bound = new CrossBankBound(share, local, slow, peers, budget);
     this.share = share;
-    this.ends = Ends.of(share, local, slow, bound, budget);
+    this.ends = Ends.of(share, slow, bound, budget);
     this.remoteness = Remoteness.of(share, local, slow, budget);
-    this.ground = v -> v < share.own() ? 0 : 1 / bound.vouched(v);
   }
 
   private Sample drawUntilPassed(long seed, Progress progress) {
@@ -100,7 +80,7 @@ public final class Sparsifier {
         for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
           Measurement measurement =
               new Measurement(
-                  new Comparison(share, kept, ground),
+                  new Comparison(share, kept, ends.bound()::ground),
                   ends.budget().limit(),
                   remoteness,
                   Hashing.mix(seed, -1, repairs));

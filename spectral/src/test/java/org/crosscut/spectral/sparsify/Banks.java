@@ -13,6 +13,7 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.spectral.sparsify.boundary.Peers;
 
 /** Deals a graph to banks, runs each bank's sparsifier, passes their messages on, and merges. */
 public final class Banks {
@@ -105,7 +106,11 @@ public final class Banks {
   }
 
   private Merged run(int ranks, Sampler sampler) {
-    Mail mail = new Mail(new Phaser(shares.size() * ranks), new byte[accounts]);
+    Mail mail =
+        new Mail(
+            new Phaser(shares.size() * ranks),
+            new byte[shares.size()][accounts],
+            new byte[accounts]);
     List<List<Part>> byBank =
         LocalTeams.run(
             shares.size(),
@@ -121,7 +126,7 @@ public final class Banks {
   private Part run(int bank, Team team, Mail mail, Sampler sampler) {
     Share share = shares.get(bank);
     try (Pairs pairs = share.pairs(team);
-        Sample sample = sampler.sample(pairs, new Others(shares.size(), share, mail), bank)) {
+        Sample sample = sampler.sample(pairs, new Others(bank, mail), bank)) {
       return new Part(share.named(sample.kept()), sample);
     } catch (RuntimeException | Error e) {
       mail.allRanks.forceTermination();
@@ -133,23 +138,86 @@ public final class Banks {
     return Graph.build(Team.SOLO, Partition.even(accounts, 1), edges);
   }
 
-  private record Mail(Phaser allRanks, byte[] classOfAccount) {}
+  private record Mail(Phaser allRanks, byte[][] supportByBank, byte[] classes) {}
 
-  private record Others(int banks, Share share, Mail mail) implements Peers {
+  /** The peers of a bank that has every account. */
+  public Peers nobody() {
+    return new Others(0, new Mail(new Phaser(1), new byte[1][accounts], new byte[accounts]));
+  }
+
+  private final class Others implements Peers {
+    private final int self;
+    private final Share share;
+    private final Mail mail;
+    private final int[] accountOfRow;
+    private final int[] rowOfAccount = new int[accounts];
+
+    Others(int self, Mail mail) {
+      this.self = self;
+      this.share = shares.get(self);
+      this.mail = mail;
+      IntStream paid = IntStream.range(0, banks()).flatMap(this::paidBy);
+      this.accountOfRow =
+          IntStream.concat(IntStream.of(share.account).limit(share.own), paid).distinct().toArray();
+      IntStream.range(0, rows()).forEach(row -> rowOfAccount[accountOfRow[row]] = row);
+    }
+
+    private IntStream paidBy(int peer) {
+      Share other = shares.get(peer);
+      return IntStream.range(0, other.ghostBank.length)
+          .filter(i -> other.ghostBank[i] == (byte) self)
+          .map(i -> other.account[other.own + i]);
+    }
+
+    @Override
+    public int banks() {
+      return shares.size();
+    }
+
+    @Override
+    public int self() {
+      return self;
+    }
+
     @Override
     public byte[] ghostBank() {
       return share.ghostBank;
     }
 
     @Override
-    public void swapClassesInPlace(byte[] byVertex) {
-      for (int v = 0; v < share.own; v++) {
-        mail.classOfAccount[share.account[v]] = byVertex[v];
+    public int rows() {
+      return accountOfRow.length;
+    }
+
+    @Override
+    public int[] paid(int peer) {
+      return paidBy(peer).map(account -> rowOfAccount[account]).toArray();
+    }
+
+    @Override
+    public byte[][] swapSupport(byte[] byVertex) {
+      for (int v = share.own; v < byVertex.length; v++) {
+        mail.supportByBank[self][share.account[v]] = byVertex[v];
       }
       mail.allRanks.arriveAndAwaitAdvance();
-      for (int v = share.own; v < byVertex.length; v++) {
-        byVertex[v] = mail.classOfAccount[share.account[v]];
+      return IntStream.range(0, banks())
+          .mapToObj(peer -> select(mail.supportByBank[peer], paidBy(peer).toArray()))
+          .toArray(byte[][]::new);
+    }
+
+    @Override
+    public byte[] swapClasses(byte[] byRow) {
+      for (int row = 0; row < byRow.length; row++) {
+        mail.classes[accountOfRow[row]] = byRow[row];
       }
+      mail.allRanks.arriveAndAwaitAdvance();
+      return select(mail.classes, share.account);
+    }
+
+    private static byte[] select(byte[] byAccount, int[] some) {
+      byte[] values = new byte[some.length];
+      IntStream.range(0, some.length).forEach(i -> values[i] = byAccount[some[i]]);
+      return values;
     }
   }
 }

@@ -11,13 +11,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
-import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.Topics;
 
@@ -50,42 +48,6 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
 
   public byte[] hearHub(String topic) {
     return courier.receive(spec.hub(), topic);
-  }
-
-  /**
-   * Tells each peer the classes of the accounts that it pays; {@code none} for one with no vertex.
-   */
-  public void sendClasses(byte[] byVertex, byte none) {
-    send(
-        paidPieces(),
-        GhostClasses.TOPIC,
-        piece -> {
-          int[] rows = map.paid(piece.site);
-          byte[] classes = new byte[piece.size()];
-          for (int i = 0; i < classes.length; i++) {
-            int row = rows[piece.from + i];
-            classes[i] = row < map.own() ? byVertex[row] : none;
-          }
-          return new GhostClasses(cut(), classes).encode();
-        });
-  }
-
-  /** Fills in the ghosts' classes. */
-  public void receiveClasses(byte[] byVertex) {
-    receive(
-        ghostPieces(),
-        GhostClasses.TOPIC,
-        (piece, message) -> {
-          GhostClasses answer = GhostClasses.decode(message, piece.size());
-          long cut = map.cuts().get(piece.site);
-          if (answer.cut() != cut) {
-            throw new FormatException(
-                "expected bank %d's classes at cut %d, found cut %d"
-                    .formatted(piece.site, cut, answer.cut()));
-          }
-          int[] ghosts = ghosts(piece);
-          for (int i = 0; i < ghosts.length; i++) byVertex[ghosts[i]] = answer.classes()[i];
-        });
   }
 
   /** The rows, cut as {@link EdgePage}s. */

@@ -5,9 +5,9 @@ import org.crosscut.bank.round.build.Share;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.spectral.sparsify.Peers;
 import org.crosscut.spectral.sparsify.Sample;
 import org.crosscut.spectral.sparsify.Sparsifier;
+import org.crosscut.spectral.sparsify.boundary.Peers;
 
 /** From a share to its upload: resistances, classes, the sample and its coding. */
 public final class Sparsifying {
@@ -21,21 +21,12 @@ public final class Sparsifying {
   /** {@code post} may wait for the alignment, and is first asked as late as can be. Collective. */
   public static void upload(
       Share share, Supplier<Post> post, Progress progress, RoundSpec spec, int bank) {
-    Peers peers = new OtherBanks(spec.hub(), share.ghostBank(), post);
+    Peers peers = new OtherBanks(spec.hub(), bank, share.ghostBank(), post);
     double epsilon = aim(spec, share.pairs().own());
     try (Sample sample =
         Sparsifier.sample(
             share.pairs(), peers, epsilon, Hashing.mix(spec.seed(), bank), progress)) {
       Uploading.sendSample(post.get(), sample);
-    }
-  }
-
-  private record OtherBanks(int banks, byte[] ghostBank, Supplier<Post> post) implements Peers {
-    @Override
-    public void swapClassesInPlace(byte[] byVertex) {
-      post.get().sendClasses(byVertex, Sparsifier.NO_CLASS);
-      Uploading.sendRoster(post.get());
-      post.get().receiveClasses(byVertex);
     }
   }
 

@@ -5,6 +5,7 @@ import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
@@ -23,16 +24,16 @@ import org.crosscut.spectral.sparsify.slow.SlowResistances;
  *     account's price, or a ghost's class and then its bank. A class that says no more than the
  *     share does is left out.
  */
-public record Ends(int[] table, int own, float[] rateOfPeer, SlowResistances slow, Budget budget) {
+public record Ends(
+    int[] table, int own, CrossBankBound bound, SlowResistances slow, Budget budget) {
   private static final int PRICING_SWEEPS = 2;
   private static final double MAX_PRICE_MOVE = 4;
   private static final int GRAIN = 1 << 16;
 
   /** Collective. */
-  public static Ends of(
-      Pairs share, char[] local, SlowResistances slow, CrossBankBound bound, Budget budget) {
-    Ends ends = new Ends(new int[share.vertices()], share.own(), bound.rateOfPeer(), slow, budget);
-    Parallel.forRange(share.vertices(), GRAIN, (from, to) -> ends.fill(from, to, local, bound));
+  public static Ends of(Pairs share, SlowResistances slow, CrossBankBound bound, Budget budget) {
+    Ends ends = new Ends(new int[share.vertices()], share.own(), bound, slow, budget);
+    Parallel.forRange(share.vertices(), GRAIN, ends::fill);
     char[] price = new char[share.own()];
     for (int sweep = 0; sweep < PRICING_SWEEPS; sweep++) {
       share.pass(tile -> ends.reprice(tile, price));
@@ -42,16 +43,11 @@ public record Ends(int[] table, int own, float[] rateOfPeer, SlowResistances slo
     return ends;
   }
 
-  private void fill(int from, int to, char[] local, CrossBankBound bound) {
+  private void fill(int from, int to) {
     int firstPrice = Magnitudes.brief(budget.firstPrice());
     for (int v = from; v < to; v++) {
-      float resistance = Magnitudes.value(local[v]);
-      int lower = firstPrice;
-      if (v >= own) {
-        int itsClass = bound.vouched(v) < resistance ? bound.classes()[v] & 0xff : 0;
-        lower = itsClass << Byte.SIZE | bound.ghostBank()[v - own] & 0xff;
-      }
-      table[v] = Magnitudes.brief((float) Math.sqrt(resistance)) << Character.SIZE | lower;
+      int lower = v < own ? firstPrice : bound.classOf(v) << Byte.SIZE | bound.bankOf(v);
+      table[v] = Magnitudes.rootBrief(bound.local(v)) << Character.SIZE | lower;
     }
   }
 

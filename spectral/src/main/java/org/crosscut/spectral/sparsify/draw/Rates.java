@@ -3,9 +3,9 @@ package org.crosscut.spectral.sparsify.draw;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowRates;
-import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
 /**
  * The rates of the entries in a tile's chunk. An edge that is lighter than its <em>quantum</em>,
@@ -13,7 +13,7 @@ import org.crosscut.spectral.sparsify.slow.SlowResistances;
  * <em>whole</em>.
  *
  * <p>A rate is what the {@link Ends} or the slow resistance ask, and for a boundary edge at most
- * what the route through both banks' bulks does. It may be infinite.
+ * what the route through both banks' bases does. It may be infinite.
  */
 final class Rates {
   /** The rates without the edges' own slow resistances. Both tiles of a pair get the same bits. */
@@ -29,7 +29,7 @@ final class Rates {
 
   private final float[] price = new float[Tile.CHUNK];
 
-  // For boundary edges: the rate that the share justifies, and that the bulks' route does.
+  // For boundary edges: the rate that the share justifies, and that the bases' route does.
   private final float[] within = new float[Tile.CHUNK];
   private final float[] across = new float[Tile.CHUNK];
 
@@ -60,9 +60,10 @@ final class Rates {
     int[] payer = tile.isOfGhosts() ? tile.far : tile.near;
     int[] ghost = tile.isOfGhosts() ? tile.near : tile.far;
     Magnitudes.unpack(size, payer, ends.table(), nearRoot, price);
-    readGhosts(size, ghost, ends.table(), ends.rateOfPeer(), farRoot, scale, across);
-    reachBulkInPlace(size, payer, ends.slow(), budget.slow(), across);
+    readGhosts(size, ghost, ends.table(), ends.bound().rateOfPeer(), farRoot, scale, across);
     ofEnds(size, nearRoot, farRoot, price, budget.firstPrice(), budget.single(), within);
+    Magnitudes.unpack(size, payer, ends.bound().legs(), nearRoot, local);
+    raiseInPlace(size, local, across);
     vouchInPlace(size, scale, budget.ghost(), farRoot, across);
     ofEnds(size, nearRoot, farRoot, price, budget.firstPrice(), budget.single(), local);
     raiseInPlace(size, local, across);
@@ -113,14 +114,6 @@ final class Rates {
       root[i] = Magnitudes.value(end >>> Character.SIZE);
       vouched[i] = CrossBankBound.resistanceOf(end >>> Byte.SIZE & 0xff);
       crossing[i] = ofPeer[end & 0xff];
-    }
-  }
-
-  private static void reachBulkInPlace(
-      int size, int[] payer, SlowResistances slow, float factor, float[] rate) {
-    Hoist.arrays(payer, rate);
-    for (int i = 0; i < size; i++) {
-      rate[i] = Magnitudes.max(rate[i], factor * slow.toBulk(payer[i]));
     }
   }
 

@@ -81,6 +81,15 @@ public final class Magnitudes {
     return Float.intBitsToFloat(Math.max(bits(a), bits(b)));
   }
 
+  public static float min(float a, float b) {
+    return Float.intBitsToFloat(Math.min(bits(a), bits(b)));
+  }
+
+  /** The brief of a square root. It is never zero, which an infinite factor would turn into NaN. */
+  public static int rootBrief(float magnitude) {
+    return Math.max(1, brief((float) Math.sqrt(magnitude)));
+  }
+
   /** One if a is less than b, and else zero. */
   public static int oneIfBelow(float a, float b) {
     return (bits(a) - bits(b)) >>> 31;

@@ -11,7 +11,10 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.spectral.sparsify.Banks;
 import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
+import org.crosscut.spectral.sparsify.boundary.Peers;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,8 +68,9 @@ class DrawTest {
 
   private Ends ends() {
     char[] local = LocalResistances.of(share);
-    CrossBankBound none = new CrossBankBound(new byte[0], new byte[0], new float[0]);
-    return Ends.of(share, local, SlowResistances.estimate(share, local, 1), none, BUDGET);
+    SlowResistances slow = SlowResistances.estimate(share, local, 1);
+    Peers nobody = new Banks(ACCOUNTS, payments(), _ -> 0).nobody();
+    return Ends.of(share, slow, new CrossBankBound(share, local, slow, nobody, BUDGET), BUDGET);
   }
 
   private static Long2DoubleMap fitted(Draw draw) {

@@ -1,0 +1,84 @@
+package org.crosscut.bank.round.upload;
+
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.protocol.wire.GhostClasses;
+import org.crosscut.spectral.sparsify.boundary.Peers;
+
+/**
+ * The sparsifier's two exchanges with the other banks.
+ *
+ * @param aligned may wait for the alignment, and is first asked as late as can be
+ */
+record OtherBanks(int banks, int self, byte[] ghostBank, Supplier<Post> aligned) implements Peers {
+  @Override
+  public int rows() {
+    return aligned.get().map().rows();
+  }
+
+  @Override
+  public int[] paid(int peer) {
+    return aligned.get().map().paid(peer);
+  }
+
+  @Override
+  public byte[][] swapSupport(byte[] byVertex) {
+    Post post = aligned.get();
+    post.send(
+        post.ghostPieces(),
+        GhostClasses.SUPPORT_TOPIC,
+        piece -> {
+          byte[] codes = new byte[piece.size()];
+          int[] ghosts = post.ghosts(piece);
+          for (int i = 0; i < codes.length; i++) codes[i] = byVertex[ghosts[i]];
+          return new GhostClasses(post.cut(), codes).encode();
+        });
+    // The link to the hub is idle until the sample is ready.
+    Uploading.sendRoster(post);
+    byte[][] byPeer = new byte[banks][];
+    Arrays.setAll(byPeer, peer -> new byte[paid(peer).length]);
+    post.receive(
+        post.paidPieces(),
+        GhostClasses.SUPPORT_TOPIC,
+        (piece, message) ->
+            System.arraycopy(
+                open(post, piece, message), 0, byPeer[piece.site()], piece.from(), piece.size()));
+    return byPeer;
+  }
+
+  @Override
+  public byte[] swapClasses(byte[] byRow) {
+    Post post = aligned.get();
+    post.send(
+        post.paidPieces(),
+        GhostClasses.TOPIC,
+        piece -> {
+          int[] rows = post.map().paid(piece.site());
+          byte[] classes = new byte[piece.size()];
+          for (int i = 0; i < classes.length; i++) classes[i] = byRow[rows[piece.from() + i]];
+          return new GhostClasses(post.cut(), classes).encode();
+        });
+    byte[] byVertex = new byte[post.map().vertices()];
+    post.receive(
+        post.ghostPieces(),
+        GhostClasses.TOPIC,
+        (piece, message) -> {
+          byte[] classes = open(post, piece, message);
+          int[] ghosts = post.ghosts(piece);
+          for (int i = 0; i < classes.length; i++) byVertex[ghosts[i]] = classes[i];
+        });
+    return byVertex;
+  }
+
+  private static byte[] open(Post post, Post.Piece piece, byte[] message) {
+    GhostClasses told = GhostClasses.decode(message, piece.size());
+    long cut = post.map().cuts().get(piece.site());
+    if (told.cut() != cut) {
+      throw new FormatException(
+          "expected bank %d's classes at cut %d, found cut %d"
+              .formatted(piece.site(), cut, told.cut()));
+    }
+    return told.classes();
+  }
+}
