@@ -79,7 +79,8 @@ record Chunk(int kind, int size, int firstFar, int tailsAnInt, int page, int fir
     }
   }
 
-  void decode(int[] ints, int from, int to, int[] near, int[] far, float[] weight) {
+  /** Gives the weights as their bits, since a loop that makes floats of them is not vectorized. */
+  void decode(int[] ints, int from, int to, int[] near, int[] far, int[] weightBits) {
     int bits = Integer.SIZE / tailsAnInt;
     int run = ints() - size;
     System.arraycopy(ints, firstInt, near, 0, size);
@@ -89,9 +90,9 @@ record Chunk(int kind, int size, int firstFar, int tailsAnInt, int page, int fir
       isolateInPlace(first, first + count, first / run * bits, -1 >>> -bits, far);
     }
     int highBits = highNearBits(to - from);
+    weights(size, near, weightBits);
     nearEndsInPlace(size, from, (1 << highBits) - 1, far, near);
     farEndsInPlace(size, firstFar, highBits, far);
-    weights(size, ints, firstInt, weight);
   }
 
   private static void isolateInPlace(int from, int to, int shift, int mask, int[] tails) {
@@ -116,10 +117,10 @@ record Chunk(int kind, int size, int firstFar, int tailsAnInt, int page, int fir
     }
   }
 
-  private static void weights(int size, int[] ints, int first, float[] weight) {
-    Hoist.arrays(ints, weight);
+  private static void weights(int size, int[] head, int[] bits) {
+    Hoist.arrays(head, bits);
     for (int i = 0; i < size; i++) {
-      weight[i] = Pairs.weightOf(ints[first + i] & Pairs.WEIGHT_MASK);
+      bits[i] = (head[i] & Pairs.WEIGHT_MASK) << Pairs.DROPPED_BITS;
     }
   }
 }

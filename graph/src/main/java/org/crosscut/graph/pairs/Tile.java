@@ -1,5 +1,6 @@
 package org.crosscut.graph.pairs;
 
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Queue;
 import org.crosscut.base.Hoist;
@@ -38,6 +39,9 @@ public final class Tile implements AutoCloseable {
   public final int[] far = new int[CHUNK];
   public final float[] weight = new float[CHUNK];
 
+  private final int[] weightBits = new int[CHUNK];
+  private final MemorySegment bitsInMemory = MemorySegment.ofArray(weightBits);
+  private final MemorySegment weightsInMemory = MemorySegment.ofArray(weight);
   private final Tiles tiles;
   private final Pages.Reader pages;
   private final Queue<Tile> idle;
@@ -107,7 +111,8 @@ public final class Tile implements AutoCloseable {
       kind = chunk.kind();
       size = chunk.size();
       if ((kind & kinds) != 0) {
-        chunk.decode(pages.read(chunk.page()), from(), to(), near, far, weight);
+        chunk.decode(pages.read(chunk.page()), from(), to(), near, far, weightBits);
+        MemorySegment.copy(bitsInMemory, 0, weightsInMemory, 0, (long) size * Float.BYTES);
         return true;
       }
     }

@@ -64,8 +64,13 @@ public final class Bridges {
    * @param kept on the share's tiles, with any weights
    */
   public static EdgeList find(Pairs share, Pairs kept, SlowResistances slow) {
+    if (share.count() == 0) {
+      return new EdgeList();
+    }
     DisjointSets sets = new DisjointSets(share.own());
-    kept.pass(tile -> join(tile, sets));
+    kept.pass(tile -> joinSome(tile, sets));
+    Bridges rough = new Bridges(roots(0, share.own(), sets));
+    kept.pass(tile -> rough.joinOutliers(tile, sets));
     joinRanks(share.team(), share.own(), sets);
     int[] component = roots(0, share.own(), sets);
     EdgeList bridges = new EdgeList();
@@ -85,17 +90,31 @@ public final class Bridges {
     return bridges;
   }
 
-  private static void join(Tile tile, DisjointSets sets) {
-    long[] home = homes(tile);
-    while (tile.next(kinds(tile))) {
-      moveHome(tile, home, tile.near);
-      join(tile.size(), tile.near, tile.far, sets);
+  /**
+   * A part of the pairs makes most of the largest component, as in Afforest (Sutton et al., 2018).
+   */
+  private static void joinSome(Tile tile, DisjointSets sets) {
+    while (tile.next(Tile.INSIDE | Tile.LATER)) {
+      join(tile.size(), tile.isInside() ? 2 : 16, tile.near, tile.far, sets);
     }
   }
 
-  private static void join(int size, int[] near, int[] far, DisjointSets sets) {
-    for (int i = 0; i < size; i++) {
+  private static void join(int size, int stride, int[] near, int[] far, DisjointSets sets) {
+    for (int i = 0; i < size; i += stride) {
       sets.union(near[i], far[i]);
+    }
+  }
+
+  private void joinOutliers(Tile tile, DisjointSets sets) {
+    long[] home = homes(tile);
+    int[] places = new int[Tile.CHUNK];
+    while (tile.next(kinds(tile))) {
+      moveHome(tile, home, tile.near);
+      flagOutliers(tile.size(), tile.near, tile.far, places);
+      int count = Flags.listInPlace(tile.size(), places);
+      Hierarchy.lookUp(count, tile.near, places, tile.near);
+      Hierarchy.lookUp(count, tile.far, places, tile.far);
+      join(count, 1, tile.near, tile.far, sets);
     }
   }
 

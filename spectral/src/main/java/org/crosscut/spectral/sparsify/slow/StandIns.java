@@ -63,7 +63,8 @@ final class StandIns {
     for (int at = 0; at < pairs.length; at++) {
       int row = at / A_GHOST;
       double tie = Heaviest.weight(pairs[at]);
-      if (tie > 0) {
+      // A leaf's pair is whole anyway, and a set with a larger cut is not weak.
+      if (degree[row] > tie && degree[row] < 3 * tie) {
         double cut = Math.max(1.0 / Magnitudes.value(local[(int) pairs[at]]), degree[row] - tie);
         ofOwnSet[row] = Magnitudes.max(ofOwnSet[row], WeakCuts.resistance(cut, cut + 2 * tie));
       }
