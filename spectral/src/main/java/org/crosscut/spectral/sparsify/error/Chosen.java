@@ -40,7 +40,27 @@ final class Chosen {
   /** Shows the present chunk's pairs at each chosen end in the tile. */
   void visit(Tile tile, Visitor visitor) {
     visit(tile.size(), tile.near, tile.far, tile.weight, visitor);
-    visit(tile.isInside() ? tile.size() : 0, tile.far, tile.near, tile.weight, visitor);
+    if (tile.isInside()) {
+      visitFarEnds(tile.size(), tile.near, tile.far, tile.weight, visitor);
+    }
+  }
+
+  /** Far ends are in order, so the chosen ones are searched for. */
+  private void visitFarEnds(int size, int[] near, int[] far, float[] weight, Visitor visitor) {
+    for (int place = place(far[0]), end = place(far[size - 1] + 1), i = 0; place < end; place++) {
+      int v = vertices[place];
+      for (int high = size - 1; far[i] < v; ) {
+        int middle = (i + high) >>> 1;
+        if (far[middle] < v) {
+          i = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      for (; i < size && far[i] == v; i++) {
+        visitor.visit(v, near[i], weight[i]);
+      }
+    }
   }
 
   private void visit(int size, int[] end, int[] other, float[] weight, Visitor visitor) {

@@ -10,10 +10,10 @@ interface Start {
   double EMPHASIS = 30;
 
   float MOST_REMOTE_LIFT = 8;
-  float SET_LIFT = 1000;
+  float SET_LIFT = 300;
 
-  /** The error of a cut, in limits, from which its set is a suspect. */
-  double SUSPECT_CUT = 0.6;
+  /** The error of a cut, in limits, from which its set is a suspect. Twice that counts far more. */
+  double SUSPECT_CUT = 0.3;
 
   float value(int side, int v);
 
@@ -40,12 +40,15 @@ interface Start {
   static Start atRemote(
       Diagonal diagonal, int own, Remoteness remoteness, KeptCuts cuts, double limit, long seed) {
     BitSet[] errs = {cuts.beyond(0, SUSPECT_CUT * limit), cuts.beyond(1, SUSPECT_CUT * limit)};
-    return underNoise(
-        diagonal,
-        seed,
-        (side, v) ->
-            (v < own ? Math.min(MOST_REMOTE_LIFT, remoteness.of(v)) : 0)
-                + (errs[side].get(v) ? SET_LIFT : 0));
+    BitSet[] errsMore = {
+      cuts.beyond(0, 2 * SUSPECT_CUT * limit), cuts.beyond(1, 2 * SUSPECT_CUT * limit)
+    };
+    Start lift =
+        (side, v) -> {
+          float ofSet = errsMore[side].get(v) ? 4 * SET_LIFT : errs[side].get(v) ? SET_LIFT : 0;
+          return ofSet + (v < own ? Math.min(MOST_REMOTE_LIFT, remoteness.of(v)) : 0);
+        };
+    return underNoise(diagonal, seed, lift);
   }
 
   /**

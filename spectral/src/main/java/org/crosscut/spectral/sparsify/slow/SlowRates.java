@@ -39,7 +39,7 @@ public final class SlowRates {
     if (standIns.exist()) {
       standIns.raiseInPlace(size, near, factor, rate);
       for (int place = 0; place < StandIns.A_GHOST; place++) {
-        standIns.read(size, near, place, account);
+        standIns.read(size, near, far, place, account);
         raiseBetweenAccounts(size, account, far, rate);
       }
     } else if (size > 0 && far[0] >= toBulk.length) {

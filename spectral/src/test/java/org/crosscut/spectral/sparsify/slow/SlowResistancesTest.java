@@ -106,6 +106,24 @@ class SlowResistancesTest {
     }
   }
 
+  /**
+   * Each outlier has a heavy ghost that someone in the bulk pays a tenth as much, and nothing else.
+   * Two stand-ins that are drawn by weight would both be that payer once in a hundred times.
+   */
+  @Test
+  void theLightPairOfAnOutliersGhostIsAlwaysKept() {
+    int outliers = 1000;
+    int own = 5 * GROUP + outliers;
+    EdgeList edges = pay(new EdgeList(), outliers, own, new Random(1));
+    for (int v = 0; v < outliers; v++) {
+      edges.add(v, own + v, 1);
+      edges.add(outliers + v, own + v, 0.1f);
+    }
+    try (Pairs share = Shares.of(Team.SOLO, own, own + outliers, edges)) {
+      assertTrue(rates(share, estimate(share, edges), true).allMatch(rate -> 0.1 * rate > 0.4));
+    }
+  }
+
   @Test
   void theLinksHaveTheFormOfTheirGhostsOnAverage() {
     float[] weights = {1, 2, 2, 5, 10};
