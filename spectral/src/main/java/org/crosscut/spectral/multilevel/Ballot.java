@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Marks;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -136,17 +137,16 @@ final class Ballot {
    */
   long[] poll(long seed, int turn, boolean everyone) {
     long salt = Hashing.mix(seed, turn / TURNS_A_SWEEP, graph.first());
-    long side = turn % TURNS_A_SWEEP == 0 ? 0 : -1L;
-    long both = together ? -1L : 0;
-    together = false;
+    long[] due = together ? unsettled : Marks.halfInRuns(unsettled, graph, salt, turn % TURNS_A_SWEEP);
+together = false;
     Parallel.forRange(
         free.length,
         WORDS_A_TASK,
         (from, to) -> {
           Teller teller = idleTeller();
           for (int word = from; word < to; word++) {
-            long hash = Hashing.mix(salt, word);
-            long voters = free[word] | (everyone ? unsettled[word] & (hash ^ side | both) : 0);
+            long hash = Hashing.mix(~salt, word);
+            long voters = free[word] | (everyone ? due[word] : 0);
             moving[word] = teller.count(word, voters, hash);
           }
           tellers.add(teller);

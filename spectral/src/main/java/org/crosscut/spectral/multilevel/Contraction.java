@@ -1,5 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.spectral.pass.Members;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.base.Pool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -33,11 +36,19 @@ final class Contraction {
    */
   private static final int FULL_ROWS_A_NODE = 4;
 
+  /** A rank reads its rows in so many stripes, and holds the {@link Borders} of one at a time. */
+  private static final int STRIPES = 32;
+
+  private static final int FEWEST_PAGES_A_STRIPE = 64;
+
+  /** From stripe to stripe, a node carries this many times the links that it may keep. */
+  private static final int CARRIED = 4;
+
   private static final int NODES_A_TASK = 32;
 
-  /** Adds one vertex of the finer graph to its node's totals. */
+  /** Adds a range of a list of the finer graph's vertices to their node's totals. */
   interface Summand {
-    void add(int vertex, NodeRow sums);
+    void add(int[] vertices, int from, int to, NodeRow sums);
   }
 
   /** One set of weights on the fine graph's edges, with what its vertices add. */
@@ -45,7 +56,7 @@ final class Contraction {
 
   /** Writes a node's row in each layer, or none. */
   private interface RowMaker {
-    void make(int node, NodeRow[] sums, Borders scratch, LongArrayList rows);
+    void make(int node, NodeRow[] sums, LongArrayList rows);
   }
 
   private final List<Layer> layers;
@@ -99,32 +110,61 @@ final class Contraction {
   }
 
   private long[] ownRows(int stride) {
-    Members members = Members.of(label, fine.owned(), count, stride);
-    long[] here = new long[count];
-    Arrays.setAll(here, members::size);
+    long[] marks = Marks.where(fine.owned(), v -> label[v] >= 0 && label[v] < count && (stride == 1 || v % stride == 0));
+    long[] here = Arrays.stream(Vertices.ownSizes(fine, label, count)).mapToLong(Math::round).toArray();
     long[] size = Collectives.sum(fine.team(), here);
-    return rows(
-        0,
-        count,
-        (node, sums, borders, rows) -> {
-          for (int at = members.start()[node];
-              at < members.start()[node + 1];
-              at += Neighbours.BATCH) {
-            int end = Math.min(at + Neighbours.BATCH, members.start()[node + 1]);
-            borders.read(node, members.index(), at, end);
-            for (int layer = 0; layer < sums.length; layer++) {
-              Summand summand = layers.get(layer).summand;
-              for (int i = at; i < end; i++) {
-                summand.add(members.index()[i], sums[layer]);
-              }
-              borders.addTo(sums[layer], layer);
-            }
+    List<Graph> weightings = layers.stream().map(Layer::fine).toList();
+    Pool<Borders.Reader> readers = new Pool<>(() -> new Borders.Reader(weightings));
+    LongArrayList[] carried = new LongArrayList[count];
+    Arrays.setAll(carried, _ -> new LongArrayList());
+    int length = Graph.PAGE_ROWS * Math.max(FEWEST_PAGES_A_STRIPE * stride, 1 + fine.owned() / STRIPES / Graph.PAGE_ROWS);
+    for (int from = 0; ; from += length) {
+      int to = from + Math.min(length, fine.owned() - from);
+      boolean last = to == fine.owned();
+      Borders borders = new Borders(readers, layers.size(), label, marks, from, to);
+      Members members = Members.of(label, from, to, count, stride);
+      long[] rows = rows(0, count, (node, sums, into) -> {
+        addMembers(members, node, borders, sums);
+        if (last && members.size(node) + carried[node].size() > 0) {
+          takeUp(carried[node], sums);
+          double share = Math.min(1, (double) FULL_ROWS_A_NODE * here[node] / size[node]);
+          write(sums, into, node, (int) Math.ceil(share * mostLinks));
+        } else if (members.size(node) > 0) {
+          if (carried[node].size() > 2 * CARRIED * mostLinks * sums.length) {
+            takeUp(carried[node], sums);
           }
-          for (int layer = 0; members.size(node) > 0 && layer < sums.length; layer++) {
-            double share = Math.min(1, (double) FULL_ROWS_A_NODE * members.size(node) / size[node]);
-            sums[layer].moveTo(rows, node, (int) Math.ceil(share * mostLinks));
-          }
-        });
+          for (NodeRow layer : sums) { layer.moveTo(carried[node], node, CARRIED * mostLinks); }
+        }
+      });
+      if (last) {
+        return rows;
+      }
+    }
+  }
+
+  private void addMembers(Members members, int node, Borders borders, NodeRow[] sums) {
+    int from = members.start()[node];
+    int to = members.start()[node + 1];
+    borders.addTo(sums, members.index(), from, to);
+    for (int layer = 0; layer < sums.length; layer++) {
+      layers.get(layer).summand.add(members.index(), from, to, sums[layer]);
+    }
+  }
+
+  /** Adds rows, of each layer in turn, to the sums and empties their list. */
+  private static void takeUp(LongArrayList rows, NodeRow[] sums) {
+    for (int row = 0, i = 0; row < rows.size(); row = NodeRow.end(rows.elements(), row)) {
+      sums[i++ % sums.length].addRow(rows.elements(), row);
+    }
+    rows.clear();
+  }
+
+  private static void write(NodeRow[] sums, LongArrayList rows, int node, int links) {
+    for (NodeRow layer : sums) {
+      int row = rows.size();
+layer.moveTo(rows, node, links);
+Arrays.sort(rows.elements(), NodeRow.firstLink(row), rows.size());
+    }
   }
 
   /** For this rank's range of nodes, the sums of every rank's rows. */
@@ -146,14 +186,12 @@ final class Contraction {
     return rows(
         ranges.first(team.rank()),
         ranges.first(team.rank() + 1),
-        (node, sums, _, rows) -> {
+        (node, sums, rows) -> {
           for (int at = byNode.start()[node]; at < byNode.start()[node + 1]; at++) {
             int row = byNode.index()[at];
             sums[row % sums.length].addRow(parts, starts[row]);
           }
-          for (NodeRow layer : sums) {
-            layer.moveTo(rows, node, mostLinks);
-          }
+          write(sums, rows, node, mostLinks);
         });
   }
 
@@ -165,11 +203,10 @@ final class Contraction {
             grain,
             (first, end) -> {
               LongArrayList rows = new LongArrayList();
-              Borders scratch = new Borders(layers.stream().map(Layer::fine).toList(), label);
               NodeRow[] sums = new NodeRow[layers.size()];
               Arrays.setAll(sums, _ -> new NodeRow(tallies, count));
               for (int node = from + first; node < from + end; node++) {
-                maker.make(node, sums, scratch, rows);
+                maker.make(node, sums, rows);
               }
               Arrays.stream(sums).forEach(NodeRow::close);
               return rows;

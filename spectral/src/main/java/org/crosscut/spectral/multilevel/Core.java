@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -46,6 +47,12 @@ record Core(
   /** With no rings yet. Collective. */
   static Core withoutRings(Graph graph, DanglingTrees trees, long[] takesPart) {
     return of(graph, trees, takesPart, new Int2IntOpenHashMap(), 0);
+  }
+
+  /** With the same rings, and only the free vertices that pass. Collective. */
+  Core narrowed(IntPredicate test) {
+    long[] fewer = Marks.filter(free, test);
+    return new Core(graph, trees, fewer, inRings, ringOf, rings, Collectives.sum(graph.team(), Marks.count(fewer)));
   }
 
   /** Marks the free vertices and those in rings. */

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.function.IntUnaryOperator;
 import static org.crosscut.spectral.search.Goal.Cut.PIECES;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 
@@ -32,9 +33,6 @@ import org.crosscut.spectral.tuning.Tuning;
  * Search} go on from those. All methods are collective.
  */
 record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progress progress) {
-  /** A tight community keeps its accounts if its conductance would rise by this factor. */
-  private static final double MOST_EROSION = 1.2;
-
   /** From the communities that tiles show, and regions that grow around random seeds. */
   Draft fromSeeds(long seed) {
     progress.stage("regions");
@@ -46,7 +44,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
    * From the cells of a spectral sketch. The search starts with each aggregate alone, so it does
    * not share what has misled the eigenvectors.
    */
-  Draft fromSketch(long seed) {
+  Draft fromSketch( long seed) {
     progress.stage("sketch");
     int cells = tuning.cellsACluster() * k;
     Level level =
@@ -93,7 +91,35 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
 
   /** Cuts the communities into new aggregates, and searches on from where the draft was. */
   Draft recut(Draft draft, long seed) {
-    return recut(draft.community(), spread(draft), core, goal(k, WHOLE), seed);
+    int parts = Math.max(k, tuning.recutClusters());
+return recut(draft.community(), spread(draft), core, core.free(), parts, goal(k, WHOLE), seed);
+  }
+
+  /**
+   * About what {@link #recut} would gain, as a share. Only a sample of the communities is cut.
+   *
+   * @param chosen by community
+   */
+  double gainOfRecut(Draft draft, boolean[] chosen, long seed) {
+    Core part = core.narrowed(v -> chosen[draft.community()[v]]);
+    double share = (double) part.freeCount() / core.freeCount();
+    int parts = (int) Math.ceil(share * Math.max(k, tuning.recutClusters()));
+    return share == 0 ? 0 : recut(draft.community(), spread(draft), part, core.free(), parts, goal(k, WHOLE), seed).verdict().gain() / share;
+  }
+
+  /** How many of the chosen communities {@link #halved} would halve. */
+int halvesAmong(Draft draft, boolean[] chosen, Effort effort, long seed) {
+    int[] label = new int[graph.slots()];
+    long[] voters = Marks.filter(voters(), v -> chosen[draft.community()[v]]);
+    return halve(draft, voters, label, effort, seed) - draft.communities();
+  }
+
+  /** Labels the voters with their communities or halves, and returns the number of labels. */
+  private int halve(Draft draft, long[] voters, int[] label, Effort effort, long seed) {
+    progress.stage("halve");
+    Vertices.setAll(label, graph.owned(), v -> Marks.has(voters, v) ? draft.community()[v] : Regions.OUT);
+    graph.refresh(label);
+    return Halving.labelInPlace(votes.graph(), label, draft.communities(), effort.firmness(), seed);
   }
 
   /**
@@ -104,10 +130,9 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
    */
   Draft pieces(int[] community, int[] label, boolean[] chosen, int pieces, long seed) {
     long[] members = Marks.filter(core.takesPart(), v -> chosen[community[v]]);
-    return recut(
-        community,
-        label,
-        Core.withoutRings(graph, core.trees(), members),
+    Core part = Core.withoutRings(graph, core.trees(), members);
+int parts = Math.max(pieces, tuning.recutClusters());
+return recut(community, label, part, members, parts,
         goal(pieces, PIECES),
         seed);
   }
@@ -124,13 +149,9 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
    * can be halved, and joining such halves again only leaves ragged borders.
    */
   Optional<Draft> halved(Draft draft, Effort effort, long seed) {
-    progress.stage("halve");
-    long[] voters = voters();
-    int[] label =
-        Vertices.spread(graph, v -> Marks.has(voters, v) ? draft.community()[v] : Regions.OUT);
-    int count =
-        Halving.labelInPlace(votes.graph(), label, draft.communities(), effort.firmness(), seed);
-    if (count == draft.communities()) {
+    int[] label = new int[graph.slots()];
+int count = halve(draft, voters(), label, effort, seed);
+if (count == draft.communities()) {
       return Optional.empty();
     }
     Vertices.setAll(label, graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]);
@@ -158,29 +179,16 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     long[] voters = voters();
     int[] silent = Indices.where(graph.owned(), v -> label[v] >= 0 && !Marks.has(voters, v));
     graph.refresh(label);
-    ClusterTotals before = ClusterTotals.measure(votes.graph(), label, count);
+    Erosion erosion = new Erosion(votes, label, count);
     Vertices.assign(graph, label, silent, Regions.OUT);
     Settling.moveInPlace(votes.graph(), label, count, seed);
     Vertices.assign(graph, label, silent, Tables.select(community, silent));
-    boolean[] eroded = eroded(before, ClusterTotals.measure(votes.graph(), label, count));
+    boolean[] eroded = erosion.eroded(label);
     Marks.forEach(voters, v -> community[v] = eroded[community[v]] ? community[v] : label[v]);
     core.labelOwned(label);
     Regions regions = regions(votes.graph(), label, core, k, seed);
     regions.adopt(community, count);
     return searched(label, regions, community, goal(k, cut));
-  }
-
-  /** The tight communities that settling has harmed. Beliefs are faint where edges are few. */
-  private boolean[] eroded(ClusterTotals was, ClusterTotals is) {
-    double tight = (1 - votes.noiseRetention()) / 2;
-    boolean[] eroded = new boolean[was.k()];
-    for (int c = 0; c < eroded.length; c++) {
-      eroded[c] =
-          was.cut(c) < tight * was.volume(c)
-              && (is.accounts(c) == 0
-                  || is.cut(c) * was.volume(c) > MOST_EROSION * was.cut(c) * is.volume(c));
-    }
-    return eroded;
   }
 
   /** What an owned vertex adds to a cluster's size. */
@@ -192,9 +200,9 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     return new Regions(weights, label, part.rings(), part.freeCount(), clusters, tuning, seed);
   }
 
-  /** Rings beyond k leave the communities no fewer aggregates. */
-  private int spareNodes() {
-    return tuning.spareNodes() + Math.max(0, core.rings() - k);
+  /** Rings beyond so many clusters leave the communities no fewer aggregates. */
+  private int spareNodes(int clusters) {
+    return tuning.spareNodes() + Math.max(0, core.rings() - Math.min(k, clusters));
   }
 
   private Goal goal(int clusters, Goal.Cut cut) {
@@ -206,7 +214,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     Regions regions = regions(votes.graph(), label, core, k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
-    regions.merge(core.trees(), spareNodes());
+    regions.merge(core.trees(), spareNodes(k));
     progress.stage("purify");
     regions.purify();
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
@@ -220,7 +228,8 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
         nodes.graph(), nodes.cuts(), nodes.volume(), Math.min(k, nodes.count()));
   }
 
-  private Draft recut(int[] community, int[] label, Core part, Goal goal, long seed) {
+  /** Cuts a part as for so many clusters. The other members stay with their communities. */
+private Draft recut(int[] community, int[] label, Core part, long[] members, int parts, Goal goal, long seed) {
     progress.stage("recut");
     core.trees().detach(label);
     Graph inside = votes.within(label);
@@ -228,9 +237,14 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
       part.labelOwned(label);
       graph.refresh(label);
       Regions regions =
-          regions(inside, label, part, Math.max(goal.k(), tuning.recutClusters()), seed);
+          regions(inside, label, part, parts, seed);
       regions.grow();
-      regions.merge(core.trees(), spareNodes());
+      regions.merge(core.trees(), spareNodes(parts));
+      long[] rest = Marks.filter(members, v -> label[v] == Regions.OUT);
+      if (Collectives.sum(graph.team(), Marks.count(rest)) > 0) {
+        Marks.forEach(rest, v -> label[v] = Regions.FREE);
+        regions.adopt(community, k);
+      }
       return searched(label, regions, community, goal);
     } finally {
       inside.close();
@@ -256,7 +270,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
         Contraction.of(
             List.of(
                 Aggregates.weighting(votes.graph(), this::weightOfAccounts),
-                Aggregates.weighting(graph, _ -> 1)),
+                Aggregates.weighting(graph, 1)),
             label,
             regions.count());
     return new Level(graph, label, regions.closed(), layers.getFirst(), layers.getLast());

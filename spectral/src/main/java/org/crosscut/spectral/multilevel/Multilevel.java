@@ -1,5 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.function.Predicate;
+import org.crosscut.spectral.refine.ClusterTotals;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 
 import java.util.Arrays;
@@ -12,8 +14,6 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.components.Islands;
-import org.crosscut.spectral.multilevel.Contest.Entry;
-import org.crosscut.spectral.multilevel.Contest.Start;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
@@ -43,6 +43,9 @@ public final class Multilevel {
   private final double tolerated;
 
   private boolean sketched;
+
+/** A draft, and what made it. The core of those has its rings. */
+private record Entry(Drafts drafts, Draft draft) {}
 
   private Multilevel(
       Graph graph,
@@ -88,18 +91,21 @@ public final class Multilevel {
   }
 
   private Solution cluster() {
-    Entry seeded = new Entry(plain, plain.fromSeeds(seed));
+ Entry seeded = new Entry(plain, plain.fromSeeds(seed));
     if (!isInDoubt(seeded)) {
       int weak = seeded.draft().verdict().weak();
       return new Solution(finished(seeded), islands.count(), weak, false, false);
     }
     Drafts drafts = plain.with(groups.withPaths(plain.core(), plain.votes()));
-    List<Start> starts =
-        List.of(
-            new Start(this::mayBeMisled, _ -> clarified(drafts, sketch())),
-            new Start(this::lacksLabels, best -> clarified(drafts.withoutRings(), best.draft())));
-    int[] label =
-        finished(Contest.winner(clarified(drafts, seeded.draft()), starts, effort.leastGain()));
+    Entry best = clarified(drafts, seeded.draft());
+    if (mayBeMisled(best)) {
+      sketched = true;
+      best = better(best, clarified(drafts, plain.fromSketch(seed)));
+}
+if (lacksLabels(best)) {
+      best = better(best, clarified(drafts.withoutRings(), best.draft()));
+    }
+    int[] label = finished(best);
     Merit merit = plain.merit(label, WHOLE);
     return new Solution(label, islands.count(), merit.weak(), merit.mostlyWeak(), sketched);
   }
@@ -138,29 +144,54 @@ public final class Multilevel {
     return IntStream.range(0, k).filter(c -> chained[c] > Math.max(least, size[c] / 2)).count();
   }
 
-  private Draft sketch() {
-    sketched = true;
-    return plain.fromSketch(seed);
-  }
+  /**
+   * The only rule for choosing, on a sample and on a whole graph. It judges communities alone: pieces
+   * that only fill spare labels would flatter a draft that had found too few.
+   */
+  private Entry better(Entry best, Entry rival) { return best.drafts.gain(best.draft, rival.draft, WHOLE) > effort.leastGain() ? rival : best; }
 
-  /** Settles and recuts while that gains, and then halves each community that is really several. */
+/** Settles and recuts while that gains, and then halves each community that is really several. */
   private Entry clarified(Drafts drafts, Draft first) {
-    Draft draft = drafts.settled(first, seed);
+Draft draft = drafts.settled(first, seed);
+
     for (int cut = 0; cut < effort.mostRecuts() && draft.verdict().unclear() > tolerated; cut++) {
-      draft = drafts.recut(draft, Hashing.mix(seed, cut));
+      long salt = Hashing.mix(seed, cut);
+      Draft before = draft;
+      if (draft.verdict().suspect() <= tolerated && !isWorthIt(draft, salt, some -> drafts.gainOfRecut(before, some, salt) >= effort.leastRecutGain())) {
+        break;
+      }
+      draft = drafts.recut(draft, salt);
       if (draft.verdict().gain() < effort.leastRecutGain()) {
         break;
       }
-      draft = drafts.settled(draft, Hashing.mix(seed, cut));
+      draft = drafts.settled(draft, salt);
     }
     for (int pass = 0; pass < effort.mostHalvings(); pass++) {
-      Optional<Draft> finer = drafts.halved(draft, effort, Hashing.mix(seed, pass));
+      long salt = Hashing.mix(seed, pass);
+      Draft before = draft;
+      if (!isWorthIt(draft, ~salt, some -> drafts.halvesAmong(before, some, effort, salt) >= effort.doubtfulShare() * effort.triedCommunities())) {
+        break;
+      }
+      Optional<Draft> finer = drafts.halved(draft, effort, salt);
       if (finer.isEmpty()) {
         break;
       }
       draft = finer.get();
     }
     return new Entry(drafts, draft);
+  }
+
+  /** Whether a step passes its trial. It has none where that would cost half as much as the step. */
+  private boolean isWorthIt(Draft draft, long salt, Predicate<boolean[]> trial) {
+    double[] size = Vertices.sizes(graph, draft.community(), draft.communities());
+    double all = Arrays.stream(size).sum();
+    boolean[] chosen = new boolean[size.length];
+    double tried = 0;
+    for (int c = 0; c < size.length; c++) {
+      chosen[c] = Hashing.unit(Hashing.mix(salt, c)) * all < effort.triedCommunities() * size[c];
+      tried += chosen[c] ? size[c] : 0;
+    }
+    return 2 * tried > all || trial.test(chosen);
   }
 
   /** By slot: exactly k non-empty clusters, and -1 on islands. */

@@ -8,8 +8,10 @@ import org.crosscut.spectral.pass.Tally;
  * One thread's running sums for one of the {@link Aggregates}, and their form as a row of longs:
  *
  * <pre>
- * Row = (node:i32 links:i32) total:f64{3} (neighbour:i32 weight:f32){links}      by neighbour
+ * Row = (node:i32 links:i32) total:f64{3} (neighbour:i32 weight:f32){links}
  * </pre>
+ *
+ * <p>The links of a finished row are sorted by neighbour.
  */
 final class NodeRow implements AutoCloseable {
   static final int VOLUME = 0;
@@ -114,7 +116,7 @@ final class NodeRow implements AutoCloseable {
         totals[FAINT] += weights.sum(other);
       }
     }
-    Arrays.sort(rows.elements(), firstLink(row), rows.size());
+    
     rows.set(row, (long) node << 32 | (rows.size() - firstLink(row)));
     for (int which = 0; which < TOTALS; which++) {
       rows.set(row + 1 + which, Double.doubleToRawLongBits(totals[which]));

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Pool;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
@@ -20,14 +22,20 @@ import org.crosscut.spectral.refine.ClusterTotals;
  * belief an account, so its cost does not depend on k.
  */
 final class Settling {
-  /** Twice the threshold of {@link Couplings}, since a label has many rivals. */
-  private static final double STRENGTH = 2;
+  /** At least twice the threshold of {@link Couplings}, since a label has many rivals. */
+  private static final double LEAST_STRENGTH = 2;
+
+  /** The more rivals, the more a neighbour's label says. */
+  private static final double STRENGTH_A_NAT = 0.5;
 
   /** The runner-up and the echo count by this share. In full they let faint communities fade. */
-  private static final double DOUBT = 0.5;
+  private static final float DOUBT = 0.5f;
 
   /** A community attracts less by this power of its growth, so that none floods a close one. */
   private static final double CROWDING = 0.75;
+
+/** The size that it has grown from follows by this share in each turn, or a wrong one would last. */
+private static final double DRIFT = 0.15;
 
   /** The odds that a payment stays in its community by more than chance, roughly. */
   private static final double ODDS = 2;
@@ -35,17 +43,22 @@ final class Settling {
   private static final int MOST_SWEEPS = 16;
 
   /** Sweeps end with one that moves a smaller share of the accounts. */
-  private static final double CALM_SHARE = 0.005;
+  private static final double CALM_SHARE = 0.03;
 
-  private static final int BELIEF_BITS = 7;
+  /** The couplings' scale is taken from about so many. */
+private static final double SAMPLED_ROWS = 1 << 18;
+
+private static final int BELIEF_BITS = 7;
   private static final int ONE = (1 << BELIEF_BITS) - 1;
 
   private final Graph votes;
   private final long[] members;
   private final float scale;
   private final int count;
-  private final Tally.Pool tallies;
-  private final float[] appeal;
+  private final Pool<float[]> tallies;
+  
+/** Like the tallies, by label plus one. */
+private final float[] appeal;
 
   /** By slot, a label above the belief in it. */
   private final int[] state;
@@ -53,13 +66,13 @@ final class Settling {
   /** By owned vertex that votes in a turn, its state after it. */
   private final int[] next;
 
-  private Settling(Graph votes, int[] label, int count) {
-    this.votes = votes;
+  private Settling(Graph votes, int[] label, int count, double strength) { this.votes = votes;
     this.members = Marks.where(votes.owned(), v -> label[v] >= 0);
-    this.scale = (float) (STRENGTH * Couplings.scales(votes, members, label, false, 1)[0]);
+    long[] sample = Marks.sample(members, votes, SAMPLED_ROWS, 0);
+this.scale = (float) strength * Couplings.scales(votes, sample, label, false, 1)[0];
     this.count = count;
-    this.tallies = new Tally.Pool(count);
-    this.appeal = new float[count];
+    this.tallies = new Pool<>(() -> new float[1 + count]);
+    this.appeal = new float[1 + count];
     this.state = label;
     this.next = new int[votes.owned()];
   }
@@ -67,45 +80,39 @@ final class Settling {
   /**
    * Some labels may go out of use. Collective.
    *
-   * @param label by slot, below {@code count}, or negative to take no part
+   * @param label by slot, below {@code count}, or -1 to take no part
    */
   static void moveInPlace(Graph votes, int[] label, int count, long seed) {
-    Settling settling = new Settling(votes, label, count);
     double[] size = Vertices.sizes(votes, label, count);
+    double all = Arrays.stream(size).sum();
+    // What a neighbour in each community says. One in a giant says little, since chance would put it there too.
+    double[] nats = Arrays.stream(size).map(s -> StrictMath.log(1 + ODDS * all / (1 + s))).toArray();
+    double mean = IntStream.range(0, count).mapToDouble(c -> nats[c] * size[c] / all).sum();
+    Settling settling = new Settling(votes, label, count, Math.max(LEAST_STRENGTH, STRENGTH_A_NAT * mean));
     Vertices.setAll(label, label.length, v -> label[v] << BELIEF_BITS | ONE / 2);
-    settling.run(size, seed);
+    settling.run(size, Arrays.stream(nats).map(of -> of / mean).toArray(), seed);
     Vertices.setAll(label, label.length, v -> label[v] >> BELIEF_BITS);
   }
 
-  private void run(double[] first, long seed) {
+  /** The evidence is by community, and 1 for the mean account's. */
+private void run(double[] first, double[] evidence, long seed) {
     double[] size = first.clone();
-    double[] evidence = evidence(first);
+    
     double calm = CALM_SHARE * votes.partition().total();
     for (int turn = 0; turn < 2 * MOST_SWEEPS; turn++) {
       for (int c = 0; c < count; c++) {
-        appeal[c] =
+        appeal[1 + c] =
             (float) (evidence[c] * StrictMath.pow((1 + first[c]) / (1 + size[c]), CROWDING));
       }
       double[] change = turn(Hashing.mix(seed, turn / 2), turn % 2);
       for (int c = 0; c < count; c++) {
         size[c] += change[c];
+first[c] += DRIFT * (size[c] - first[c]);
       }
       if (turn > 2 && 2 * change[count] <= calm) {
         return;
       }
     }
-  }
-
-  /**
-   * By community, what a neighbour in it says, with 1 for the mean account's. One in a giant says
-   * little, since chance would put it there too.
-   */
-  private static double[] evidence(double[] size) {
-    double all = Arrays.stream(size).sum();
-    double[] nats =
-        Arrays.stream(size).map(s -> StrictMath.log(1 + ODDS * all / (1 + s))).toArray();
-    double mean = IntStream.range(0, size.length).mapToDouble(c -> nats[c] * size[c] / all).sum();
-    return Arrays.stream(nats).map(of -> of / mean).toArray();
   }
 
   /** Half of the accounts vote. Returns the change in each size, and last the number of moves. */
@@ -114,57 +121,60 @@ final class Settling {
     double[] change =
         Neighbours.sums(
             votes,
-            Marks.half(members, votes.first(), salt, side),
+            Marks.halfInRuns(members, votes, salt, side),
             count + 1,
-            (rows, sums) -> poll(rows, changed, sums));
+            (rows, sums) -> tallies.use(tally -> poll(rows, tally, changed, sums)));
     Marks.forEach(changed, v -> state[v] = next[v]);
     votes.refreshChanged(state, changed);
     return Collectives.sum(votes.team(), change);
   }
 
-  private void poll(Neighbours rows, long[] changed, double[] change) {
+  private void poll(Neighbours rows, float[] tally, long[] changed, double[] change) {
     int[] start = rows.start();
     int[] heard = rows.lookUp(state);
     float[] weight = rows.weight();
     Couplings.ofVotesInPlace(weight, 0, start[rows.count()], scale);
-    try (Tally tally = tallies.take()) {
-      for (int i = 0; i < rows.count(); i++) {
-        int v = rows.vertices()[i];
-        next[v] = vote(v, heard, weight, start[i], start[i + 1], tally);
-        changed[v >>> 6] |= (next[v] == state[v] ? 0L : 1L) << v;
-        if (next[v] >> BELIEF_BITS != state[v] >> BELIEF_BITS) {
-          change[state[v] >> BELIEF_BITS]--;
-          change[next[v] >> BELIEF_BITS]++;
-          change[count]++;
-        }
+    for (int i = 0; i < rows.count(); i++) {
+      int v = rows.vertices()[i];
+      int before = state[v];
+      int after = vote(before, heard, weight, start[i], start[i + 1], tally);
+      next[v] = after;
+      changed[v >>> 6] |= (long) Integer.signum(before ^ after) << v;
+      if (after >> BELIEF_BITS != before >> BELIEF_BITS) {
+        change[before >> BELIEF_BITS]--;
+        change[after >> BELIEF_BITS]++;
+        change[count]++;
       }
     }
   }
 
-  private int vote(int v, int[] states, float[] weight, int from, int to, Tally tally) {
-    int own = state[v] >> BELIEF_BITS;
+  /** The tally is all zeros, before and after. */
+  private int vote(int before, int[] heard, float[] weight, int from, int to, float[] tally) {
+    float[] factor = appeal;
+    Hoist.arrays(heard, weight, tally, factor);
+    int own = 1 + (before >> BELIEF_BITS);
     float echo = 0;
-    tally.clear();
     for (int e = from; e < to; e++) {
-      int heard = states[e];
-      if (heard >= 0) {
-        float said = weight[e] * (heard & ONE) * (1f / ONE);
-        tally.add(heard >> BELIEF_BITS, said);
-        echo +=
-            ClusterTotals.ifSame(heard >> BELIEF_BITS, own, weight[e] * weight[e] - said * said);
-      }
+      int label = 1 + (heard[e] >> BELIEF_BITS);
+      float said = weight[e] * (heard[e] & ONE) * (1f / ONE);
+      tally[label] += said;
+      echo += ClusterTotals.ifSame(label, own, weight[e] * weight[e] - said * said);
     }
-    int best = own;
-    double most = Math.max(0, tally.sum(own) - DOUBT * echo * (state[v] & ONE) / ONE) * appeal[own];
-    double second = 0;
-    for (int place = 0; place < tally.size(); place++) {
-      int other = tally.label(place);
-      double field = other == own ? 0 : tally.sum(other) * appeal[other];
-      second = Math.max(second, Math.min(most, field));
-      best = field > most ? other : best;
-      most = Math.max(most, field);
+    // A field's bits above its place, so that the best two are found without a branch.
+    float ofOwn = Math.max(0, tally[own] - DOUBT * echo * (before & ONE) / ONE) * factor[own];
+    long stays = (long) Float.floatToRawIntBits(ofOwn) << Integer.SIZE | Integer.MAX_VALUE;
+    tally[own] = 0;
+    long best = stays;
+    long second = 0;
+    for (int e = from; e < to; e++) {
+      int label = 1 + (heard[e] >> BELIEF_BITS);
+      long field = (long) Float.floatToRawIntBits(tally[label] * factor[label]) << Integer.SIZE | (to - e);
+      tally[label] = 0;
+      second = Math.max(second, Math.min(best, field));
+      best = Math.max(best, field);
     }
-    return best << BELIEF_BITS
-        | Math.round(ONE * Couplings.belief((float) (most - DOUBT * second)));
+    float lead = Float.intBitsToFloat((int) (best >> Integer.SIZE)) - DOUBT * Float.intBitsToFloat((int) (second >> Integer.SIZE));
+    int winner = best == stays ? before : heard[to - (int) best];
+    return (winner & ~ONE) | (int) (ONE * Couplings.belief(lead) + 0.5f);
   }
 }

@@ -113,7 +113,7 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
     int k = (int) Math.ceil(atHome / cluster);
     int stride = Math.max(1, patchSize / ROWS_A_PATCH);
     Aggregates nodes =
-        Contraction.rough(Aggregates.weighting(graph, _ -> stride), label, patches, stride);
+        Contraction.rough(Aggregates.weighting(graph, stride), label, patches, stride);
     cover.renumber(Merging.fragments(nodes, tuning.nodesACluster() * k, tuning).number());
     if (cover.count() > MOST_REGIONS) {
       return NONE;

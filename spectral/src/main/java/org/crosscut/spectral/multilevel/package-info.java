@@ -14,18 +14,16 @@
  *       joins those into at most about 3k {@code Aggregates}.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}.
- *   <li>A {@code Draft} in doubt is clarified. {@code Settling} moves single vertices, it is cut
- *       into new aggregates with light {@code Paths} as further rings, and {@code Halving} parts
- *       close communities. Both pass beliefs along {@code Couplings}.
- *   <li>A {@code Contest} holds it against one from a {@link org.crosscut.spectral.sketch.Sketch},
- *       and one without rings, each where there is cause.
- *   <li>{@code SpareLabels} gives the labels that no community needs to pieces, by a {@code
- *       PiecePlan}, or to {@code TightPairs}. {@code ChainHalves} then cuts chains in the middle.
+ *   <li>A {@code Draft} in doubt is clarified. {@code Settling} moves single vertices, except where
+ *       that is {@code Erosion}, and it is cut into new aggregates with light {@code Paths} as further rings.
+ *       {@code Halving} parts close communities. Both pass beliefs along {@code Couplings}.
+ *   <li>It is held against one from a {@link org.crosscut.spectral.sketch.Sketch}, and one without rings, each where there is cause.
+ *   <li>{@code ChainLabels} gives the labels that no community needs to long {@code Chains}, and cuts
+ *       other chains in the middle. {@code SpareLabels} gives the rest to pieces, by a {@code PiecePlan}, or to {@code TightPairs}.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
  *
  * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank
- * 0. {@code Numbering}, {@code Members} and {@code Vertices} are the steps' shared arrays and
- * loops.
+ * 0. An array by slot lasts only for one step, and at most one weighting exists beside the votes.
  */
 package org.crosscut.spectral.multilevel;

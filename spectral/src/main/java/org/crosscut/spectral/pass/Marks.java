@@ -1,5 +1,7 @@
 package org.crosscut.spectral.pass;
 
+import java.util.Arrays;
+import org.crosscut.graph.Graph;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
@@ -8,6 +10,7 @@ import org.crosscut.base.Parallel;
 /** Sets of vertices as bits, 64 to a word, lowest first. */
 public final class Marks {
   private static final int GRAIN = 1 << 15;
+private static final int FEWEST_FOR_RUNS = 1 << 15;
 
   private Marks() {}
 
@@ -89,11 +92,27 @@ public final class Marks {
     return half;
   }
 
-  /** About this share of a set. A vertex's draw depends on its number plus {@code first}. */
-  public static long[] sample(long[] marks, double share, int first, long salt) {
-    return share >= 1
-        ? marks
-        : filter(marks, v -> Hashing.unit(Hashing.mix(~salt, first + v)) < share);
+  /**
+   * The same for a pass that reads most rows. A row costs far less next to others, so a large graph
+   * is halved by whole words, in which few vertices are neighbours. The halves depend on the team.
+   */
+  public static long[] halfInRuns(long[] marks, Graph graph, long salt, int side) {
+    if (graph.partition().total() < FEWEST_FOR_RUNS) {
+      return half(marks, graph.first(), salt, side);
+    }
+    long[] half = new long[marks.length];
+    for (int word = 0; word < half.length; word++) {
+      half[word] = marks[word] & (Hashing.mix(salt, graph.first(), word) >> 63 ^ -side);
+    }
+    return half;
+  }
+
+  /** About so many of all ranks' marked vertices, or all in a smaller graph. */
+  public static long[] sample(long[] marks, Graph graph, double size, long salt) {
+    double share = size / graph.partition().total();
+    long[] sample = new long[marks.length];
+    Arrays.setAll(sample, word -> Hashing.unit(Hashing.mix(salt, graph.first(), word)) < share ? marks[word] : 0);
+    return sample;
   }
 
   public static int count(long[] marks) {

@@ -20,23 +20,14 @@ import org.crosscut.graph.Tables;
  */
 public final class Neighbours {
   /** The most rows at a time. Their entries fit the first-level cache. */
-  public static final int BATCH = 192;
-
-  /** Starting to decode costs as much as so many rows, so a shorter gap is decoded and dropped. */
-  private static final int BRIDGED_ROWS = 4;
+  public static final int BATCH = 256;
 
   private final Rows rows;
   private final int[] vertex = new int[BATCH];
 
-  /** By chosen row, its place among those that were decoded. */
-  private final int[] place = new int[BATCH];
-
-  private final int[] start = new int[BATCH + 1];
   private int count;
-  private boolean hasTargets;
-  private boolean hasWeights;
 
-  /** Adds a batch of rows to some sums. */
+/** Adds a batch of rows to some sums. */
   @FunctionalInterface
   public interface Summand {
     void add(Neighbours rows, double[] sums);
@@ -102,22 +93,14 @@ public final class Neighbours {
   /** Reads the rows of at most a batch of ascending vertices. */
   public void read(int[] vertices, int from, int to) {
     count = to - from;
-    hasTargets = false;
-    hasWeights = false;
     System.arraycopy(vertices, from, vertex, 0, count);
     rows.clear();
-    for (int i = 0, decoded = 0; i < count; ) {
-      int first = vertex[i];
-      do {
-        place[i] = decoded + vertex[i] - first;
-        i++;
-      } while (i < count && vertex[i] - vertex[i - 1] <= BRIDGED_ROWS + 1);
-      rows.add(first, vertex[i - 1] + 1);
-      decoded = place[i - 1] + 1;
-    }
-    int[] decoded = rows.start();
-    for (int i = 0; i < count; i++) {
-      start[i + 1] = start[i] + decoded[place[i] + 1] - decoded[place[i]];
+    for (int i = 0, end; i < count; i = end) {
+      end = i + 1;
+      while (end < count && vertex[end] == vertex[end - 1] + 1) {
+        end++;
+      }
+      rows.add(vertex[i], vertex[end - 1] + 1);
     }
   }
 
@@ -131,47 +114,21 @@ public final class Neighbours {
 
   /** The i-th row is the entries from {@code start[i]} to {@code start[i + 1]}. */
   public int[] start() {
-    return start;
+    return rows.start();
   }
 
   /** The neighbours, as slots. */
   public int[] target() {
-    int[] target = rows.target();
-    if (!hasTargets && rows.size() > start[count]) {
-      int[] decoded = rows.start();
-      for (int i = 0, end; i < count; i = end) {
-        end = endOfRun(i);
-        System.arraycopy(target, decoded[place[i]], target, start[i], start[end] - start[i]);
-      }
-    }
-    hasTargets = true;
-    return target;
-  }
+    return rows.target();
+}
 
-  public float[] weight() {
-    float[] weight = rows.weight();
-    if (!hasWeights && rows.size() > start[count]) {
-      int[] decoded = rows.start();
-      for (int i = 0, end; i < count; i = end) {
-        end = endOfRun(i);
-        System.arraycopy(weight, decoded[place[i]], weight, start[i], start[end] - start[i]);
-      }
-    }
-    hasWeights = true;
-    return weight;
-  }
+public float[] weight() {
+return rows.weight();
+}
 
-  private int endOfRun(int first) {
-    int end = first + 1;
-    while (end < count && place[end] == place[end - 1] + 1) {
-      end++;
-    }
-    return end;
-  }
-
-  /** The neighbours' labels, in place of the targets. Call it once for a batch. */
+/** The neighbours' labels, in place of the targets. Call it once for a batch. */
   public int[] lookUp(int[] label) {
-    return lookUpInPlace(target(), start[count], label);
+    return lookUpInPlace(target(), rows.size(), label);
   }
 
   /** Replaces so many slots by their labels, and returns them. */

@@ -40,12 +40,12 @@ public final class Search {
    * How good a search's clusters are.
    *
    * @param weak those that keep no more of their votes than a cut through noise would
-   * @param suspect those, and the spare labels if the clusters are nearer to noise than to perfect:
+   * @param suspect those that keep no more than a part of noise of their own size may, and the spare labels if the clusters are nearer to noise than to perfect:
    *     they may then be communities that the votes could not tell apart
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
    * @param gain over the first labels, as a share
    */
-  public record Verdict(int clusters, int weak, int suspect, int unclear, double gain) {
+  public record Verdict(int clusters, int weak,  int suspect, int unclear, double gain) {
     public double[] fields() {
       return new double[] {clusters, weak, suspect, unclear, gain};
     }
@@ -105,6 +105,7 @@ public final class Search {
     Nodes clusters = nodes.merged(state.label, state.clusters);
     double allVotes = Arrays.stream(state.clusters).mapToDouble(Body::votes).sum();
     int weak = 0;
+int faint = 0;
     int unclear = goal.k() - clusters.count();
     for (int c = 0; c < clusters.count(); c++) {
       Body body = state.clusters[c];
@@ -115,6 +116,7 @@ public final class Search {
         boolean isWeak = objective.isWeak(body);
         boolean blurs = share > goal.tuning().blurredShare();
         weak += isWeak ? 1 : 0;
+faint += objective.mayBeNoise(body) ? 1 : 0;
         unclear += isWeak || blurs ? 1 : 0;
       }
     }
@@ -124,7 +126,7 @@ public final class Search {
                 .sum()
             / allVotes;
     int suspect =
-        weak + (2 * retention < 1 + goal.noiseRetention() ? goal.k() - clusters.count() : 0);
+        faint + (2 * retention < 1 + goal.noiseRetention() ? goal.k() - clusters.count() : 0);
     return new Verdict(clusters.count(), weak, suspect, unclear, worth(state) / firstWorth - 1);
   }
 

@@ -1,5 +1,9 @@
 package org.crosscut.spectral.sketch;
 
+import org.crosscut.spectral.pass.Members;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Vertices;
+import java.util.function.IntUnaryOperator;
 import static org.crosscut.spectral.sketch.Sketch.COLUMNS;
 
 import java.util.Arrays;
@@ -20,80 +24,79 @@ import org.crosscut.spectral.pass.Marks;
 public record Cells(int[] cell, int count) {
   private static final int LLOYD_STEPS = 3;
   private static final int SAMPLED_A_CELL = 64;
-  private static final int GRAIN = 1 << 12;
+  private static final int GRAIN = 1 << 17;
 
   /**
    * About {@code wanted} cells of the marked owned vertices, by a {@link Sketch} for k communities.
    * Collective.
    */
-  public static Cells of(Graph graph, long[] takesPart, int k, int wanted, long seed) {
+  public static Cells of(Graph graph, long[] takesPart,  int k, int wanted, long seed) {
     long[] rows = Sketch.of(graph, takesPart, k, seed);
     int ways = (int) Math.ceil(Math.sqrt(wanted));
     int stride = Math.max(1, graph.partition().total() / SAMPLED_A_CELL / wanted);
-    int[] sample = Marks.list(Marks.filter(takesPart, v -> v % stride == 0));
-    Cells whole = new Cells(new int[graph.owned()], 1);
-    return whole.divided(graph, rows, ways, sample, seed).divided(graph, rows, ways, sample, ~seed);
+    int[] chosen = Marks.list(Marks.filter(takesPart, v -> v % stride == 0));
+    long[] sample = Arrays.stream(chosen).mapToLong(v -> rows[v]).toArray();
+    int[] sampleCell = new int[sample.length];
+    int[] cell = new int[rows.length];
+    for (int count : new int[] {1, ways}) {
+      float[] centres = fit(graph, sample, sampleCell, count, ways, Hashing.mix(seed, graph.first(), count));
+      divideInPlace(sample, sampleCell, centres, ways);
+      divideInPlace(rows, cell, centres, ways);
+    }
+    return new Cells(cell, ways * ways);
   }
 
-  /** Divides each cell in so many ways. The first centres are those of a division at random. */
-  private Cells divided(Graph graph, long[] rows, int ways, int[] sample, long seed) {
-    int[] part = new int[cell.length];
-    for (int v : sample) {
-      part[v] = cell[v] * ways + Math.floorMod(Hashing.mix(seed, graph.globalId(v)), ways);
-    }
-    for (int step = 0; step <= LLOYD_STEPS; step++) {
+  /** So many centres in each cell. The first are those of a division at random. */
+  private static float[] fit(Graph graph, long[] rows, int[] cell, int count, int ways, long seed) {
+    int[] part = Vertices.map(cell.length, i -> cell[i] * ways + Math.floorMod(Hashing.mix(seed, i), ways));
+    for (int step = 0; ; step++) {
       double[] sums = new double[count * ways * COLUMNS];
-      for (int v : sample) {
+      for (int i = 0; i < rows.length; i++) {
         for (int column = 0; column < COLUMNS; column++) {
-          sums[part[v] * COLUMNS + column] += Sketch.entry(rows[v], column);
+          sums[part[i] * COLUMNS + column] += Sketch.entry(rows[i], column);
         }
       }
-      float[] centres = unitColumns(Collectives.sum(graph.team(), sums), ways);
-      boolean all = step == LLOYD_STEPS;
-      Parallel.forRange(
-          all ? part.length : sample.length,
-          GRAIN,
-          (from, to) -> {
-            float[] closeness = new float[ways];
-            for (int i = from; i < to; i++) {
-              int v = all ? i : sample[i];
-              part[v] = cell[v] * ways + nearest(rows, v, centres, cell[v], closeness);
-            }
-          });
+      float[] centres = unitRows(Collectives.sum(graph.team(), sums));
+      if (step == LLOYD_STEPS) {
+        return centres;
+      }
+      part = cell.clone();
+      divideInPlace(rows, part, centres, ways);
     }
-    return new Cells(part, count * ways);
   }
 
-  /** The centres at unit length, by cell, then column, then way: the order of {@link #nearest}. */
-  private static float[] unitColumns(double[] sums, int ways) {
-    float[] centres = new float[sums.length];
+  /** Moves each row to the nearest of its cell's centres. */
+  private static void divideInPlace(long[] rows, int[] cell, float[] centres, int ways) {
+    int count = centres.length / COLUMNS / ways;
+    Parallel.forRange(rows.length, GRAIN, (from, to) -> {
+      Members members = Members.of(cell, from, to, count, 1);
+      Panel panel = new Panel();
+      for (int own = 0; own < count; own++) {
+        for (int at = members.start()[own], end = members.start()[own + 1]; at < end; at += Neighbours.BATCH) {
+          int size = Math.min(Neighbours.BATCH, end - at);
+          panel.load(rows, members.index(), at, size);
+          int[] nearest = panel.nearest(centres, own * ways, ways);
+          for (int i = 0; i < size; i++) {
+            cell[members.index()[at + i]] = nearest[i];
+          }
+        }
+      }
+    });
+  }
+
+  private static float[] unitRows(double[] sums) {
+float[] centres = new float[sums.length];
     for (int centre = 0; centre < sums.length / COLUMNS; centre++) {
       double squares = Double.MIN_NORMAL;
       for (int at = centre * COLUMNS; at < (centre + 1) * COLUMNS; at++) {
         squares += sums[at] * sums[at];
       }
       for (int column = 0; column < COLUMNS; column++) {
-        centres[(centre / ways * COLUMNS + column) * ways + centre % ways] =
+        centres[centre * COLUMNS + column] =
             (float) (sums[centre * COLUMNS + column] / Math.sqrt(squares));
       }
     }
     return centres;
   }
 
-  private static int nearest(long[] rows, int v, float[] centres, int cell, float[] closeness) {
-    int ways = closeness.length;
-    Arrays.fill(closeness, 0);
-    for (int column = 0; column < COLUMNS; column++) {
-      float entry = Sketch.entry(rows[v], column);
-      int first = (cell * COLUMNS + column) * ways;
-      for (int way = 0; way < ways; way++) {
-        closeness[way] += entry * centres[first + way];
-      }
-    }
-    int best = 0;
-    for (int way = 1; way < ways; way++) {
-      best = closeness[way] > closeness[best] ? way : best;
-    }
-    return best;
   }
-}

@@ -24,6 +24,8 @@ final class Panel {
   /** The fine numbers' steps in one rms. */
   private static final float FINE_STEPS = 3;
 
+private static final float LONGEST_FINE_ROW = 32;
+
   private float[][] column = new float[COLUMNS][Neighbours.BATCH];
   private float[][] spare = new float[COLUMNS][Neighbours.BATCH];
   private final float[] degree = new float[Neighbours.BATCH];
@@ -55,11 +57,12 @@ final class Panel {
     }
   }
 
-  void whiten(float[] matrix) {
+  /** The matrix is symmetric. */
+void whiten(float[] matrix) {
     for (int to = 0; to < COLUMNS; to++) {
       Arrays.fill(spare[to], 0);
       for (int from = 0; from < COLUMNS; from += 4) {
-        addFour(column, from, matrix, from * COLUMNS + to, spare[to]);
+        addFour(column, from, matrix, to * COLUMNS + from, spare[to]);
       }
     }
     float[][] whitened = spare;
@@ -73,9 +76,9 @@ final class Panel {
     float[] c = columns[from + 2];
     float[] d = columns[from + 3];
     float ofA = matrix[at];
-    float ofB = matrix[at + COLUMNS];
-    float ofC = matrix[at + 2 * COLUMNS];
-    float ofD = matrix[at + 3 * COLUMNS];
+    float ofB = matrix[at + 1];
+    float ofC = matrix[at + 2];
+    float ofD = matrix[at + 3];
     Hoist.arrays(a, b, c, d, into);
     for (int i = 0; i < Neighbours.BATCH; i++) {
       into[i] += ofA * a[i] + ofB * b[i] + ofC * c[i] + ofD * d[i];
@@ -210,8 +213,40 @@ final class Panel {
     Hoist.arrays(values, times, into);
     float middle = most / 2f;
     for (int i = 0; i < Neighbours.BATCH; i++) {
-      into[i] |=
-          Math.min(Math.max(nearest(values[i] * times[i] * steps + middle), 0), most) << shift;
+      into[i] |= nearest(Math.min(Math.max(values[i] * times[i] * steps + middle, 0), 2 * middle)) << shift;
+    }
+  }
+
+  /** Holds so many fine rows, from a place in a list on. */
+  void load(long[] rows, int[] list, int from, int size) {
+    for (int i = 0; i < size; i++) {
+      for (int c = 0; c < COLUMNS; c++) {
+        column[c][i] = Sketch.entry(rows[list[from + i]], c);
+      }
+    }
+  }
+
+  /** By row, the one of a range of centres with which it has the largest product. */
+  int[] nearest(float[] centres, int first, int ways) {
+    int mask = 2 * Integer.highestOneBit(ways) - 1;
+    Arrays.fill(code, 0);
+    for (int way = 0; way < ways; way++) {
+      Arrays.fill(factor, LONGEST_FINE_ROW);
+      for (int from = 0; from < COLUMNS; from += 4) {
+        addFour(column, from, centres, (first + way) * COLUMNS + from, factor);
+      }
+      keepLargest(factor, mask, way, code);
+    }
+    Arrays.setAll(code, i -> first + (code[i] & mask));
+    return code;
+  }
+
+  /** A positive number's bits are in its order, and the lowest can hold where it came from. */
+  private static void keepLargest(float[] values, int mask, int way, int[] largest) {
+    Hoist.arrays(values, largest);
+    for (int i = 0; i < Neighbours.BATCH; i++) {
+      int lead = ((Float.floatToRawIntBits(values[i]) & ~mask) | way) - largest[i];
+      largest[i] += lead & ~(lead >> 31);
     }
   }
 

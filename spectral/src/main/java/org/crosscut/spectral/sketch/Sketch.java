@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sketch;
 
+import java.util.function.IntUnaryOperator;
 import java.util.Arrays;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Pool;
@@ -84,8 +85,7 @@ public final class Sketch {
    *
    * @param k the communities sought; with more than columns, the strongest are kept from taking all
    */
-  public static long[] of(Graph graph, long[] takesPart, int k, long seed) {
-    return new Sketch(graph, takesPart, seed).run(k, seed);
+  public static long[] of(Graph graph, long[] takesPart, int k, long seed) { return new Sketch(graph, takesPart, seed).run(k, seed);
   }
 
   /** One number of a row, on a scale that is the same for all. */
@@ -96,7 +96,7 @@ public final class Sketch {
   private long[] run(int k, long seed) {
     long[] sample =
         Marks.sample(
-            members, (double) SAMPLED_ROWS / graph.partition().total(), graph.first(), seed);
+            members, graph, SAMPLED_ROWS, seed);
     long[] fine = new long[graph.owned()];
     for (int step = 0; step < MOST_STEPS; step++) {
       float[] next =

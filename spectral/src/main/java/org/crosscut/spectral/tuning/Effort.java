@@ -6,6 +6,8 @@ package org.crosscut.spectral.tuning;
  *
  * @param doubtfulShare of the k labels may be in doubt without cause for more work
  * @param evenShare a draft is uneven if its sizes tell less than this share of k even ones would
+ * @param triedCommunities a recut or a halving is first tried on about so many, drawn by size, and
+ *     left out if it does nothing for them
  * @param mostRecuts of one draft
  * @param leastRecutGain as a share of the objective
  * @param mostHalvings of one draft, each of all its communities
@@ -16,7 +18,7 @@ package org.crosscut.spectral.tuning;
 public record Effort(
     double doubtfulShare,
     double evenShare,
-    int mostRecuts,
+    int triedCommunities, int mostRecuts,
     double leastRecutGain,
     int mostHalvings,
     double firmness,
@@ -25,7 +27,7 @@ public record Effort(
       new Effort(
           /* doubtfulShare= */ 0.02,
           /* evenShare= */ 0.75,
-          /* mostRecuts= */ 2,
+          /* triedCommunities= */ 100, /* mostRecuts= */ 2,
           /* leastRecutGain= */ 0.005,
           /* mostHalvings= */ 3,
           /* firmness= */ 0.3,

@@ -106,7 +106,7 @@ class MultilevelTest {
                   Graph graph =
                       Graph.build(team, partition, team.rank() == 0 ? List.of(edges) : List.of());
                   int[] label = Vertices.map(graph.slots(), v -> graph.globalId(v) / members);
-                  return Aggregates.of(graph, label, nodes, _ -> 1);
+                  return Aggregates.of(graph, label, nodes);
                 })
             .getFirst();
     assertArrayEquals(cut, thinned.cuts(), 0.01);

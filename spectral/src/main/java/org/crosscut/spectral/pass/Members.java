@@ -1,4 +1,4 @@
-package org.crosscut.spectral.multilevel;
+package org.crosscut.spectral.pass;
 
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
@@ -11,16 +11,17 @@ import org.crosscut.bsp.Partition;
  * @param index by place
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Members(int[] start, int[] index) {
+public record Members(int[] start, int[] index) {
   private static final int MOST_STRIPES = 12;
 
   /** Sorts the first n labels, and leaves out those not from 0 to {@code count - 1}. */
-  static Members of(int[] label, int n, int count) {
-    return of(label, n, count, 1);
+  public static Members of(int[] label, int n, int count) {
+    return of(label, 0, n, count, 1);
   }
 
-  /** The same for every {@code stride}-th of them. */
-  static Members of(int[] label, int n, int count, int stride) {
+  /** The same for every {@code stride}-th of a range. */
+public static Members of(int[] label, int from, int to, int count, int stride) {
+int n = to - from;
     int wanted = Math.min(Parallel.threads(), n / (count + 1));
     Partition stripes =
         Partition.even(Math.ceilDiv(n, stride), Math.clamp(wanted, 1, MOST_STRIPES));
@@ -29,7 +30,7 @@ record Members(int[] start, int[] index) {
         next.length,
         stripe -> {
           for (int at = stripes.first(stripe), end = stripes.first(stripe + 1); at < end; at++) {
-            int i = at * stride;
+            int i = from + at * stride;
             if (label[i] >= 0 && label[i] < count) {
               next[stripe][label[i]]++;
             }
@@ -44,7 +45,7 @@ record Members(int[] start, int[] index) {
         next.length,
         stripe -> {
           for (int at = stripes.first(stripe), end = stripes.first(stripe + 1); at < end; at++) {
-            int i = at * stride;
+            int i = from + at * stride;
             if (label[i] >= 0 && label[i] < count) {
               index[next[stripe][label[i]]++] = i;
             }
@@ -53,7 +54,7 @@ record Members(int[] start, int[] index) {
     return new Members(start, index);
   }
 
-  int size(int label) {
+  public int size(int label) {
     return start[label + 1] - start[label];
   }
 }
