@@ -191,7 +191,9 @@ class RivalDraftsTest {
   @Test
   @KnownBug("with k too low, small towns beside a giant may be published with too little grain")
   void smallMixedTownsBesideAGiantKeepTheGrain() {
-    for (int seed = 1; seed <= SEEDS_OF_A_RARE_BREAK; seed++) { assertEveryBound(new Towns(3, 400, 70, 14, 0.42, 1).build(seed), 2, seed, 1); }
+    for (int seed = 1; seed <= SEEDS_OF_A_RARE_BREAK; seed++) {
+      assertEveryBound(new Towns(3, 400, 70, 14, 0.42, 1).build(seed), 2, seed, 1);
+    }
   }
 
   /** Whole towns have too little grain, and their halves are far looser than they are. */

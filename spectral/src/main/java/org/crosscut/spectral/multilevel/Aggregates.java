@@ -41,28 +41,38 @@ record Aggregates(Graph graph, double[] faint, double[] volume, double[] account
    *
    * @param label by slot
    */
-  static Aggregates of(Graph fine, int[] label, int count) { return Contraction.of(List.of(weighting(fine, 1)), label, count).getFirst();
+  static Aggregates of(Graph fine, int[] label, int count) {
+    return Contraction.of(List.of(weighting(fine, 1)), label, count).getFirst();
   }
 
   /** Each vertex stands for so many accounts. */
   static Contraction.Layer weighting(Graph fine, double accounts) {
-    return new Contraction.Layer(fine, (_, from, to, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts * (to - from)));
+    return new Contraction.Layer(
+        fine, (_, from, to, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts * (to - from)));
   }
 
   /** The accounts are by owned vertex. */
   static Contraction.Layer weighting(Graph fine, IntToDoubleFunction accounts) {
     return new Contraction.Layer(
-        fine, (vertices, from, to, sums) -> { for (int at = from; at < to; at++) { sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(vertices[at])); } });
+        fine,
+        (vertices, from, to, sums) -> {
+          for (int at = from; at < to; at++) {
+            sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(vertices[at]));
+          }
+        });
   }
 
   /** The volume on links is left to {@link Contraction}, which adds that of every edge. */
   Aggregates merged(Numbering joins) {
     double[] linked = graph.degrees();
     Contraction.Summand totals =
-        (nodes, from, to, sums) -> { for (int at = from; at < to; at++) { int node = nodes[at];
-          sums.addTotal(NodeRow.FAINT, faint[node]);
-          sums.addTotal(NodeRow.VOLUME, volume[node] - linked[node]);
-          sums.addTotal(NodeRow.ACCOUNTS, accounts[node]); }
+        (nodes, from, to, sums) -> {
+          for (int at = from; at < to; at++) {
+            int node = nodes[at];
+            sums.addTotal(NodeRow.FAINT, faint[node]);
+            sums.addTotal(NodeRow.VOLUME, volume[node] - linked[node]);
+            sums.addTotal(NodeRow.ACCOUNTS, accounts[node]);
+          }
         };
     return Contraction.of(
             List.of(new Contraction.Layer(graph, totals)), joins.number(), joins.count())

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Marks;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 
 /**
@@ -137,8 +137,9 @@ final class Ballot {
    */
   long[] poll(long seed, int turn, boolean everyone) {
     long salt = Hashing.mix(seed, turn / TURNS_A_SWEEP, graph.first());
-    long[] due = together ? unsettled : Marks.halfInRuns(unsettled, graph, salt, turn % TURNS_A_SWEEP);
-together = false;
+    long[] due =
+        together ? unsettled : Marks.halfInRuns(unsettled, graph, salt, turn % TURNS_A_SWEEP);
+    together = false;
     Parallel.forRange(
         free.length,
         WORDS_A_TASK,

@@ -1,16 +1,17 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.Arrays;
-import org.crosscut.graph.Graph;
-import org.crosscut.base.Hoist;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
-import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Neighbours;
+
 /**
- * The entries of a range of rows that leave their nodes, in each weighting. A node's members may lie
- * anywhere, and a row is found here far faster than in a packed graph.
+ * The entries of a range of rows that leave their nodes, in each weighting. A node's members may
+ * lie anywhere, and a row is found here far faster than in a packed graph.
  *
  * <pre>
  * Row = leaving:i32 volume:f64{weightings} (label:i32 weight:f32{weightings}){leaving}
@@ -48,11 +49,18 @@ final class Borders {
     this.weightings = weightings;
     this.place = new int[to - from];
     this.pages = new int[Math.ceilDiv(to - from, Graph.PAGE_ROWS)][];
-    Parallel.forRange(to - from, Graph.PAGE_ROWS, (begin, end) -> readers.use(reader -> {
-      reader.size = 0;
-      reader.rows.getFirst().visit(marks, from + begin, from + end, () -> append(reader, label));
-      pages[begin / Graph.PAGE_ROWS] = Arrays.copyOf(reader.page, reader.size);
-    }));
+    Parallel.forRange(
+        to - from,
+        Graph.PAGE_ROWS,
+        (begin, end) ->
+            readers.use(reader -> {
+              reader.size = 0;
+              reader
+                  .rows
+                  .getFirst()
+                  .visit(marks, from + begin, from + end, () -> append(reader, label));
+              pages[begin / Graph.PAGE_ROWS] = Arrays.copyOf(reader.page, reader.size);
+            }));
   }
 
   private void append(Reader reader, int[] label) {
@@ -61,7 +69,8 @@ final class Borders {
     int entries = start[rows.count()];
     int head = 1 + 2 * weightings;
     reader.leaving = IntArrays.grow(reader.leaving, entries + 1, 0);
-    reader.page = IntArrays.grow(reader.page, reader.size + head * rows.count() + (1 + weightings) * entries);
+    reader.page =
+        IntArrays.grow(reader.page, reader.size + head * rows.count() + (1 + weightings) * entries);
     int[] far = rows.lookUp(label);
     int[] leaving = reader.leaving;
     Hoist.arrays(far, leaving);
@@ -98,7 +107,9 @@ final class Borders {
       int row = place[rows.vertices()[i] - first];
       page[row + 1 + 2 * weighting] = (int) (Double.doubleToRawLongBits(volume) >> Integer.SIZE);
       page[row + 2 + 2 * weighting] = (int) Double.doubleToRawLongBits(volume);
-      for (int at = row + 1 + 2 * weightings, end = out + page[row]; out < end; out++, at += 1 + weightings) {
+      for (int at = row + 1 + 2 * weightings, end = out + page[row];
+          out < end;
+          out++, at += 1 + weightings) {
         page[at] = far[leaving[out]];
         page[at + 1 + weighting] = Float.floatToRawIntBits(weight[leaving[out]]);
       }
@@ -126,7 +137,9 @@ final class Borders {
     int from = row + 1 + 2 * weightings;
     int to = from + (1 + weightings) * leaving;
     for (int weighting = 0; weighting < weightings; weighting++) {
-      long bits = (long) page[row + 1 + 2 * weighting] << Integer.SIZE | Integer.toUnsignedLong(page[row + 2 + 2 * weighting]);
+      long bits =
+          (long) page[row + 1 + 2 * weighting] << Integer.SIZE
+              | Integer.toUnsignedLong(page[row + 2 + 2 * weighting]);
       NodeRow sum = sums[weighting];
       sum.addTotal(NodeRow.VOLUME, Double.longBitsToDouble(bits));
       for (int at = from; at < to; at += 1 + weightings) {

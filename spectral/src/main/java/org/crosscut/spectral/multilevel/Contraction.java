@@ -1,19 +1,18 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.spectral.pass.Members;
-import org.crosscut.spectral.pass.Marks;
-import org.crosscut.base.Pool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Members;
 import org.crosscut.spectral.pass.Tally;
 import org.crosscut.spectral.pass.Vertices;
 
@@ -110,32 +109,45 @@ final class Contraction {
   }
 
   private long[] ownRows(int stride) {
-    long[] marks = Marks.where(fine.owned(), v -> label[v] >= 0 && label[v] < count && (stride == 1 || v % stride == 0));
-    long[] here = Arrays.stream(Vertices.ownSizes(fine, label, count)).mapToLong(Math::round).toArray();
+    long[] marks =
+        Marks.where(
+            fine.owned(),
+            v -> label[v] >= 0 && label[v] < count && (stride == 1 || v % stride == 0));
+    long[] here =
+        Arrays.stream(Vertices.ownSizes(fine, label, count)).mapToLong(Math::round).toArray();
     long[] size = Collectives.sum(fine.team(), here);
     List<Graph> weightings = layers.stream().map(Layer::fine).toList();
     Pool<Borders.Reader> readers = new Pool<>(() -> new Borders.Reader(weightings));
     LongArrayList[] carried = new LongArrayList[count];
     Arrays.setAll(carried, _ -> new LongArrayList());
-    int length = Graph.PAGE_ROWS * Math.max(FEWEST_PAGES_A_STRIPE * stride, 1 + fine.owned() / STRIPES / Graph.PAGE_ROWS);
+    int length =
+        Graph.PAGE_ROWS
+            * Math.max(
+                FEWEST_PAGES_A_STRIPE * stride, 1 + fine.owned() / STRIPES / Graph.PAGE_ROWS);
     for (int from = 0; ; from += length) {
       int to = from + Math.min(length, fine.owned() - from);
       boolean last = to == fine.owned();
       Borders borders = new Borders(readers, layers.size(), label, marks, from, to);
       Members members = Members.of(label, from, to, count, stride);
-      long[] rows = rows(0, count, (node, sums, into) -> {
-        addMembers(members, node, borders, sums);
-        if (last && members.size(node) + carried[node].size() > 0) {
-          takeUp(carried[node], sums);
-          double share = Math.min(1, (double) FULL_ROWS_A_NODE * here[node] / size[node]);
-          write(sums, into, node, (int) Math.ceil(share * mostLinks));
-        } else if (members.size(node) > 0) {
-          if (carried[node].size() > 2 * CARRIED * mostLinks * sums.length) {
-            takeUp(carried[node], sums);
-          }
-          for (NodeRow layer : sums) { layer.moveTo(carried[node], node, CARRIED * mostLinks); }
-        }
-      });
+      long[] rows =
+          rows(
+              0,
+              count,
+              (node, sums, into) -> {
+                addMembers(members, node, borders, sums);
+                if (last && members.size(node) + carried[node].size() > 0) {
+                  takeUp(carried[node], sums);
+                  double share = Math.min(1, (double) FULL_ROWS_A_NODE * here[node] / size[node]);
+                  write(sums, into, node, (int) Math.ceil(share * mostLinks));
+                } else if (members.size(node) > 0) {
+                  if (carried[node].size() > 2 * CARRIED * mostLinks * sums.length) {
+                    takeUp(carried[node], sums);
+                  }
+                  for (NodeRow layer : sums) {
+                    layer.moveTo(carried[node], node, CARRIED * mostLinks);
+                  }
+                }
+              });
       if (last) {
         return rows;
       }
@@ -162,8 +174,8 @@ final class Contraction {
   private static void write(NodeRow[] sums, LongArrayList rows, int node, int links) {
     for (NodeRow layer : sums) {
       int row = rows.size();
-layer.moveTo(rows, node, links);
-Arrays.sort(rows.elements(), NodeRow.firstLink(row), rows.size());
+      layer.moveTo(rows, node, links);
+      Arrays.sort(rows.elements(), NodeRow.firstLink(row), rows.size());
     }
   }
 

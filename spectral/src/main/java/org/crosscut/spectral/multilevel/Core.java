@@ -1,10 +1,10 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -52,7 +52,14 @@ record Core(
   /** With the same rings, and only the free vertices that pass. Collective. */
   Core narrowed(IntPredicate test) {
     long[] fewer = Marks.filter(free, test);
-    return new Core(graph, trees, fewer, inRings, ringOf, rings, Collectives.sum(graph.team(), Marks.count(fewer)));
+    return new Core(
+        graph,
+        trees,
+        fewer,
+        inRings,
+        ringOf,
+        rings,
+        Collectives.sum(graph.team(), Marks.count(fewer)));
   }
 
   /** Marks the free vertices and those in rings. */

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.function.IntUnaryOperator;
 import static org.crosscut.spectral.search.Goal.Cut.PIECES;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 
@@ -44,7 +43,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
    * From the cells of a spectral sketch. The search starts with each aggregate alone, so it does
    * not share what has misled the eigenvectors.
    */
-  Draft fromSketch( long seed) {
+  Draft fromSketch(long seed) {
     progress.stage("sketch");
     int cells = tuning.cellsACluster() * k;
     Level level =
@@ -92,7 +91,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   /** Cuts the communities into new aggregates, and searches on from where the draft was. */
   Draft recut(Draft draft, long seed) {
     int parts = Math.max(k, tuning.recutClusters());
-return recut(draft.community(), spread(draft), core, core.free(), parts, goal(k, WHOLE), seed);
+    return recut(draft.community(), spread(draft), core, core.free(), parts, goal(k, WHOLE), seed);
   }
 
   /**
@@ -104,11 +103,16 @@ return recut(draft.community(), spread(draft), core, core.free(), parts, goal(k,
     Core part = core.narrowed(v -> chosen[draft.community()[v]]);
     double share = (double) part.freeCount() / core.freeCount();
     int parts = (int) Math.ceil(share * Math.max(k, tuning.recutClusters()));
-    return share == 0 ? 0 : recut(draft.community(), spread(draft), part, core.free(), parts, goal(k, WHOLE), seed).verdict().gain() / share;
+    return share == 0
+        ? 0
+        : recut(draft.community(), spread(draft), part, core.free(), parts, goal(k, WHOLE), seed)
+                .verdict()
+                .gain()
+            / share;
   }
 
   /** How many of the chosen communities {@link #halved} would halve. */
-int halvesAmong(Draft draft, boolean[] chosen, Effort effort, long seed) {
+  int halvesAmong(Draft draft, boolean[] chosen, Effort effort, long seed) {
     int[] label = new int[graph.slots()];
     long[] voters = Marks.filter(voters(), v -> chosen[draft.community()[v]]);
     return halve(draft, voters, label, effort, seed) - draft.communities();
@@ -117,7 +121,8 @@ int halvesAmong(Draft draft, boolean[] chosen, Effort effort, long seed) {
   /** Labels the voters with their communities or halves, and returns the number of labels. */
   private int halve(Draft draft, long[] voters, int[] label, Effort effort, long seed) {
     progress.stage("halve");
-    Vertices.setAll(label, graph.owned(), v -> Marks.has(voters, v) ? draft.community()[v] : Regions.OUT);
+    Vertices.setAll(
+        label, graph.owned(), v -> Marks.has(voters, v) ? draft.community()[v] : Regions.OUT);
     graph.refresh(label);
     return Halving.labelInPlace(votes.graph(), label, draft.communities(), effort.firmness(), seed);
   }
@@ -131,10 +136,8 @@ int halvesAmong(Draft draft, boolean[] chosen, Effort effort, long seed) {
   Draft pieces(int[] community, int[] label, boolean[] chosen, int pieces, long seed) {
     long[] members = Marks.filter(core.takesPart(), v -> chosen[community[v]]);
     Core part = Core.withoutRings(graph, core.trees(), members);
-int parts = Math.max(pieces, tuning.recutClusters());
-return recut(community, label, part, members, parts,
-        goal(pieces, PIECES),
-        seed);
+    int parts = Math.max(pieces, tuning.recutClusters());
+    return recut(community, label, part, members, parts, goal(pieces, PIECES), seed);
   }
 
   /** The same communities after single accounts have moved. */
@@ -150,8 +153,8 @@ return recut(community, label, part, members, parts,
    */
   Optional<Draft> halved(Draft draft, Effort effort, long seed) {
     int[] label = new int[graph.slots()];
-int count = halve(draft, voters(), label, effort, seed);
-if (count == draft.communities()) {
+    int count = halve(draft, voters(), label, effort, seed);
+    if (count == draft.communities()) {
       return Optional.empty();
     }
     Vertices.setAll(label, graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]);
@@ -229,15 +232,15 @@ if (count == draft.communities()) {
   }
 
   /** Cuts a part as for so many clusters. The other members stay with their communities. */
-private Draft recut(int[] community, int[] label, Core part, long[] members, int parts, Goal goal, long seed) {
+  private Draft recut(
+      int[] community, int[] label, Core part, long[] members, int parts, Goal goal, long seed) {
     progress.stage("recut");
     core.trees().detach(label);
     Graph inside = votes.within(label);
     try {
       part.labelOwned(label);
       graph.refresh(label);
-      Regions regions =
-          regions(inside, label, part, parts, seed);
+      Regions regions = regions(inside, label, part, parts, seed);
       regions.grow();
       regions.merge(core.trees(), spareNodes(parts));
       long[] rest = Marks.filter(members, v -> label[v] == Regions.OUT);

@@ -1,12 +1,10 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.function.Predicate;
-import org.crosscut.spectral.refine.ClusterTotals;
 import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
@@ -44,8 +42,8 @@ public final class Multilevel {
 
   private boolean sketched;
 
-/** A draft, and what made it. The core of those has its rings. */
-private record Entry(Drafts drafts, Draft draft) {}
+  /** A draft, and what made it. The core of those has its rings. */
+  private record Entry(Drafts drafts, Draft draft) {}
 
   private Multilevel(
       Graph graph,
@@ -91,7 +89,7 @@ private record Entry(Drafts drafts, Draft draft) {}
   }
 
   private Solution cluster() {
- Entry seeded = new Entry(plain, plain.fromSeeds(seed));
+    Entry seeded = new Entry(plain, plain.fromSeeds(seed));
     if (!isInDoubt(seeded)) {
       int weak = seeded.draft().verdict().weak();
       return new Solution(finished(seeded), islands.count(), weak, false, false);
@@ -101,8 +99,8 @@ private record Entry(Drafts drafts, Draft draft) {}
     if (mayBeMisled(best)) {
       sketched = true;
       best = better(best, clarified(drafts, plain.fromSketch(seed)));
-}
-if (lacksLabels(best)) {
+    }
+    if (lacksLabels(best)) {
       best = better(best, clarified(drafts.withoutRings(), best.draft()));
     }
     int[] label = finished(best);
@@ -145,19 +143,25 @@ if (lacksLabels(best)) {
   }
 
   /**
-   * The only rule for choosing, on a sample and on a whole graph. It judges communities alone: pieces
-   * that only fill spare labels would flatter a draft that had found too few.
+   * The only rule for choosing, on a sample and on a whole graph. It judges communities alone:
+   * pieces that only fill spare labels would flatter a draft that had found too few.
    */
-  private Entry better(Entry best, Entry rival) { return best.drafts.gain(best.draft, rival.draft, WHOLE) > effort.leastGain() ? rival : best; }
+  private Entry better(Entry best, Entry rival) {
+    return best.drafts.gain(best.draft, rival.draft, WHOLE) > effort.leastGain() ? rival : best;
+  }
 
-/** Settles and recuts while that gains, and then halves each community that is really several. */
+  /** Settles and recuts while that gains, and then halves each community that is really several. */
   private Entry clarified(Drafts drafts, Draft first) {
-Draft draft = drafts.settled(first, seed);
+    Draft draft = drafts.settled(first, seed);
 
     for (int cut = 0; cut < effort.mostRecuts() && draft.verdict().unclear() > tolerated; cut++) {
       long salt = Hashing.mix(seed, cut);
       Draft before = draft;
-      if (draft.verdict().suspect() <= tolerated && !isWorthIt(draft, salt, some -> drafts.gainOfRecut(before, some, salt) >= effort.leastRecutGain())) {
+      if (draft.verdict().suspect() <= tolerated
+          && !isWorthIt(
+              draft,
+              salt,
+              some -> drafts.gainOfRecut(before, some, salt) >= effort.leastRecutGain())) {
         break;
       }
       draft = drafts.recut(draft, salt);
@@ -169,7 +173,12 @@ Draft draft = drafts.settled(first, seed);
     for (int pass = 0; pass < effort.mostHalvings(); pass++) {
       long salt = Hashing.mix(seed, pass);
       Draft before = draft;
-      if (!isWorthIt(draft, ~salt, some -> drafts.halvesAmong(before, some, effort, salt) >= effort.doubtfulShare() * effort.triedCommunities())) {
+      if (!isWorthIt(
+          draft,
+          ~salt,
+          some ->
+              drafts.halvesAmong(before, some, effort, salt)
+                  >= effort.doubtfulShare() * effort.triedCommunities())) {
         break;
       }
       Optional<Draft> finer = drafts.halved(draft, effort, salt);
@@ -181,7 +190,9 @@ Draft draft = drafts.settled(first, seed);
     return new Entry(drafts, draft);
   }
 
-  /** Whether a step passes its trial. It has none where that would cost half as much as the step. */
+  /**
+   * Whether a step passes its trial. It has none where that would cost half as much as the step.
+   */
   private boolean isWorthIt(Draft draft, long salt, Predicate<boolean[]> trial) {
     double[] size = Vertices.sizes(graph, draft.community(), draft.communities());
     double all = Arrays.stream(size).sum();

@@ -116,7 +116,7 @@ final class NodeRow implements AutoCloseable {
         totals[FAINT] += weights.sum(other);
       }
     }
-    
+
     rows.set(row, (long) node << 32 | (rows.size() - firstLink(row)));
     for (int which = 0; which < TOTALS; which++) {
       rows.set(row + 1 + which, Double.doubleToRawLongBits(totals[which]));

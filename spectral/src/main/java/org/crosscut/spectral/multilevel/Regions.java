@@ -64,7 +64,7 @@ final class Regions {
   private final long seed;
   private final int[] processors;
   private final int processorCount;
-  private boolean processorsOut; 
+  private boolean processorsOut;
 
   /** The share of the vertices that no head start has covered. */
   private double uncovered = 1;
@@ -166,12 +166,14 @@ final class Regions {
     Vertices.setAll(
         label, graph.owned(), v -> label[v] == FREE ? closed + cells.cell()[v] : label[v]);
     cover.adopt(closed + cells.count());
-voteAgain(growth()); }
+    voteAgain(growth());
+  }
 
   /** Makes a region of the free vertices of each given label below {@code count}. */
   void adopt(int[] given, int count) {
     int first = count();
-Vertices.setAll(label, graph.owned(), v -> label[v] == FREE ? first + given[v] : label[v]); cover.adopt(first + count);
+    Vertices.setAll(label, graph.owned(), v -> label[v] == FREE ? first + given[v] : label[v]);
+    cover.adopt(first + count);
     cover.dropEmpty();
   }
 
@@ -198,7 +200,7 @@ Vertices.setAll(label, graph.owned(), v -> label[v] == FREE ? first + given[v] :
   /** Votes until nearly all have settled. After merging, neighbours agree far more often. */
   void purify() {
     double calm = tuning.calmPurifying() * Math.max(uncovered, LEAST_PURIFIED_SHARE);
-    voteAgain(new Series( tuning.purifyingSweeps(), calm * vertices, wantedRegions() / 2));
+    voteAgain(new Series(tuning.purifyingSweeps(), calm * vertices, wantedRegions() / 2));
   }
 
   /** Parts each open region into its owned vertices that pass a test and those that do not. */

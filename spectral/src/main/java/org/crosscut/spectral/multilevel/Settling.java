@@ -1,15 +1,14 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.base.Hoist;
-import org.crosscut.base.Pool;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
-import org.crosscut.spectral.pass.Tally;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 
@@ -34,8 +33,10 @@ final class Settling {
   /** A community attracts less by this power of its growth, so that none floods a close one. */
   private static final double CROWDING = 0.75;
 
-/** The size that it has grown from follows by this share in each turn, or a wrong one would last. */
-private static final double DRIFT = 0.15;
+  /**
+   * The size that it has grown from follows by this share in each turn, or a wrong one would last.
+   */
+  private static final double DRIFT = 0.15;
 
   /** The odds that a payment stays in its community by more than chance, roughly. */
   private static final double ODDS = 2;
@@ -46,9 +47,9 @@ private static final double DRIFT = 0.15;
   private static final double CALM_SHARE = 0.03;
 
   /** The couplings' scale is taken from about so many. */
-private static final double SAMPLED_ROWS = 1 << 18;
+  private static final double SAMPLED_ROWS = 1 << 18;
 
-private static final int BELIEF_BITS = 7;
+  private static final int BELIEF_BITS = 7;
   private static final int ONE = (1 << BELIEF_BITS) - 1;
 
   private final Graph votes;
@@ -56,9 +57,9 @@ private static final int BELIEF_BITS = 7;
   private final float scale;
   private final int count;
   private final Pool<float[]> tallies;
-  
-/** Like the tallies, by label plus one. */
-private final float[] appeal;
+
+  /** Like the tallies, by label plus one. */
+  private final float[] appeal;
 
   /** By slot, a label above the belief in it. */
   private final int[] state;
@@ -66,10 +67,11 @@ private final float[] appeal;
   /** By owned vertex that votes in a turn, its state after it. */
   private final int[] next;
 
-  private Settling(Graph votes, int[] label, int count, double strength) { this.votes = votes;
+  private Settling(Graph votes, int[] label, int count, double strength) {
+    this.votes = votes;
     this.members = Marks.where(votes.owned(), v -> label[v] >= 0);
     long[] sample = Marks.sample(members, votes, SAMPLED_ROWS, 0);
-this.scale = (float) strength * Couplings.scales(votes, sample, label, false, 1)[0];
+    this.scale = (float) strength * Couplings.scales(votes, sample, label, false, 1)[0];
     this.count = count;
     this.tallies = new Pool<>(() -> new float[1 + count]);
     this.appeal = new float[1 + count];
@@ -85,19 +87,22 @@ this.scale = (float) strength * Couplings.scales(votes, sample, label, false, 1)
   static void moveInPlace(Graph votes, int[] label, int count, long seed) {
     double[] size = Vertices.sizes(votes, label, count);
     double all = Arrays.stream(size).sum();
-    // What a neighbour in each community says. One in a giant says little, since chance would put it there too.
-    double[] nats = Arrays.stream(size).map(s -> StrictMath.log(1 + ODDS * all / (1 + s))).toArray();
+    // What a neighbour in each community says. One in a giant says little, since chance would put
+    // it there too.
+    double[] nats =
+        Arrays.stream(size).map(s -> StrictMath.log(1 + ODDS * all / (1 + s))).toArray();
     double mean = IntStream.range(0, count).mapToDouble(c -> nats[c] * size[c] / all).sum();
-    Settling settling = new Settling(votes, label, count, Math.max(LEAST_STRENGTH, STRENGTH_A_NAT * mean));
+    Settling settling =
+        new Settling(votes, label, count, Math.max(LEAST_STRENGTH, STRENGTH_A_NAT * mean));
     Vertices.setAll(label, label.length, v -> label[v] << BELIEF_BITS | ONE / 2);
     settling.run(size, Arrays.stream(nats).map(of -> of / mean).toArray(), seed);
     Vertices.setAll(label, label.length, v -> label[v] >> BELIEF_BITS);
   }
 
   /** The evidence is by community, and 1 for the mean account's. */
-private void run(double[] first, double[] evidence, long seed) {
+  private void run(double[] first, double[] evidence, long seed) {
     double[] size = first.clone();
-    
+
     double calm = CALM_SHARE * votes.partition().total();
     for (int turn = 0; turn < 2 * MOST_SWEEPS; turn++) {
       for (int c = 0; c < count; c++) {
@@ -107,7 +112,7 @@ private void run(double[] first, double[] evidence, long seed) {
       double[] change = turn(Hashing.mix(seed, turn / 2), turn % 2);
       for (int c = 0; c < count; c++) {
         size[c] += change[c];
-first[c] += DRIFT * (size[c] - first[c]);
+        first[c] += DRIFT * (size[c] - first[c]);
       }
       if (turn > 2 && 2 * change[count] <= calm) {
         return;
@@ -168,12 +173,15 @@ first[c] += DRIFT * (size[c] - first[c]);
     long second = 0;
     for (int e = from; e < to; e++) {
       int label = 1 + (heard[e] >> BELIEF_BITS);
-      long field = (long) Float.floatToRawIntBits(tally[label] * factor[label]) << Integer.SIZE | (to - e);
+      long field =
+          (long) Float.floatToRawIntBits(tally[label] * factor[label]) << Integer.SIZE | (to - e);
       tally[label] = 0;
       second = Math.max(second, Math.min(best, field));
       best = Math.max(best, field);
     }
-    float lead = Float.intBitsToFloat((int) (best >> Integer.SIZE)) - DOUBT * Float.intBitsToFloat((int) (second >> Integer.SIZE));
+    float lead =
+        Float.intBitsToFloat((int) (best >> Integer.SIZE))
+            - DOUBT * Float.intBitsToFloat((int) (second >> Integer.SIZE));
     int winner = best == stays ? before : heard[to - (int) best];
     return (winner & ~ONE) | (int) (ONE * Couplings.belief(lead) + 0.5f);
   }

@@ -15,11 +15,14 @@
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}.
  *   <li>A {@code Draft} in doubt is clarified. {@code Settling} moves single vertices, except where
- *       that is {@code Erosion}, and it is cut into new aggregates with light {@code Paths} as further rings.
- *       {@code Halving} parts close communities. Both pass beliefs along {@code Couplings}.
- *   <li>It is held against one from a {@link org.crosscut.spectral.sketch.Sketch}, and one without rings, each where there is cause.
- *   <li>{@code ChainLabels} gives the labels that no community needs to long {@code Chains}, and cuts
- *       other chains in the middle. {@code SpareLabels} gives the rest to pieces, by a {@code PiecePlan}, or to {@code TightPairs}.
+ *       that is {@code Erosion}, and it is cut into new aggregates with light {@code Paths} as
+ *       further rings. {@code Halving} parts close communities. Both pass beliefs along {@code
+ *       Couplings}.
+ *   <li>It is held against one from a {@link org.crosscut.spectral.sketch.Sketch}, and one without
+ *       rings, each where there is cause.
+ *   <li>{@code ChainLabels} gives the labels that no community needs to long {@code Chains}, and
+ *       cuts other chains in the middle. {@code SpareLabels} gives the rest to pieces, by a {@code
+ *       PiecePlan}, or to {@code TightPairs}.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
  *

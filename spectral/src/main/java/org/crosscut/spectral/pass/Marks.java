@@ -1,16 +1,16 @@
 package org.crosscut.spectral.pass;
 
 import java.util.Arrays;
-import org.crosscut.graph.Graph;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+import org.crosscut.graph.Graph;
 
 /** Sets of vertices as bits, 64 to a word, lowest first. */
 public final class Marks {
   private static final int GRAIN = 1 << 15;
-private static final int FEWEST_FOR_RUNS = 1 << 15;
+  private static final int FEWEST_FOR_RUNS = 1 << 15;
 
   private Marks() {}
 
@@ -111,7 +111,9 @@ private static final int FEWEST_FOR_RUNS = 1 << 15;
   public static long[] sample(long[] marks, Graph graph, double size, long salt) {
     double share = size / graph.partition().total();
     long[] sample = new long[marks.length];
-    Arrays.setAll(sample, word -> Hashing.unit(Hashing.mix(salt, graph.first(), word)) < share ? marks[word] : 0);
+    Arrays.setAll(
+        sample,
+        word -> Hashing.unit(Hashing.mix(salt, graph.first(), word)) < share ? marks[word] : 0);
     return sample;
   }
 

@@ -20,8 +20,8 @@ public record Members(int[] start, int[] index) {
   }
 
   /** The same for every {@code stride}-th of a range. */
-public static Members of(int[] label, int from, int to, int count, int stride) {
-int n = to - from;
+  public static Members of(int[] label, int from, int to, int count, int stride) {
+    int n = to - from;
     int wanted = Math.min(Parallel.threads(), n / (count + 1));
     Partition stripes =
         Partition.even(Math.ceilDiv(n, stride), Math.clamp(wanted, 1, MOST_STRIPES));

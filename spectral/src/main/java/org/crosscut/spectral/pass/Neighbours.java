@@ -27,7 +27,7 @@ public final class Neighbours {
 
   private int count;
 
-/** Adds a batch of rows to some sums. */
+  /** Adds a batch of rows to some sums. */
   @FunctionalInterface
   public interface Summand {
     void add(Neighbours rows, double[] sums);
@@ -120,13 +120,13 @@ public final class Neighbours {
   /** The neighbours, as slots. */
   public int[] target() {
     return rows.target();
-}
+  }
 
-public float[] weight() {
-return rows.weight();
-}
+  public float[] weight() {
+    return rows.weight();
+  }
 
-/** The neighbours' labels, in place of the targets. Call it once for a batch. */
+  /** The neighbours' labels, in place of the targets. Call it once for a batch. */
   public int[] lookUp(int[] label) {
     return lookUpInPlace(target(), rows.size(), label);
   }

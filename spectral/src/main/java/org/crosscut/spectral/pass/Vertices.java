@@ -72,12 +72,15 @@ public final class Vertices {
 
   /** By label from 0 to {@code count - 1}, the vertices on all ranks. Collective. */
   public static double[] sizes(Graph graph, int[] label, int count) {
-return Collectives.sum(graph.team(), ownSizes(graph, label, count));
-}
+    return Collectives.sum(graph.team(), ownSizes(graph, label, count));
+  }
 
-/** The same for this rank alone. */
-public static double[] ownSizes(Graph graph, int[] label, int count) {
-return Parallel.sums(graph.owned(), grain(graph.owned(), count), count,
+  /** The same for this rank alone. */
+  public static double[] ownSizes(Graph graph, int[] label, int count) {
+    return Parallel.sums(
+        graph.owned(),
+        grain(graph.owned(), count),
+        count,
         (from, to, sums) -> {
           // Labels come in runs, and a sum in memory would wait for the one before it.
           for (int v = from, end; v < to; v = end) {

@@ -38,7 +38,8 @@ public final class RawRefinement {
    * @param hold each own account's class from {@link Holds}
    * @param open a bit for each own account that is not {@linkplain Refinement#isFirm firm}; changed
    *     here
-   * @param busy a bit for each account or ghost with more than {@link Refinement#busyFrom} neighbours
+   * @param busy a bit for each account or ghost with more than {@link Refinement#busyFrom}
+   *     neighbours
    */
   public static void refineInPlace(
       RowSource rows,

@@ -21,12 +21,12 @@ final class Objective {
   private static final double QUIET_NOISE = 0.4;
 
   /** Under this share of the votes, a part of noise keeps less than a half does. */
-private static final double SMALL_PART = 0.04;
+  private static final double SMALL_PART = 0.04;
 
-/** It falls to about two thirds of that. This leaves a margin. */
-private static final double NOISE_IN_LEAST_PART = 0.75;
+  /** It falls to about two thirds of that. This leaves a margin. */
+  private static final double NOISE_IN_LEAST_PART = 0.75;
 
-private final Body all;
+  private final Body all;
   private final Goal goal;
 
   /** A smaller set owes its retention to one payment, and only some runs would happen on it. */
@@ -82,9 +82,14 @@ private final Body all;
     return votesRetention(body) < goal.noiseRetention();
   }
 
-  /** Noise keeps less in a small part of a graph than in a half, so a weak set may still be real. */
+  /**
+   * Noise keeps less in a small part of a graph than in a half, so a weak set may still be real.
+   */
   boolean mayBeNoise(Body body) {
-    double ofHalf = NOISE_IN_LEAST_PART + (1 - NOISE_IN_LEAST_PART) * Math.sqrt(Math.min(1, body.votes() / all.votes() / SMALL_PART));
+    double ofHalf =
+        NOISE_IN_LEAST_PART
+            + (1 - NOISE_IN_LEAST_PART)
+                * Math.sqrt(Math.min(1, body.votes() / all.votes() / SMALL_PART));
     return votesRetention(body) < ofHalf * goal.noiseRetention();
   }
 

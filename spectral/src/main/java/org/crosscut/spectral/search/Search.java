@@ -40,12 +40,13 @@ public final class Search {
    * How good a search's clusters are.
    *
    * @param weak those that keep no more of their votes than a cut through noise would
-   * @param suspect those that keep no more than a part of noise of their own size may, and the spare labels if the clusters are nearer to noise than to perfect:
-   *     they may then be communities that the votes could not tell apart
+   * @param suspect those that keep no more than a part of noise of their own size may, and the
+   *     spare labels if the clusters are nearer to noise than to perfect: they may then be
+   *     communities that the votes could not tell apart
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
    * @param gain over the first labels, as a share
    */
-  public record Verdict(int clusters, int weak,  int suspect, int unclear, double gain) {
+  public record Verdict(int clusters, int weak, int suspect, int unclear, double gain) {
     public double[] fields() {
       return new double[] {clusters, weak, suspect, unclear, gain};
     }
@@ -105,7 +106,7 @@ public final class Search {
     Nodes clusters = nodes.merged(state.label, state.clusters);
     double allVotes = Arrays.stream(state.clusters).mapToDouble(Body::votes).sum();
     int weak = 0;
-int faint = 0;
+    int faint = 0;
     int unclear = goal.k() - clusters.count();
     for (int c = 0; c < clusters.count(); c++) {
       Body body = state.clusters[c];
@@ -116,7 +117,7 @@ int faint = 0;
         boolean isWeak = objective.isWeak(body);
         boolean blurs = share > goal.tuning().blurredShare();
         weak += isWeak ? 1 : 0;
-faint += objective.mayBeNoise(body) ? 1 : 0;
+        faint += objective.mayBeNoise(body) ? 1 : 0;
         unclear += isWeak || blurs ? 1 : 0;
       }
     }

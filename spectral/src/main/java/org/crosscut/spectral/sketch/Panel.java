@@ -24,7 +24,7 @@ final class Panel {
   /** The fine numbers' steps in one rms. */
   private static final float FINE_STEPS = 3;
 
-private static final float LONGEST_FINE_ROW = 32;
+  private static final float LONGEST_FINE_ROW = 32;
 
   private float[][] column = new float[COLUMNS][Neighbours.BATCH];
   private float[][] spare = new float[COLUMNS][Neighbours.BATCH];
@@ -58,7 +58,7 @@ private static final float LONGEST_FINE_ROW = 32;
   }
 
   /** The matrix is symmetric. */
-void whiten(float[] matrix) {
+  void whiten(float[] matrix) {
     for (int to = 0; to < COLUMNS; to++) {
       Arrays.fill(spare[to], 0);
       for (int from = 0; from < COLUMNS; from += 4) {
@@ -213,7 +213,9 @@ void whiten(float[] matrix) {
     Hoist.arrays(values, times, into);
     float middle = most / 2f;
     for (int i = 0; i < Neighbours.BATCH; i++) {
-      into[i] |= nearest(Math.min(Math.max(values[i] * times[i] * steps + middle, 0), 2 * middle)) << shift;
+      into[i] |=
+          nearest(Math.min(Math.max(values[i] * times[i] * steps + middle, 0), 2 * middle))
+              << shift;
     }
   }
 

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.sketch;
 
-import java.util.function.IntUnaryOperator;
 import java.util.Arrays;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Pool;
@@ -85,7 +84,8 @@ public final class Sketch {
    *
    * @param k the communities sought; with more than columns, the strongest are kept from taking all
    */
-  public static long[] of(Graph graph, long[] takesPart, int k, long seed) { return new Sketch(graph, takesPart, seed).run(k, seed);
+  public static long[] of(Graph graph, long[] takesPart, int k, long seed) {
+    return new Sketch(graph, takesPart, seed).run(k, seed);
   }
 
   /** One number of a row, on a scale that is the same for all. */
@@ -94,9 +94,7 @@ public final class Sketch {
   }
 
   private long[] run(int k, long seed) {
-    long[] sample =
-        Marks.sample(
-            members, graph, SAMPLED_ROWS, seed);
+    long[] sample = Marks.sample(members, graph, SAMPLED_ROWS, seed);
     long[] fine = new long[graph.owned()];
     for (int step = 0; step < MOST_STEPS; step++) {
       float[] next =

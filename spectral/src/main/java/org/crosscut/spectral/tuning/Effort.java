@@ -18,7 +18,8 @@ package org.crosscut.spectral.tuning;
 public record Effort(
     double doubtfulShare,
     double evenShare,
-    int triedCommunities, int mostRecuts,
+    int triedCommunities,
+    int mostRecuts,
     double leastRecutGain,
     int mostHalvings,
     double firmness,
@@ -27,7 +28,8 @@ public record Effort(
       new Effort(
           /* doubtfulShare= */ 0.02,
           /* evenShare= */ 0.75,
-          /* triedCommunities= */ 100, /* mostRecuts= */ 2,
+          /* triedCommunities= */ 100,
+          /* mostRecuts= */ 2,
           /* leastRecutGain= */ 0.005,
           /* mostHalvings= */ 3,
           /* firmness= */ 0.3,

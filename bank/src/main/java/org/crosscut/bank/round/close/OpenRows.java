@@ -37,16 +37,16 @@ final class OpenRows implements RowSource, AutoCloseable {
   private final List<RowFile.Stored> batches = new ArrayList<>();
   private final Spares<RowBatch> spares = new Spares<>(RowBatch::new);
 
-  // Of the own accounts in this rank's tiles.
+  // Of this rank's tiles. A ghost is never open, but may be another bank's processor.
   final long[] open;
   final long[] busy;
   private final long[] copied;
 
   OpenRows(Pairs pairs) {
     this.pairs = pairs;
-    this.open = Bits.below(pairs.own());
-    this.busy = Bits.below(pairs.own());
-    this.copied = Bits.below(pairs.own());
+    this.open = Bits.below(pairs.vertices());
+    this.busy = Bits.below(pairs.vertices());
+    this.copied = Bits.below(pairs.vertices());
   }
 
   /** The pass, for labels by vertex. */
@@ -55,7 +55,7 @@ final class OpenRows implements RowSource, AutoCloseable {
         new ArrayList<>(Collections.nCopies(pairs.tiles().count(), List.of()));
     Spares<Sieve> sieves = new Spares<>(Sieve::new);
     pairs.pass(tile -> {
-      if (!tile.isOfGhosts()) byTile.set(tile.index(), sieves.lend(one -> one.sift(tile, label)));
+      byTile.set(tile.index(), sieves.lend(one -> one.sift(tile, label)));
     });
     byTile.forEach(batches::addAll);
   }
@@ -159,8 +159,9 @@ final class OpenRows implements RowSource, AutoCloseable {
         int at = FIELDS * (v - from);
         int length = sums[at + PAIRS];
         boolean isOpen =
-            !Refinement.isFirm(
-                Float.intBitsToFloat(sums[at + INSIDE]), Float.intBitsToFloat(sums[at + ALL]));
+            v < pairs.own()
+                && !Refinement.isFirm(
+                    Float.intBitsToFloat(sums[at + INSIDE]), Float.intBitsToFloat(sums[at + ALL]));
         if (isOpen) Bits.add(open, v);
         if (length > busyFrom) Bits.add(busy, v);
         if (isOpen || length > busyFrom) {
