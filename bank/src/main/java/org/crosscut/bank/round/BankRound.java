@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import org.crosscut.bank.round.upload.Post;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.bank.round.build.BuiltShare;
@@ -26,9 +27,10 @@ public record BankRound(RoundSpec spec, int bank) {
     Voters voters = new MarkedVoters(given);
     try (Opening opening = new Opening(this, team, courier, brief, voters, progress);
         BuiltShare built = opening.build()) {
-      Sparsifying.upload(built.share(), opening::post, progress, spec, bank);
+      Post post = opening.align();
+      Sparsifying.upload(built.share(), () -> post, progress, spec, bank);
       Optional<BankResult> result =
-          new Closing(built, opening.post(), voters, progress).run(brief.earlier());
+          new Closing(built, post, voters, progress).run(brief.earlier());
       List<String> blocks = opening.blockFiles();
       return result.map(found -> found.withBlocks(blocks));
     }

@@ -54,13 +54,11 @@ final class Opening implements AutoCloseable {
     return BuiltShare.of(team, cut, kept, cut, progress);
   }
 
-  /** Waits for the peers, the first time. */
-  Post post() {
-    if (post == null) {
-      progress.stage("align");
-      post = new Post(spec, bank, team, courier, Objects.requireNonNull(aligning).await());
-      aligning = null;
-    }
+  /** Waits for the peers. What the alignment holds is then free before the sampler's peak. */
+  Post align() {
+    progress.stage("align");
+    post = new Post(spec, bank, team, courier, Objects.requireNonNull(aligning).await());
+    aligning = null;
     return post;
   }
 

@@ -67,21 +67,21 @@ final class Numbering {
     int own = own();
     int[] run = new int[BATCH];
     byte[] degrees = new byte[BATCH];
-    byte[] banks = new byte[BATCH];
     for (int first = from; first < to; first += BATCH) {
       int size = Math.min(BATCH, to - first);
       for (int i = 0; i < size; i++) {
         int id = order[first + i];
         run[i] = number[id];
         degrees[i] = degreeOfId[id];
-        banks[i] = (byte) source.holder(id);
       }
+      int bank = source.holder(order[first]);
+      boolean isOneBank = bank == source.holder(order[first + size - 1]);
       for (int i = 0; i < size; i++) {
         if (run[i] < 0) continue;
         int vertex = next[run[i] + 1]++;
         number[order[first + i]] = vertex;
         degree[vertex] = degrees[i];
-        if (vertex >= own) ghostBank[vertex - own] = banks[i];
+        if (vertex >= own) ghostBank[vertex - own] = (byte) (isOneBank ? bank : source.holder(order[first + i]));
       }
     }
   }

@@ -57,6 +57,11 @@ final class Payments implements AutoCloseable {
         Parallel.map(
             shards.length,
             i -> readers.lend(reader -> reader.read(shards[i], files.get(i / SHARDS_A_FILE)))));
+    for (Reader reader : readers.all()) {
+      for (int word = 0; word < live.length; word++) {
+        live[word] |= reader.seen[word];
+      }
+    }
     live = Collectives.reduce(team, live, (a, b) -> a | b);
     pairs =
         Collectives.sum(
@@ -153,6 +158,7 @@ final class Payments implements AutoCloseable {
   /** One thread's way from shards to batches. */
   private final class Reader implements Shards.PairVisitor {
     private final Residue residue = new Residue();
+    private final long[] seen = Bits.below(source.accounts());
     private final RowBatch rows = new RowBatch();
     private final RowBatch ofThird = new RowBatch();
     private final boolean hasStrangers;
@@ -199,8 +205,8 @@ final class Payments implements AutoCloseable {
 
     private void flush() {
       rows.start[rows.rows] = size;
-      Bits.addAll(live, rows.account, rows.rows);
-      Bits.addAll(live, rows.target, size);
+      Bits.addAll(seen, rows.account, rows.rows);
+      Bits.addAll(seen, rows.target, size);
       residue.addChecksums(rows);
       byte[] thirds = new byte[rows.rows];
       for (int row = 0; row < thirds.length; row++) {

@@ -1,5 +1,7 @@
 package org.crosscut.bank.round.close;
 
+import org.crosscut.base.Indices;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,9 +34,12 @@ final class OpenRows implements RowSource, AutoCloseable {
   private static final int PAIRS = 2;
   private static final int FIELDS = 3;
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Batch(int[] accounts, RowFile.Stored stored) {}
+
   private final Pairs pairs;
   private final RowFile file = new RowFile();
-  private final List<RowFile.Stored> batches = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
   private final Spares<RowBatch> spares = new Spares<>(RowBatch::new);
 
   // Of this rank's tiles. A ghost is never open, but may be another bank's processor.
@@ -51,7 +56,7 @@ final class OpenRows implements RowSource, AutoCloseable {
 
   /** The pass, for labels by vertex. */
   void find(int[] label) {
-    List<List<RowFile.Stored>> byTile =
+    List<List<Batch>> byTile =
         new ArrayList<>(Collections.nCopies(pairs.tiles().count(), List.of()));
     Spares<Sieve> sieves = new Spares<>(Sieve::new);
     pairs.pass(tile -> {
@@ -72,11 +77,13 @@ final class OpenRows implements RowSource, AutoCloseable {
 
   @Override
   public void read(int part, long[] wanted, Sink sink) {
+    Batch batch = batches.get(part);
+    int[] chosen = Bits.placesOfMembers(wanted, batch.accounts, batch.accounts.length);
+    if (chosen.length == 0) return;
     var _ =
         spares.lend(rows -> {
-          batches.get(part).read(rows);
-          rows.select(rows, Bits.placesOfMembers(wanted, rows.account, rows.rows));
-          if (rows.rows > 0)
+          batch.stored.read(rows);
+          if (chosen.length < rows.rows) rows.select(rows, chosen);
             sink.rows(rows.account, rows.rows, rows.start, rows.target, rows.weight);
           return part;
         });
@@ -105,7 +112,7 @@ final class OpenRows implements RowSource, AutoCloseable {
     /** The weights are the bits of floats. */
     private int[] sums = new int[0];
 
-    List<RowFile.Stored> sift(Tile tile, int[] label) {
+    List<Batch> sift(Tile tile, int[] label) {
       int length = FIELDS * (tile.to() - tile.from());
       if (sums.length < length) sums = new int[length];
       Arrays.fill(sums, 0, length, 0);
@@ -119,7 +126,8 @@ final class OpenRows implements RowSource, AutoCloseable {
         copy(tile, tile.near, tile.far);
         if (tile.isInside()) copy(tile, tile.far, tile.near);
       }
-      return store();
+      // The long rows of firm accounts are read only once, so they are stored apart.
+      return Stream.of(true, false).flatMap(isOpen -> store(isOpen).stream()).toList();
     }
 
     private void weighInside(Tile tile, int[] label) {
@@ -184,14 +192,15 @@ final class OpenRows implements RowSource, AutoCloseable {
       }
     }
 
-    private List<RowFile.Stored> store() {
-      List<RowFile.Stored> stored = new ArrayList<>();
-      for (int first = 0, end = 0; first < ofTile.rows; first = end) {
-        while (end < ofTile.rows && ofTile.start[end] - ofTile.start[first] < BATCH_PAIRS) {
-          end++;
+    private List<Batch> store(boolean isOpen) {
+      int[] rows = Indices.where(ofTile.rows, row -> Bits.has(open, ofTile.account[row]) == isOpen);
+      List<Batch> stored = new ArrayList<>();
+      for (int first = 0, end = 0; first < rows.length; first = end) {
+        for (int size = 0; end < rows.length && size < BATCH_PAIRS; end++) {
+          size += ofTile.start[rows[end] + 1] - ofTile.start[rows[end]];
         }
-        some.select(ofTile, IntStream.range(first, end).toArray());
-        stored.add(file.append(some));
+        some.select(ofTile, Arrays.copyOfRange(rows, first, end));
+        stored.add(new Batch(Arrays.copyOf(some.account, some.rows), file.append(some)));
       }
       return stored;
     }
