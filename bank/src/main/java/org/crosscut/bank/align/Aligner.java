@@ -34,6 +34,16 @@ public record Aligner(
     List<Roll> rolls,
     NameSource names) {
   private static final String OFFER = "align/offer";
+  private static final int BYTES_HEARD_AT_ONCE = 1 << 20;
+
+  /** Hears what the peers' offers foretell, before any memory is taken for it. */
+  public interface Outlook {
+    /**
+     * @param paid the entries of all their lists of ghosts here
+     * @param unmirrored how many of those the mirrors lack, at least
+     */
+    void foresee(long paid, long unmirrored);
+  }
 
   static IntStream peers(int bank, int banks) {
     return IntStream.range(0, banks).filter(peer -> peer != bank);
@@ -50,7 +60,7 @@ public record Aligner(
    * @param vertices the places in the bank's own roll that are in its share; it is added to
    * @param mirrored gives, by peer, the places that its mirrors pay, ascending
    */
-  public Alignment run(BitSet vertices, Supplier<List<int[]>> mirrored) {
+  public Alignment run(BitSet vertices, Supplier<List<int[]>> mirrored, Outlook outlook) {
     int firstAdded = names.firstId(names.pages());
     List<PayerSide> payers = speaks ? offer() : List.of();
     if (speaks) courier.vouch(vertices.cardinality());
@@ -58,6 +68,12 @@ public record Aligner(
     List<Map<Slice, Tally>> offers = new ArrayList<>();
     fromPeers(courier, bank, rolls.size(), OFFER).forEach(offer -> offers.add(Tally.decode(offer)));
     offers.add(bank, Map.of());
+    long[] offered = offers.stream().mapToLong(offer -> sizes(offer).sum()).toArray();
+    outlook.foresee(
+        LongStream.of(offered).sum(),
+        IntStream.range(0, offered.length)
+            .mapToLong(peer -> Math.max(0, offered[peer] - guesses.get(peer).length))
+            .sum());
 
     Roll own = rolls.get(bank);
     Unknown unknown =
@@ -65,7 +81,7 @@ public record Aligner(
             own, hasher, names, offers.stream().flatMapToLong(Aligner::sizes).summaryStatistics());
     Census census =
         new Census(
-            vertices, offers.stream().mapToLong(offer -> sizes(offer).sum()).max().orElseThrow());
+            vertices, LongStream.of(offered).max().orElseThrow());
     List<List<PayeeSide>> payees =
         Parallel.map(
             offers.size(),
@@ -188,14 +204,23 @@ public record Aligner(
         payees.stream()
             .collect(Collectors.groupingBy(PayeeSide::peer, TreeMap::new, Collectors.toList()))
             .values()) {
-      List<byte[]> replies =
-          sides.stream()
-              .map(side ->
-                  courier.receive(side.peer(), Request.replyTopic(step, side.slice().number())))
-              .toList();
-      Parallel.forEach(sides.size(), i -> sides.get(i).hear(replies.get(i)));
+      for (int first = 0; first < sides.size(); ) {
+        first += hearSome(step, sides.subList(first, sides.size()));
+      }
       vouch.run();
     }
     payees.forEach(PayeeSide::settle);
+  }
+
+  /** Returns for how many of the first sides. The heap then does not follow the ids' length. */
+  private int hearSome(int step, List<PayeeSide> sides) {
+    List<byte[]> replies = new ArrayList<>();
+    for (long bytes = 0; bytes < BYTES_HEARD_AT_ONCE && replies.size() < sides.size(); ) {
+      PayeeSide side = sides.get(replies.size());
+      replies.add(courier.receive(side.peer(), Request.replyTopic(step, side.slice().number())));
+      bytes += replies.getLast().length;
+    }
+    Parallel.forEach(replies.size(), i -> sides.get(i).hear(replies.get(i)));
+    return replies.size();
   }
 }

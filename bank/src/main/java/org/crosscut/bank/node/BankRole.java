@@ -58,8 +58,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 120_000;
 
-  /** Until there is a cut to count: as in payments of which few repeat. */
-  private static final int PAIRS_AN_ACCOUNT = 7;
+
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -242,7 +241,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return new Needs(
         Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
         Snapshot.SHARDS,
-        ranks -> ShareMemory.workerBytes(accounts, pairs, ranks));
+        _ -> ShareMemory.guess(accounts, pairs).peakBytes());
   }
 
   private long pairs(long accounts) {
@@ -252,7 +251,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     } catch (Aborted | Unavailable e) {
       // The round has just ended, or a damaged file is being mended.
     }
-    return Math.min(ledger.ownedRows(), PAIRS_AN_ACCOUNT * accounts);
+    return Math.min(ledger.ownedRows(), ShareMemory.USUAL_PAIRS_AN_ID * accounts);
   }
 
   @Override

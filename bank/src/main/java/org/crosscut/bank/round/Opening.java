@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import org.crosscut.bank.round.build.ShareMemory;
 import java.util.List;
 import java.util.Objects;
 import org.crosscut.bank.round.build.BuiltShare;
@@ -47,6 +48,8 @@ final class Opening implements AutoCloseable {
   /** The share, whose alignment has then begun. Collective. */
   BuiltShare build() {
     progress.stage("names");
+    long ids = brief.accounts();
+    progress.expect(ShareMemory.guess(ids, ShareMemory.USUAL_PAIRS_AN_ID * ids).peakBytes());
     Cut cut =
         new Cut(
             Directory.read(team, spec, bank, brief.greeting(), courier, voters, brief.accounts()));
@@ -126,8 +129,9 @@ final class Opening implements AutoCloseable {
     }
 
     @Override
-    public void numbered(int[] vertexOfId, int[] blockStarts) {
-      aligning = directory().align(vertexOfId, blockStarts);
+    public void numbered(int[] vertexOfId, int[] blockStarts, ShareMemory memory) {
+      progress.expect(memory.peakBytes());
+      aligning = directory().align(vertexOfId, blockStarts, (paid, unmirrored) -> progress.expect(memory.peakBytes(paid, unmirrored)));
       directory = null;
     }
   }

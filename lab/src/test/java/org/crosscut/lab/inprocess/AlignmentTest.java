@@ -305,7 +305,7 @@ class AlignmentTest {
     for (int id : directory.order()) {
       vertex[id] = !live.get(id) ? -1 : directory.holder(id) == bank ? own++ : --ghost;
     }
-    try (RowMap map = directory.align(vertex, new int[] {0, own}).await();
+    try (RowMap map = directory.align(vertex, new int[] {0, own}, (_, _) -> {}).await();
         NameBins bins = new NameBins(map.names(), map::seatOfId, 1, (_, _, _, _) -> 0)) {
       NameBins.Bin all = bins.read(0);
       String[] bySeat = new String[map.seats()];

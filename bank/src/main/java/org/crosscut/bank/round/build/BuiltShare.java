@@ -16,7 +16,7 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
     void foundBlocks(List<byte[]> files);
 
     /** Each id's vertex, or -1, and {@link Share#blockStarts}. Neither may be changed. */
-    void numbered(int[] vertexOfId, int[] blockStarts);
+    void numbered(int[] vertexOfId, int[] blockStarts, ShareMemory memory);
   }
 
   /** The shards of the ledger that this rank reads. */
@@ -35,7 +35,7 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
       Residue residue = payments.read(byId);
       progress.stage("build");
       Numbering numbering = number(payments, byId, kept, listener);
-      listener.numbered(byId, numbering.blockStarts());
+      listener.numbered(byId, numbering.blockStarts(), new ShareMemory(byId.length, numbering.own(), numbering.ghostBank().length, payments.pairs()));
       progress.stage("rows");
       try (PairsBuilder builder = new PairsBuilder(numbering.tiles(team))) {
         payments.drain(rows -> add(rows, byId, builder));

@@ -86,7 +86,7 @@ final class Numbering {
     }
   }
 
-  private int own() {
+  int own() {
     return runStarts[blocks];
   }
 

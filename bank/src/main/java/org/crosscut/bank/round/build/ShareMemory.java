@@ -1,63 +1,64 @@
 package org.crosscut.bank.round.build;
 
+import org.crosscut.base.Parallel;
+
 /**
- * The heap that a bank's worker needs for a round: the live bytes at its peak, which is while the
- * sample is measured. It is an estimate, which sizes a team and balances the share, and refuses
- * nothing.
+ * The heap that each rank of a bank needs for a round: the live bytes at its peak. It is an
+ * estimate, which chooses a team and gives advice, and refuses nothing. journal/streamed-bank.md has
+ * the measurements.
+ *
+ * @param ids the size of the bank's dictionary
+ * @param own how many of those are its own accounts and have a pair
+ * @param ghosts the same for other banks' accounts
  */
-public final class ShareMemory {
-  private static final double BYTES_A_VERTEX = 185;
-  private static final double BYTES_A_HALO_VERTEX = 60;
-  private static final double BYTES_AN_ENTRY = 14.5;
+public record ShareMemory(long ids, long own, long ghosts, long pairs) {
+  /** As in payments of which few repeat. */
+  public static final int USUAL_PAIRS_AN_ID = 7;
 
-  /** While the rows are sorted. That is the peak instead in a share with many pairs a vertex. */
-  private static final double BYTES_AN_ENTRY_SORTED = 26;
+  private static final double LEAST_BYTES = 8e6;
 
-  /** For the coded pages. */
-  private static final double BYTES_A_PAIR = 3;
+  /** While the blocks are found. */
+  private static final double BUILDING_AN_ID = 30;
 
-  /** For an id as long as a UUID, and its places in the lists. */
-  private static final double BYTES_A_NAME = 60;
+  // While the sample is measured, which is the usual peak.
+  private static final double LASTING_AN_ID = 4;
+  private static final double AN_OWN_ACCOUNT = 46;
+  private static final double A_GHOST = 25;
 
-  /** The measurement searches a part of the share on one rank, and copies up to this much. */
-  private static final double MOST_BYTES_OF_REGION = 40e6;
+  /** Each thread holds the rows of a tile, whose size follows the pairs up to a limit. */
+  private static final double A_PAIR_AND_THREAD = 1.1;
 
-  /** Before the blocks are known, this part of the entries is expected to name a halo vertex. */
-  private static final double HALO_AN_ENTRY = 0.15;
+  private static final double MOST_A_THREAD = 160e6;
 
-  /** How much more the fullest rank has than the mean one. */
-  private static final double IMBALANCE = 1.1;
+  /** More are seldom at their peaks together, unless tiles have reached their limit. */
+  private static final int MOST_THREADS_ON_SMALL_TILES = 16;
 
-  private ShareMemory() {}
+  /** For an entry of a peer's list of ghosts here. */
+  private static final double A_PAID_ENTRY = 4;
 
-  /**
-   * For the fullest rank of a team, before anything is read.
-   *
-   * @param names the size of the bank's dictionary, which has the other banks' accounts too
-   */
-  public static long workerBytes(long names, long pairs, int ranks) {
-    double entries = 2.0 * pairs / ranks;
-    double vertices = Math.min(names, 2.0 * pairs);
-    double halo = Math.min(HALO_AN_ENTRY * entries, vertices - vertices / ranks);
-    long mean =
-        peakBytes(vertices / ranks, halo, entries)
-            + besideShare((double) names / ranks, (double) pairs / ranks);
-    return (long) (mean * (ranks == 1 ? 1 : IMBALANCE));
+  /** While it is agreed, if no mirror has it. */
+  private static final double AN_UNMIRRORED_ENTRY = 100;
+
+  /** Before anything has been read. */
+  public static ShareMemory guess(long ids, long pairs) {
+    long half = Math.min(ids / 2, pairs);
+    return new ShareMemory(ids, half, half, pairs);
   }
 
-  /** For a rank's part of the share and of its sparsifier. */
-  static long bytes(double owned, double halo, double entries) {
-    return (long) (BYTES_A_VERTEX * owned + BYTES_A_HALO_VERTEX * halo + BYTES_AN_ENTRY * entries);
+  /** Before the peers have been heard. */
+  public long peakBytes() {
+    return peakBytes(ghosts, 0);
   }
 
-  /** The same, unless sorting the rows needs more. */
-  static long peakBytes(double owned, double halo, double entries) {
-    return Math.max(bytes(owned, halo, entries), (long) (BYTES_AN_ENTRY_SORTED * entries));
-  }
-
-  /** For what a rank has read, and what the balance leaves out. */
-  static long besideShare(double names, double pairs) {
-    double region = Math.min(MOST_BYTES_OF_REGION, 2 * BYTES_AN_ENTRY * pairs);
-    return (long) (BYTES_A_NAME * names + BYTES_A_PAIR * pairs + region);
+  /** The peers' lists have so many entries, and the mirrors lack some of those. */
+  public long peakBytes(long paid, long unmirrored) {
+    int threads = Parallel.threads();
+    double tiles =
+        Math.min(
+            MOST_A_THREAD * threads,
+            A_PAIR_AND_THREAD * pairs * Math.min(threads, MOST_THREADS_ON_SMALL_TILES));
+    double opening = BUILDING_AN_ID * ids + AN_UNMIRRORED_ENTRY * unmirrored;
+    double sampling = LASTING_AN_ID * ids + AN_OWN_ACCOUNT * own + A_GHOST * ghosts + tiles;
+    return (long) (LEAST_BYTES + A_PAID_ENTRY * paid + Math.max(opening, sampling));
   }
 }

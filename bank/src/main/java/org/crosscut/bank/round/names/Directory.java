@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.names;
 
+import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -122,7 +123,7 @@ public final class Directory {
    *     and within a block as in {@link #order}. It must not change afterwards.
    * @param blockStarts each block's first vertex, and then the number of the bank's own
    */
-  public Aside<RowMap> align(int[] vertexOfId, int[] blockStarts) {
+  public Aside<RowMap> align(int[] vertexOfId, int[] blockStarts, Aligner.Outlook outlook) {
     BitSet hasVertex = Indices.setWhere(vertexOfId.length, id -> vertexOfId[id] >= 0);
     List<Roll> rolls = Parallel.map(greetings.size(), place -> roll(place, hasVertex));
     int[] own = rolls.get(bank).id();
@@ -134,18 +135,17 @@ public final class Directory {
         new MirroredPayees(voters, placeOfNumber, greetings.size(), own, accounts());
     List<Long> cuts = greetings.stream().map(Greeting::cut).toList();
     return new Aside<>(
-        "align", () -> seat(aligner, inShare, mirrored, cuts, vertexOfId, blockStarts));
+        "align", () -> seat(aligner, () -> aligner.run(inShare, mirrored::byPeer, outlook), cuts, vertexOfId, blockStarts));
   }
 
   private static RowMap seat(
       Aligner aligner,
-      BitSet inShare,
-      MirroredPayees mirrored,
+Supplier<Alignment> run,
       List<Long> cuts,
       int[] vertexOfId,
       int[] blockStarts) {
     try {
-      Alignment agreed = aligner.run(inShare, mirrored::byPeer);
+      Alignment agreed = run.get();
       int[][] ghosts = aligner.rolls().stream().map(Roll::id).toArray(int[][]::new);
       ghosts[aligner.bank()] = new int[0];
       aligner.rolls().clear();

@@ -32,7 +32,7 @@ interface GivenSource extends ShareSource {
     }
 
     @Override
-    public void numbered(int[] vertices, int[] starts) {
+    public void numbered(int[] vertices, int[] starts, ShareMemory memory) {
       vertexOfId = vertices;
       blockStarts = starts;
     }
