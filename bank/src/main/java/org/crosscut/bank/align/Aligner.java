@@ -79,9 +79,7 @@ public record Aligner(
     Unknown unknown =
         new Unknown(
             own, hasher, names, offers.stream().flatMapToLong(Aligner::sizes).summaryStatistics());
-    Census census =
-        new Census(
-            vertices, LongStream.of(offered).max().orElseThrow());
+    Census census = new Census(vertices, LongStream.of(offered).max().orElseThrow());
     List<List<PayeeSide>> payees =
         Parallel.map(
             offers.size(),

@@ -58,8 +58,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 120_000;
 
-
-
   private final NodeConfig config;
   private final Ledger ledger;
   private final SharedCurrency currency;

@@ -1,10 +1,10 @@
 package org.crosscut.bank.round;
 
-import org.crosscut.bank.round.upload.Post;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.close.Closing;
+import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
@@ -29,8 +29,7 @@ public record BankRound(RoundSpec spec, int bank) {
         BuiltShare built = opening.build()) {
       Post post = opening.align();
       Sparsifying.upload(built.share(), () -> post, progress, spec, bank);
-      Optional<BankResult> result =
-          new Closing(built, post, voters, progress).run(brief.earlier());
+      Optional<BankResult> result = new Closing(built, post, voters, progress).run(brief.earlier());
       List<String> blocks = opening.blockFiles();
       return result.map(found -> found.withBlocks(blocks));
     }

@@ -1,10 +1,10 @@
 package org.crosscut.bank.round;
 
-import org.crosscut.bank.round.build.ShareMemory;
 import java.util.List;
 import java.util.Objects;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.build.KeptBlocks;
+import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.bank.round.close.Gathering;
 import org.crosscut.bank.round.names.Directory;
@@ -131,7 +131,12 @@ final class Opening implements AutoCloseable {
     @Override
     public void numbered(int[] vertexOfId, int[] blockStarts, ShareMemory memory) {
       progress.expect(memory.peakBytes());
-      aligning = directory().align(vertexOfId, blockStarts, (paid, unmirrored) -> progress.expect(memory.peakBytes(paid, unmirrored)));
+      aligning =
+          directory()
+              .align(
+                  vertexOfId,
+                  blockStarts,
+                  (paid, unmirrored) -> progress.expect(memory.peakBytes(paid, unmirrored)));
       directory = null;
     }
   }

@@ -17,10 +17,8 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A small bank is paid at many accounts with long ids, and has no mirrors to tell it so. */
+/** A small bank is paid at many accounts, some with long ids, and has no mirrors to tell it so. */
 class AdviceTest {
   private static final String VOTER = "bank1-1";
   private static final int ROWS = 20_000;
@@ -28,42 +26,36 @@ class AdviceTest {
   private static final Pattern ADVICE =
       Pattern.compile("bank1 needs (\\d+) more workers? with (\\d+) MiB of heap, or (\\d+) MiB");
 
-  /**
-   * The rank stops long before its peak: three times the room that it outgrew is far too little.
-   */
-  @ParameterizedTest
-  @ValueSource(ints = {15, 30})
-  void theHeapThatTheFirstRefusalAdvisesIsEnough(int batches) {
-    try (Scene scene = paidBank(batches)) {
-      Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
-      restart(scene.cluster(), advice.group(3));
-      assertPublishes(scene, advice.group());
-    }
-  }
+  private static final int BATCHES = 100;
+
+  /** Of those, how many have the longest ids. */
+  private static final int LONG_BATCHES = 15;
 
   @Test
-  void aSmallVoterServesTheWorkersThatARefusalAdvises() {
-    try (Scene scene = paidBank(15)) {
-      LocalCluster cluster = scene.cluster();
+  void theHeapThatTheFirstRefusalAdvisesIsEnoughAndThreeQuartersOfItAreNot() {
+    try (Scene scene = paidBank()) {
       Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
+      LocalCluster cluster = scene.cluster();
+      restart(cluster, Integer.toString(Integer.parseInt(advice.group(3)) * 3 / 4));
+      adviceOf(assertThrows(Failure.class, scene::round, advice::group));
       restart(cluster, advice.group(3));
       assertPublishes(scene, advice.group());
+      // A small voter can also serve the worker that was advised instead.
       restart(cluster, "128");
       try (LocalCluster same = withHeap(cluster, advice.group(2))) {
         same.addWorkers("bank1", Integer.parseInt(advice.group(1)), Reporter.SILENT);
         same.awaitHealthy(PATIENCE);
       }
-      for (int round = 0; round < 4; round++) assertPublishes(scene, advice.group());
+      for (int round = 0; round < 2; round++) assertPublishes(scene, advice.group());
       List<String> team = scene.leaderOf("bank1").team();
       assertTrue(!team.isEmpty() && !team.contains(VOTER), "the workers did not suffice: " + team);
     }
   }
 
-  private static Scene paidBank(int batches) {
-    String heap = batches > 15 ? "-Xmx1500m" : "-Xmx768m";
-    Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), heap);
+  private static Scene paidBank() {
+    Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xmx1500m");
     scene.ingest(Scene.payments(1000, 2), 0);
-    for (int batch = 0; batch < batches; batch++) {
+    for (int batch = 0; batch < BATCHES; batch++) {
       scene.client().site("bank0").send(payouts(batch)).orFail();
     }
     restart(scene.cluster(), "128");
@@ -100,8 +92,9 @@ class AdviceTest {
 
   private static Request payouts(int batch) {
     StringBuilder csv = new StringBuilder("from_bank,from_account,to_bank,to_account,amount\n");
+    String stem = "x".repeat(batch < LONG_BATCHES ? 120 : 1);
     for (int row = 0; row < ROWS; row++) {
-      csv.append("bank0,payer").append(row % 20).append(",bank1,").append("x".repeat(120));
+      csv.append("bank0,payer").append(row % 20).append(",bank1,").append(stem);
       csv.append(batch * ROWS + row).append(",5\n");
     }
     return Request.transfers("payouts " + batch, csv.toString().getBytes(UTF_8));

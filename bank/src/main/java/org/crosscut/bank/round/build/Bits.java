@@ -1,9 +1,9 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.base.Hoist;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.crosscut.base.Hoist;
 
 /** Sets of numbers as the bits of an array. */
 public final class Bits {

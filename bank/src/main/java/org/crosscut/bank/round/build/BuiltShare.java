@@ -35,7 +35,11 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
       Residue residue = payments.read(byId);
       progress.stage("build");
       Numbering numbering = number(payments, byId, kept, listener);
-      listener.numbered(byId, numbering.blockStarts(), new ShareMemory(byId.length, numbering.own(), numbering.ghostBank().length, payments.pairs()));
+      listener.numbered(
+          byId,
+          numbering.blockStarts(),
+          new ShareMemory(
+              byId.length, numbering.own(), numbering.ghostBank().length, payments.pairs()));
       progress.stage("rows");
       try (PairsBuilder builder = new PairsBuilder(numbering.tiles(team))) {
         payments.drain(rows -> add(rows, byId, builder));

@@ -81,7 +81,8 @@ final class Numbering {
         int vertex = next[run[i] + 1]++;
         number[order[first + i]] = vertex;
         degree[vertex] = degrees[i];
-        if (vertex >= own) ghostBank[vertex - own] = (byte) (isOneBank ? bank : source.holder(order[first + i]));
+        if (vertex >= own)
+          ghostBank[vertex - own] = (byte) (isOneBank ? bank : source.holder(order[first + i]));
       }
     }
   }

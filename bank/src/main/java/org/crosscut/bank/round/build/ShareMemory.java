@@ -4,8 +4,8 @@ import org.crosscut.base.Parallel;
 
 /**
  * The heap that each rank of a bank needs for a round: the live bytes at its peak. It is an
- * estimate, which chooses a team and gives advice, and refuses nothing. journal/streamed-bank.md has
- * the measurements.
+ * estimate, which chooses a team and gives advice, and refuses nothing. journal/streamed-bank.md
+ * has the measurements.
  *
  * @param ids the size of the bank's dictionary
  * @param own how many of those are its own accounts and have a pair
@@ -15,7 +15,7 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   /** As in payments of which few repeat. */
   public static final int USUAL_PAIRS_AN_ID = 7;
 
-  private static final double LEAST_BYTES = 8e6;
+  private static final double LEAST_BYTES = 4e6;
 
   /** While the blocks are found. */
   private static final double BUILDING_AN_ID = 30;
@@ -25,8 +25,13 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   private static final double AN_OWN_ACCOUNT = 46;
   private static final double A_GHOST = 25;
 
+  /** Searches for weak cuts take more for each own account, up to a budget. */
+  private static final double SEARCHING_AN_ACCOUNT = 45;
+
+  private static final double MOST_SEARCHING = 200e6;
+
   /** Each thread holds the rows of a tile, whose size follows the pairs up to a limit. */
-  private static final double A_PAIR_AND_THREAD = 1.1;
+  private static final double A_PAIR_AND_THREAD = 0.35;
 
   private static final double MOST_A_THREAD = 160e6;
 
@@ -58,7 +63,9 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
             MOST_A_THREAD * threads,
             A_PAIR_AND_THREAD * pairs * Math.min(threads, MOST_THREADS_ON_SMALL_TILES));
     double opening = BUILDING_AN_ID * ids + AN_UNMIRRORED_ENTRY * unmirrored;
-    double sampling = LASTING_AN_ID * ids + AN_OWN_ACCOUNT * own + A_GHOST * ghosts + tiles;
+    double searching = Math.min(MOST_SEARCHING, SEARCHING_AN_ACCOUNT * own);
+    double sampling =
+        LASTING_AN_ID * ids + AN_OWN_ACCOUNT * own + A_GHOST * ghosts + searching + tiles;
     return (long) (LEAST_BYTES + A_PAID_ENTRY * paid + Math.max(opening, sampling));
   }
 }

@@ -1,17 +1,16 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.base.Indices;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.build.RowBatch;
 import org.crosscut.bank.round.build.RowFile;
 import org.crosscut.bank.round.build.Spares;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
@@ -84,7 +83,7 @@ final class OpenRows implements RowSource, AutoCloseable {
         spares.lend(rows -> {
           batch.stored.read(rows);
           if (chosen.length < rows.rows) rows.select(rows, chosen);
-            sink.rows(rows.account, rows.rows, rows.start, rows.target, rows.weight);
+          sink.rows(rows.account, rows.rows, rows.start, rows.target, rows.weight);
           return part;
         });
   }

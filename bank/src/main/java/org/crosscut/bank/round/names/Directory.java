@@ -1,9 +1,9 @@
 package org.crosscut.bank.round.names;
 
-import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.Alignment;
@@ -135,12 +135,19 @@ public final class Directory {
         new MirroredPayees(voters, placeOfNumber, greetings.size(), own, accounts());
     List<Long> cuts = greetings.stream().map(Greeting::cut).toList();
     return new Aside<>(
-        "align", () -> seat(aligner, () -> aligner.run(inShare, mirrored::byPeer, outlook), cuts, vertexOfId, blockStarts));
+        "align",
+        () ->
+            seat(
+                aligner,
+                () -> aligner.run(inShare, mirrored::byPeer, outlook),
+                cuts,
+                vertexOfId,
+                blockStarts));
   }
 
   private static RowMap seat(
       Aligner aligner,
-Supplier<Alignment> run,
+      Supplier<Alignment> run,
       List<Long> cuts,
       int[] vertexOfId,
       int[] blockStarts) {
