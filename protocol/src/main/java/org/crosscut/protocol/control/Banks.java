@@ -207,7 +207,7 @@ final class Banks {
     long version = ahead.stream().mapToLong(Report::hubVersion).max().orElse(0);
     boolean waited = lastHeardMillis - firstHeardMillis > Timing.UNREACHABLE_MILLIS;
     return ahead.stream()
-        .map(Report::attempt)
+        .flatMap(report -> Stream.of(report.attempt(), new AttemptId(report.fence().taken(), 0)))
         .max(Comparator.naturalOrder())
         .<HubEvent>map(attempt ->
             new HubEvent.CaughtUp(
@@ -240,7 +240,7 @@ final class Banks {
             && report.attempt().round() == state.attempt().round();
     return report.hubVersion() > state.version()
         || report.attempt().isAfter(state.attempt())
-        || (report.standby() != null && report.fence().taken() >= state.nextRound())
+        || report.fence().taken() >= state.nextRound()
         || (closedIt && state.open().isPresent());
   }
 

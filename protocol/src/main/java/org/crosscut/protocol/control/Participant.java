@@ -351,7 +351,7 @@ public final class Participant implements Decider<BankState> {
     if (state.open() && (newest > round || (newest == round && wanted.running() == null))) {
       return Optional.of(new BankEvent.Closed(round, wanted.published()));
     }
-    if (charter.standby() && wanted.running() == null && state.isRaisedBy(wanted.fence())) {
+    if (wanted.running() == null && state.isRaisedBy(wanted.fence())) {
       return Optional.of(new BankEvent.Fenced(wanted.fence()));
     }
     if (witness != null && !witness.isSettled(state)) {

@@ -60,7 +60,18 @@ class MembersTest {
   }
 
   @Test
-  void aChangeWaitsForTheRunningRound() {
+  void aNewcomerThatHasBeenInNoRoundCanBeTheLastMember() {
+    Simulation world = calm(false);
+    publish(world, 1);
+    IntStream.range(0, 3).forEach(bank -> world.admins.move(bank, Admins.admit(3)));
+    world.time.runFor(3_000);
+    IntStream.range(0, 3).forEach(bank -> world.admins.move(bank, Admins.remove(bank)));
+    world.time.runFor(10_000);
+    assertEquals(List.of(3), world.members().numbers());
+    publish(world, 2);
+  }
+
+  @Test void aChangeWaitsForTheRunningRound() {
     Simulation world = calm(false);
     world.hub.request();
     world.time.runFor(300);
