@@ -2,6 +2,7 @@ package org.crosscut.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.net.link.LinkConfig;
@@ -100,6 +102,19 @@ public final class Link {
       return control.cutSites().stream().filter(sites::containsKey).map(sites::get).toList();
     } catch (IOException e) {
       throw silent(e);
+    }
+  }
+
+  /** The same, of a process that may be too busy to answer while many banks call each other. */
+  List<String> awaitCutSites(Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (true) {
+      try {
+        return cutSites();
+      } catch (Failure silent) {
+        if (!Tasks.await(Duration.ofNanos(deadline - System.nanoTime()), this::answers))
+          throw silent;
+      }
     }
   }
 

@@ -141,8 +141,8 @@ public final class LocalCluster implements AutoCloseable {
       closeClient();
       Readiness readiness = readiness(reporter);
       Tasks.await(Readiness.PATIENCE, () -> linkAnswers(readiness));
-      Goal goal = link().cutSites().isEmpty() ? Goal.CONNECTED : Goal.READY;
       readiness.await(nodes(), Goal.READY, Readiness.PATIENCE);
+      Goal goal = link().awaitCutSites(Readiness.PATIENCE).isEmpty() ? Goal.CONNECTED : Goal.READY;
       // An admission or a departure may have been cut short.
       List<Node> members = client().amongMembers().file().nodes();
       readiness.await(members.stream().map(Node::name).toList(), goal, Readiness.PATIENCE);

@@ -16,7 +16,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +49,7 @@ import org.slf4j.LoggerFactory;
 final class Connector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
   private static final int REDIAL_MILLIS = 200;
+  private static final int MOST_SPREAD_MILLIS = 10_000;
   private static final int MAX_RINGING_CALLS = 4096;
 
   /**
@@ -66,6 +69,7 @@ final class Connector implements AutoCloseable {
   private final Semaphore ringing = new Semaphore(MAX_RINGING_CALLS);
   private volatile Map<Integer, List<InetSocketAddress>> sites = Map.of();
   private volatile boolean crowd;
+  private final AtomicInteger redialling = new AtomicInteger();
 
   Connector(GatewayConfig config, Credentials credentials, Meter meter, IntFunction<Peer> peers)
       throws IOException {
@@ -182,9 +186,21 @@ final class Connector implements AutoCloseable {
         (isHub(route.to()) ? toHub : toBanks).await();
         // A handshake costs kilobytes, so wrong keys must not be retried at full speed.
         Thread.sleep(runSession(route) ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
+        if (isLight(route.to())) spreadOut();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The more calls have failed, the longer each waits, so together they cost about the same. */
+  private void spreadOut() throws InterruptedException {
+    long meanMillis =
+        Math.min((long) redialling.getAndIncrement() * REDIAL_MILLIS / 2, MOST_SPREAD_MILLIS);
+    try {
+      Thread.sleep(ThreadLocalRandom.current().nextLong(2 * meanMillis + 1));
+    } finally {
+      redialling.decrementAndGet();
     }
   }
 

@@ -71,7 +71,8 @@ class MembersTest {
     publish(world, 2);
   }
 
-  @Test void aChangeWaitsForTheRunningRound() {
+  @Test
+  void aChangeWaitsForTheRunningRound() {
     Simulation world = calm(false);
     world.hub.request();
     world.time.runFor(300);
