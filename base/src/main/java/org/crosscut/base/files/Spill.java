@@ -69,6 +69,15 @@ public final class Spill implements AutoCloseable {
     }
   }
 
+  /** Gives the space from this offset on back to the disk. */
+  public void truncate(long bytes) {
+    try {
+      channel.truncate(bytes);
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+  }
+
   /** Fills what remains of the buffer. */
   public void read(long offset, ByteBuffer into) {
     try {

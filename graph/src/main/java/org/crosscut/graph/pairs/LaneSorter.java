@@ -7,7 +7,7 @@ import org.crosscut.base.Hoist;
 /** Sorts lanes by far end and then near end, a digit at a time. One thread uses it. */
 final class LaneSorter {
   private static final int[] KINDS = {Tile.EARLIER, Tile.INSIDE, Tile.LATER, Tile.GHOSTS};
-  private static final int MOST_DIGIT_BITS = 13;
+  private static final int MOST_DIGIT_BITS = 12;
   private static final int LEAST_DIGIT_BITS = 6;
 
   private final int[] near = new int[Tile.CHUNK];
@@ -31,10 +31,25 @@ final class LaneSorter {
     }
     lane.drain(entries);
     long varying = varyingBits(entries, size);
-    sortBy(varying & (1L << Lane.FAR_SHIFT) - 1 & ~Pairs.WEIGHT_MASK, size);
-    sortBy(varying & -1L << Lane.FAR_SHIFT, size);
+    int nearBits = Long.SIZE - Long.numberOfLeadingZeros(varying >>> Pairs.WEIGHT_BITS & Tiles.MAX_VERTICES - 1);
+    int keyBits = Long.SIZE - Long.numberOfLeadingZeros(key(varying, nearBits));
+    int most = Math.clamp(Chunk.bitsBelow(size), LEAST_DIGIT_BITS, MOST_DIGIT_BITS);
+    for (int shift = 0; shift < keyBits; ) {
+      int bits = Math.ceilDiv(keyBits - shift, Math.ceilDiv(keyBits - shift, most));
+      count(entries, size, nearBits, shift, (1 << bits) - 1, next);
+      deal(entries, size, nearBits, shift, (1 << bits) - 1, next, spare);
+      long[] sorted = spare;
+      spare = entries;
+      entries = sorted;
+      shift += bits;
+    }
     orderRepeats(entries, size);
     return size;
+  }
+
+  /** Both ends with no gap between them, which saves a pass. */
+  private static long key(long entry, int nearBits) {
+    return entry >>> Lane.FAR_SHIFT << nearBits | entry >>> Pairs.WEIGHT_BITS & (1L << nearBits) - 1;
   }
 
   /** Empties one tile's lanes into its writer, and adds up repeats. */
@@ -119,26 +134,12 @@ final class LaneSorter {
     return any & ~all;
   }
 
-  private void sortBy(long field, int size) {
-    int most = Math.clamp(Chunk.bitsBelow(size), LEAST_DIGIT_BITS, MOST_DIGIT_BITS);
-    int end = Long.SIZE - Long.numberOfLeadingZeros(field);
-    for (int shift = Long.numberOfTrailingZeros(field); shift < end; ) {
-      int bits = Math.ceilDiv(end - shift, Math.ceilDiv(end - shift, most));
-      count(entries, size, shift, (1 << bits) - 1, next);
-      deal(entries, size, shift, (1 << bits) - 1, next, spare);
-      long[] sorted = spare;
-      spare = entries;
-      entries = sorted;
-      shift += bits;
-    }
-  }
-
   /** Leaves the first place of each digit. */
-  private static void count(long[] entries, int size, int shift, int mask, int[] next) {
+  private static void count(long[] entries, int size, int nearBits, int shift, int mask, int[] next) {
     Hoist.arrays(entries, next);
     Arrays.fill(next, 0, mask + 1, 0);
     for (int i = 0; i < size; i++) {
-      next[(int) (entries[i] >>> shift) & mask]++;
+      next[(int) (key(entries[i], nearBits) >>> shift) & mask]++;
     }
     for (int digit = 0, place = 0; digit <= mask; digit++) {
       int count = next[digit];
@@ -147,11 +148,11 @@ final class LaneSorter {
     }
   }
 
-  private static void deal(long[] entries, int size, int shift, int mask, int[] next, long[] into) {
+  private static void deal(long[] entries, int size, int nearBits, int shift, int mask, int[] next, long[] into) {
     Hoist.arrays(entries, next, into);
     for (int i = 0; i < size; i++) {
       long entry = entries[i];
-      into[next[(int) (entry >>> shift) & mask]++] = entry;
+      into[next[(int) (key(entry, nearBits) >>> shift) & mask]++] = entry;
     }
   }
 }

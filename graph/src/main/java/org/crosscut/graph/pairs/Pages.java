@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.crosscut.base.files.Spill;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +21,18 @@ final class Pages {
   static final int INTS = BYTES / Integer.BYTES;
   static final int LONGS = BYTES / Long.BYTES;
 
+  private static final int FREED = -1;
   private static final int MOST_HEAP_INTS = 1 << 17;
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(
           () -> ByteBuffer.allocateDirect(BYTES).order(ByteOrder.nativeOrder()));
 
   private final List<int[]> inHeap = new ArrayList<>();
+  // By page: its bytes, and its place in the file.
   private final IntArrayList sizes = new IntArrayList();
-  private final IntArrayList free = new IntArrayList();
+  private final IntArrayList slots = new IntArrayList();
+
+  private final BitSet taken = new BitSet();
   private int heapInts;
   private @Nullable Spill file;
 
@@ -56,31 +61,53 @@ final class Pages {
   void take(int page, long[] into, int offset) {
     load(page).asLongBuffer().get(into, offset, LONGS);
     synchronized (this) {
-      free.add(page);
+      taken.clear(slots.set(page, FREED));
     }
   }
 
   private int store(ByteBuffer bytes) {
     int page;
+    int slot;
     synchronized (this) {
-      if (free.isEmpty()) {
-        free.add(sizes.size());
-        sizes.add(0);
-      }
-      page = free.popInt();
-      sizes.set(page, bytes.limit());
+      page = slots.size();
+      slot = takeSlot();
+      slots.add(slot);
+      sizes.add(bytes.limit());
     }
-    file().write((long) page * BYTES, bytes);
+    file().write((long) slot * BYTES, bytes);
     return page;
+  }
+
+  private int takeSlot() {
+    int slot = taken.nextClearBit(0);
+    taken.set(slot);
+    return slot;
   }
 
   private ByteBuffer load(int page) {
     ByteBuffer bytes = BUFFER.get().clear();
+    int slot;
     synchronized (this) {
       bytes.limit(sizes.getInt(page));
+      slot = slots.getInt(page);
     }
-    file().read((long) page * BYTES, bytes);
+    file().read((long) slot * BYTES, bytes);
     return bytes.flip();
+  }
+
+  /** Moves the last pages into the gaps, and gives the rest of the file back. Nobody may be reading. */
+  synchronized void shrink() {
+    int needed = taken.cardinality();
+    for (int page = 0; page < slots.size(); page++) {
+      if (slots.getInt(page) >= needed) {
+        int slot = takeSlot();
+        file().write((long) slot * BYTES, load(page));
+        taken.clear(slots.set(page, slot));
+      }
+    }
+    if (file != null) {
+      file.truncate((long) needed * BYTES);
+    }
   }
 
   private synchronized Spill file() {

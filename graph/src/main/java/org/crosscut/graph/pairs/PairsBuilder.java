@@ -100,6 +100,7 @@ public final class PairsBuilder implements AutoCloseable {
                   tiles, tile, Arrays.copyOfRange(lanes, tile * spans, (tile + 1) * spans), out);
               sorters.add(sorter);
             });
+    pages.shrink();
     isBuilt = true;
     return pairs;
   }
