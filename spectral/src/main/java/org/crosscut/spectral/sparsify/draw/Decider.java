@@ -72,7 +72,7 @@ final class Decider {
    * dropped one whose rate has risen gets the chance that it now lacks, so the sample stays
    * unbiased.
    */
-  void repair(Caution before, Caution after, Members kept, Members bridges) {
+  void repair(Caution before, Caution after, Union kept, Union bridges) {
     while (tile.next(Tile.ALL & ~Tile.GHOSTS)) {
       rates.readLocal(tile.size());
       for (int i = 0, size = keepDecidedInPlace(); i < size; i++) {

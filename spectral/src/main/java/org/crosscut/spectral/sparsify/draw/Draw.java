@@ -66,8 +66,8 @@ public final class Draw implements AutoCloseable {
     caution = before.and(factor);
     Pairs repaired =
         share.derive((tile, out) -> {
-          try (Members kept = new Members(sampled, tile.index());
-              Members bridging = new Members(bridges, tile.index())) {
+          try (Union kept = new Union(sampled, tile.index());
+              Union bridging = new Union(bridges, tile.index())) {
             new Decider(ends, tile, seedOf(0, tile), out).repair(before, caution, kept, bridging);
           }
         });

@@ -4,7 +4,7 @@ import java.util.List;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.graph.pairs.PairsBuilder;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.jspecify.annotations.Nullable;
@@ -38,18 +38,14 @@ final class Fit {
   /** Joins files of {@link Drawn} edges into one of final weights. Collective. */
   static Pairs of(List<Pairs> sample, Ends ends, float[] due) {
     byte[] pull = sweep(sample, ends, due, sweep(sample, ends, due, null));
-    return sample
-        .getFirst()
-        .derive((first, out) -> {
-          float[] nearPull = new float[Tile.CHUNK];
-          float[] farPull = new float[Tile.CHUNK];
-          for (Pairs file : sample) {
-            try (Tile tile = file.open(first.index())) {
-              while (tile.next(Tile.ONCE)) {
-                read(tile.size(), tile.near, pull, nearPull);
-                read(tile.size(), tile.far, pull, farPull);
-                move(tile, nearPull, farPull, out);
-              }
+    return Pairs.write(
+        sample.getFirst().tiles(),
+        (tile, out) -> {
+          int[] bits = new int[Tile.CHUNK];
+try (Union all = new Union(sample, tile)) {
+            while (all.next()) {
+              moveInPlace(all.size(), all.near, all.far, pull, bits, all.weight);
+              out.add(all.kind(), all.size(), all.near, all.far, all.weight);
             }
           }
         });
@@ -82,12 +78,18 @@ final class Fit {
     }
   }
 
-  private static void move(Tile tile, float[] nearPull, float[] farPull, PairsBuilder.Writer out) {
-    for (int i = 0, size = tile.size(); i < size; i++) {
-      float weight = Drawn.weight(tile.weight[i]);
-      float change = Drawn.mobility(tile.weight[i]) * (nearPull[i] + farPull[i]);
-      int bits = Float.floatToRawIntBits(Math.max(weight + change, LEAST_PART * weight));
-      out.add(tile.near[i], tile.far[i], Float.intBitsToFloat(WeightCode.roundBits(bits)));
+  private static void moveInPlace(int size, int[] near, int[] far, byte[] pull, int[] bits, float[] drawn) {
+    Hoist.arrays(near, far, pull, bits, drawn);
+    for (int i = 0; i < size; i++) {
+      float weight = Drawn.weight(drawn[i]);
+      float change = Drawn.mobility(drawn[i]) * ((pull[near[i]] + pull[far[i]]) * PULL_STEP);
+      bits[i] = Math.max(Float.floatToRawIntBits(weight + change), Float.floatToRawIntBits(LEAST_PART * weight));
+    }
+    for (int i = 0; i < size; i++) {
+      bits[i] = WeightCode.roundBits(bits[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      drawn[i] = Float.intBitsToFloat(bits[i]);
     }
   }
 }

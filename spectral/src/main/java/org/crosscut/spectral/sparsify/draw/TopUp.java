@@ -58,7 +58,7 @@ record TopUp(List<Pairs> sample, Ends ends, float[] due, Caution caution) {
     SlowRates slow = ends.slow().rates(tile, ends.budget().slow());
     float[] rate = new float[Tile.CHUNK];
     EdgeList offers = new EdgeList();
-    try (Members kept = new Members(sample, tile.index())) {
+    try (Union kept = new Union(sample, tile.index())) {
       while (tile.next()) {
         int size = keepWantedInPlace(tile, tile.near, tile.far, tile.weight, wanted);
         rates.readLocal(size);

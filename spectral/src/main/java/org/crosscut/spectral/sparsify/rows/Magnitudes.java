@@ -15,10 +15,6 @@ public final class Magnitudes {
   public static final int AN_OCTAVE = 0x100;
 
   private static final int DROPPED_BITS = 15;
-  private static final int ONE = 0x7f00;
-
-  /** By how much a brief is below the true logarithm, on average. */
-  private static final int MEAN_SHORTFALL = 15;
 
   private Magnitudes() {}
 
@@ -51,23 +47,6 @@ public final class Magnitudes {
     return brief << DROPPED_BITS;
   }
 
-  /** The brief of one magnitude over another. Its errors average out. */
-  public static int ratio(int brief, int divisor) {
-    return Math.max(0, ONE - MEAN_SHORTFALL + brief - divisor);
-  }
-
-  /** What to add to a brief to multiply it by a factor. */
-  public static int step(double factor) {
-    return (int) Math.round(AN_OCTAVE * StrictMath.log(factor) / StrictMath.log(2));
-  }
-
-  /** The same to within 1%, for the price of a few multiplications. */
-  public static int quickStep(float factor) {
-    int brief = brief(factor);
-    int part = brief % AN_OCTAVE;
-    return brief - ONE + (6 * MEAN_SHORTFALL * part * (AN_OCTAVE - part) >> Character.SIZE);
-  }
-
   /** The brief, rounded down. */
   public static int level(float magnitude) {
     return levelOfBits(bits(magnitude));
@@ -98,10 +77,6 @@ public final class Magnitudes {
   /** The number if the flag is one, and zero if it is zero. */
   public static float times(int flag, float number) {
     return Float.intBitsToFloat(bits(number) & -flag);
-  }
-
-  public static float withSignOf(int number, float magnitude) {
-    return Float.intBitsToFloat(bits(magnitude) | (number & Integer.MIN_VALUE));
   }
 
   private static int bits(float magnitude) {
