@@ -31,7 +31,9 @@ final class LaneSorter {
     }
     lane.drain(entries);
     long varying = varyingBits(entries, size);
-    int nearBits = Long.SIZE - Long.numberOfLeadingZeros(varying >>> Pairs.WEIGHT_BITS & Tiles.MAX_VERTICES - 1);
+    int nearBits =
+        Long.SIZE
+            - Long.numberOfLeadingZeros(varying >>> Pairs.WEIGHT_BITS & Tiles.MAX_VERTICES - 1);
     int keyBits = Long.SIZE - Long.numberOfLeadingZeros(key(varying, nearBits));
     int most = Math.clamp(Chunk.bitsBelow(size), LEAST_DIGIT_BITS, MOST_DIGIT_BITS);
     for (int shift = 0; shift < keyBits; ) {
@@ -49,7 +51,8 @@ final class LaneSorter {
 
   /** Both ends with no gap between them, which saves a pass. */
   private static long key(long entry, int nearBits) {
-    return entry >>> Lane.FAR_SHIFT << nearBits | entry >>> Pairs.WEIGHT_BITS & (1L << nearBits) - 1;
+    return entry >>> Lane.FAR_SHIFT << nearBits
+        | entry >>> Pairs.WEIGHT_BITS & (1L << nearBits) - 1;
   }
 
   /** Empties one tile's lanes into its writer, and adds up repeats. */
@@ -135,7 +138,8 @@ final class LaneSorter {
   }
 
   /** Leaves the first place of each digit. */
-  private static void count(long[] entries, int size, int nearBits, int shift, int mask, int[] next) {
+  private static void count(
+      long[] entries, int size, int nearBits, int shift, int mask, int[] next) {
     Hoist.arrays(entries, next);
     Arrays.fill(next, 0, mask + 1, 0);
     for (int i = 0; i < size; i++) {
@@ -148,7 +152,8 @@ final class LaneSorter {
     }
   }
 
-  private static void deal(long[] entries, int size, int nearBits, int shift, int mask, int[] next, long[] into) {
+  private static void deal(
+      long[] entries, int size, int nearBits, int shift, int mask, int[] next, long[] into) {
     Hoist.arrays(entries, next, into);
     for (int i = 0; i < size; i++) {
       long entry = entries[i];

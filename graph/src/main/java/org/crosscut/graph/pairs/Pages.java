@@ -95,7 +95,9 @@ final class Pages {
     return bytes.flip();
   }
 
-  /** Moves the last pages into the gaps, and gives the rest of the file back. Nobody may be reading. */
+  /**
+   * Moves the last pages into the gaps, and gives the rest of the file back. Nobody may be reading.
+   */
   synchronized void shrink() {
     int needed = taken.cardinality();
     for (int page = 0; page < slots.size(); page++) {

@@ -70,13 +70,11 @@ final class Delivery implements Parts {
   }
 
   private byte[] receive(Part part) {
-    return courier.receive(part.bank(), Upload.partTopic(part.number(), 0));
+    return courier.receive(part.bank(), Upload.partTopic(part.number()));
   }
 
   private byte[] open(Part part, byte[] sealed) {
-    byte[] body =
-        Upload.Layer.open(round, part.bank(), layout.cut(part.bank()), part.number(), sealed)
-            .body();
+    byte[] body = Upload.body(round, part.bank(), layout.cut(part.bank()), part.number(), sealed);
     entries.put(part, Upload.entry(body));
     return body;
   }

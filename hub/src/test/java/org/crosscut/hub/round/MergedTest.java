@@ -176,7 +176,7 @@ class MergedTest {
   @Test
   void aFailedFetchIsNotTakenForDamage() {
     IntStream.range(0, BANKS).forEach(b -> slot(b, Upload.TOPIC).complete(uploads.get(b).index()));
-    slot(0, Upload.partTopic(0, 0)).completeExceptionally(new Aborted("the read failed"));
+    slot(0, Upload.partTopic(0)).completeExceptionally(new Aborted("the read failed"));
     assertThrows(Aborted.class, () -> merge(Team.SOLO));
   }
 
@@ -246,7 +246,7 @@ class MergedTest {
     Sealed upload = uploads.get(bank);
     slot(bank, Upload.TOPIC).complete(upload.index());
     for (int number = 0; number < upload.parts().size(); number++) {
-      slot(bank, Upload.partTopic(number, 0)).complete(upload.parts().get(number));
+      slot(bank, Upload.partTopic(number)).complete(upload.parts().get(number));
     }
   }
 

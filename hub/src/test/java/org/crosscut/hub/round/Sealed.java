@@ -14,7 +14,7 @@ record Sealed(byte[] index, List<byte[]> parts) {
     byte[] entries = Packed.join(bodies.stream().map(Upload::entry).toArray(byte[][]::new));
     long cut = header.peers().get(bank).cut();
     return new Sealed(
-        Upload.index(1, bank, header, entries, 1),
+        Upload.index(1, bank, header, entries),
         IntStream.range(0, bodies.size())
             .mapToObj(number -> Upload.part(1, bank, cut, number, bodies.get(number)))
             .toList());

@@ -76,7 +76,7 @@ class SolvingTest {
   @BeforeEach
   void announce() {
     courier.send(1, UploadHeader.TOPIC, new UploadHeader(ROWS, PEERS, Map.of()).encode());
-    courier.send(1, Upload.partTopic(0, 0), Upload.part(1, 0, 1, 0, roster));
+    courier.send(1, Upload.partTopic(0), Upload.part(1, 0, 1, 0, roster));
   }
 
   @Test
@@ -141,14 +141,14 @@ class SolvingTest {
             .toArray();
     byte[] body =
         new EdgePage(0, start, target, new int[target.length]).encode(ROSTER.blockStarts(), ROWS);
-    courier.send(1, Upload.partTopic(1, 0), Upload.part(1, 0, 1, 1, body));
+    courier.send(1, Upload.partTopic(1), Upload.part(1, 0, 1, 1, body));
     return body;
   }
 
   private void sendIndex(byte[] page, double error) {
     UploadHeader header = new UploadHeader(ROWS, PEERS, Map.of(UploadHeader.MEASURED, error));
     byte[] entries = Packed.join(Upload.entry(roster), Upload.entry(page));
-    courier.send(1, Upload.TOPIC, Upload.index(1, 0, header, entries, 1));
+    courier.send(1, Upload.TOPIC, Upload.index(1, 0, header, entries));
     courier.send(1, EarlierLabels.TOPIC, EarlierLabels.encodeRound(Lineage.NO_ROUND));
   }
 }

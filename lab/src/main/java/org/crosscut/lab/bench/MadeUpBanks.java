@@ -131,7 +131,7 @@ final class MadeUpBanks implements Courier {
       throw new Aborted("interrupted", e);
     }
     UploadHeader header = sample.header(bank, Map.of(UploadHeader.MEASURED, 0.0));
-    return Upload.index(ROUND, bank, header, Packed.join(entries[bank]), 1);
+    return Upload.index(ROUND, bank, header, Packed.join(entries[bank]));
   }
 
   private int[] earlier(int bank, int page) {

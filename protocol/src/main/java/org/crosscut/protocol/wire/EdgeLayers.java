@@ -4,13 +4,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 
 /**
- * An {@link EdgePage} that is sent in <em>layers</em> while its sample grows: early pairs in up to
- * two, then the others with all weights, and then what a repair has changed. No pair is sent twice.
+ * Reads an {@link EdgePage}. One in an audit of release 0.4 or before may be in <em>layers</em>:
+ * early pairs in up to two, then the others with all weights, and then what a repair changed.
  *
  * <pre>
  * Layers = EdgePage Layer*
@@ -33,48 +32,6 @@ public record EdgeLayers(int index, int rows, int targets) {
   private static final int USUAL = 0;
   private static final int STEPS = 1;
 
-  /**
-   * The layer that turns some earlier ones, or none, into this page.
-   *
-   * @param page has every pair of the earlier layers
-   * @param blockStarts the roster's
-   */
-  public byte[] encode(List<byte[]> earlier, EdgePage page, int[] blockStarts) {
-    return earlier.isEmpty()
-        ? page.encode(blockStarts, targets)
-        : encode(decode(earlier, _ -> {}), page, blockStarts);
-  }
-
-  /** The same, given what the earlier layers decode to. */
-  public byte[] encode(EdgePage before, EdgePage page, int[] blockStarts) {
-    EdgePage added = added(before, page);
-    if (before.target().length + added.target().length != page.target().length) {
-      throw new IllegalArgumentException("page " + index + " has lost a pair");
-    }
-    boolean anew = Arrays.stream(before.step()).allMatch(step -> step == 0);
-    SymbolWriter out = new SymbolWriter(page.step().length);
-    if (anew) {
-      StepCoder steps = new StepCoder(page, StepCoder.usualStep(page), rows, STEPS);
-      out.putSigned(USUAL, steps.usualStep());
-      for (int i = 0; i < page.rows(); i++) {
-        steps.write(i, out);
-      }
-    } else {
-      int[] last = merged(before, added).step();
-      for (int e = 0; e < last.length; e++) {
-        out.putSigned(STEPS, page.step()[e] - last[e]);
-      }
-    }
-    ByteWriter layer = new ByteWriter().writeBytes(added.encode(blockStarts, targets));
-    return Envelope.seal(NAME, 1, out.writeTo(layer.writeBoolean(anew)).toArray());
-  }
-
-  /** A later layer of early pairs, of which the earlier layers have none. */
-  public byte[] encodePairs(EdgePage added, int[] blockStarts) {
-    return Envelope.seal(
-        NAME, 1, new ByteWriter().writeBytes(added.encode(blockStarts, targets)).toArray());
-  }
-
   /** {@code blockStarts} is told what {@link EdgePage#decode} tells it. */
   public EdgePage decode(List<byte[]> layers, IntConsumer blockStarts) {
     EdgePage page = EdgePage.decode(layers.getFirst(), index, rows, targets, blockStarts);
@@ -85,7 +42,7 @@ public record EdgeLayers(int index, int rows, int targets) {
   }
 
   /** What a later layer makes of a page. */
-  public EdgePage add(EdgePage before, byte[] layer) {
+  private EdgePage add(EdgePage before, byte[] layer) {
     ByteReader in = Envelope.read(NAME, 1, layer);
     EdgePage page = merged(before, EdgePage.decode(in.readBytes(), index, rows, targets, _ -> {}));
     if (in.remaining() > 0) {
@@ -108,32 +65,8 @@ public record EdgeLayers(int index, int rows, int targets) {
     in.expectEnd();
   }
 
-  /** The pairs of a page that an earlier one lacks, with every step zero. */
-  public static EdgePage added(EdgePage before, EdgePage page) {
-    int[] start = new int[page.rows() + 1];
-    int[] target = new int[page.target().length];
-    for (int i = 0, size = 0; i < page.rows(); i++) {
-      int old = before.start()[i];
-      int e = page.start()[i];
-      for (int oldEnd = before.start()[i + 1], end = page.start()[i + 1];
-          old < oldEnd && e < end; ) {
-        int lead = page.target()[e] - before.target()[old];
-        target[size] = page.target()[e];
-        size += lead >>> 31;
-        e += (lead - 1) >>> 31;
-        old += ~lead >>> 31;
-      }
-      while (e < page.start()[i + 1]) {
-        target[size++] = page.target()[e++];
-      }
-      start[i + 1] = size;
-    }
-    int size = start[page.rows()];
-    return new EdgePage(page.firstRow(), start, Arrays.copyOf(target, size), new int[size]);
-  }
-
   /** The pairs of two pages that share none. */
-  public static EdgePage merged(EdgePage first, EdgePage second) {
+  private static EdgePage merged(EdgePage first, EdgePage second) {
     int[] start = new int[first.rows() + 1];
     int[] target = new int[first.target().length + second.target().length];
     int[] step = new int[target.length];

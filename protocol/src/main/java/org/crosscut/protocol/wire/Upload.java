@@ -15,38 +15,31 @@ import org.crosscut.protocol.Courier;
 
 /**
  * The index of one bank's sparsifier, which vouches for its parts. The first parts are {@link
- * RosterPage}s, and the rest are the {@link EdgePage}s in order. Those may each travel in several
- * {@link EdgeLayers}.
+ * RosterPage}s, and the rest are the {@link EdgePage}s in order.
  *
  * <pre>
  * Index    = Envelope("upload", 3, Stamp contents:bytes {@link UploadHeader Errors} layers:varint)
  * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
- * Part     = Envelope("upload-part", 2, early:bool round:varint bank:varint cut:varint
+ * Part     = Envelope("upload-part", 2, false:bool round:varint bank:varint cut:varint
  *                     number:varint body:bytes)
  * Stamp    = round:varint bank:varint cut:varint hash:bytes      hash = SHA-256 of contents
  * </pre>
- *
- * <p>Each layer travels as a Part. The body of a whole page is its only layer, or else {@code
- * layer:bytes} for each.
  *
  * <p>A part from another round, bank or cut, or in another place, fails on read. The index has the
  * hash of every whole body, and so shows one from another sample. A part can thus leave as soon as
  * it is coded, and be worked on before the index has come.
  *
- * <p>Stored audits may hold earlier versions, whose pages have one layer. A part of version 1 has a
- * whole Stamp before its number. An index of version 2 ends with a bool that no reader needs. In
- * one of version 1 the errors follow the header, and nothing follows the contents.
+ * <p>Only a stored audit can have more than one of the {@link EdgeLayers}. The body of each page is
+ * then {@code layer:bytes} for each. Audits may also hold earlier versions, whose pages have one
+ * layer. A part of version 1 has a whole Stamp before its number. An index of version 2 ends with a
+ * bool that no reader needs. In one of version 1 the errors follow the header, and nothing follows
+ * the contents.
  */
 public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
 
-  /** If a page has this many layers of early pairs, its weights mostly add no pair. */
-  public static final int MOST_EARLY_LAYERS = 2;
-
-  /** One more has the weights, and one is for repairs. */
-  private static final int MOST_LAYERS = MOST_EARLY_LAYERS + 2;
-
+  private static final int MOST_LAYERS = 4;
   private static final int VERSION = 3;
   private static final int PART_VERSION = 2;
 
@@ -70,13 +63,9 @@ public final class Upload {
     }
   }
 
-  /** One layer of a part. An {@code early} one has no weights, and another must follow it. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record Layer(byte[] body, boolean early) {
-    /** Opens a layer that must be of this round, bank, cut and part. */
-    public static Layer open(long round, int bank, long cut, int number, byte[] part) {
-      return unseal(new Stamp(round, bank, cut, ""), number, part);
-    }
+  /** The body of a part that must be of this round, bank, cut and number. */
+  public static byte[] body(long round, int bank, long cut, int number, byte[] part) {
+    return unseal(new Stamp(round, bank, cut, ""), number, part);
   }
 
   private Upload(int version, Stamp stamp, byte[] contents, ByteReader rest) {
@@ -95,9 +84,8 @@ public final class Upload {
     }
   }
 
-  /** What the index says of a part that has these layers. */
-  public static byte[] entry(List<byte[]> layers) {
-    byte[] body = wholeBody(layers);
+  /** What the index says of a part. */
+  public static byte[] entry(byte[] body) {
     return entry(body.length, sha256(body));
   }
 
@@ -105,52 +93,29 @@ public final class Upload {
     return new ByteWriter().writeVarInt(length).writeBytes(hash).toArray();
   }
 
-  /** What the index says of a part that has one layer. */
-  public static byte[] entry(byte[] body) {
-    return entry(List.of(body));
-  }
-
-  private static byte[] wholeBody(List<byte[]> layers) {
-    if (layers.size() == 1) {
-      return layers.getFirst();
-    }
-    ByteWriter body = new ByteWriter();
-    layers.forEach(body::writeBytes);
-    return body.toArray();
-  }
-
   /**
    * Seals an index.
    *
    * @param entries each part's {@link #entry}, end to end
-   * @param layers how many each page of edges has
    */
-  public static byte[] index(
-      long round, int bank, UploadHeader header, byte[] entries, int layers) {
+  public static byte[] index(long round, int bank, UploadHeader header, byte[] entries) {
     ByteWriter fields = new ByteWriter();
     header.write(fields);
     byte[] contents = fields.writeRaw(entries, 0, entries.length).toArray();
     Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     ByteWriter out = UploadHeader.writeErrors(header.errors(), stamp.write().writeBytes(contents));
-    return Envelope.seal(TOPIC, VERSION, out.writeVarInt(layers).toArray());
+    return Envelope.seal(TOPIC, VERSION, out.writeVarInt(1).toArray());
   }
 
-  /** Seals a part, or a layer of it that may be the last. */
+  /** Seals a part. */
   public static byte[] part(long round, int bank, long cut, int number, byte[] body) {
-    return part(round, bank, cut, number, body, false);
-  }
-
-  /** {@code early} says that it is a layer with no weights, which another must follow. */
-  public static byte[] part(
-      long round, int bank, long cut, int number, byte[] body, boolean early) {
-    ByteWriter head = new ByteWriter().writeBoolean(early).writeVarLong(round).writeVarInt(bank);
+    ByteWriter head = new ByteWriter().writeBoolean(false).writeVarLong(round).writeVarInt(bank);
     head.writeVarLong(cut).writeVarInt(number).writeVarInt(body.length);
     return Envelope.seal(PART, PART_VERSION, head.toArray(), body);
   }
 
-  public static String partTopic(int number, int layer) {
-    String first = Topics.piece(TOPIC, number);
-    return layer == 0 ? first : Topics.piece(first, layer);
+  public static String partTopic(int number) {
+    return Topics.piece(TOPIC, number);
   }
 
   /** Reads an index, which must be this bank's for this round. */
@@ -165,14 +130,9 @@ public final class Upload {
     return upload;
   }
 
-  /** Waits for all layers of a part, and returns it whole. */
+  /** Waits for a part, and returns it sealed. */
   public byte[] receive(Courier courier, int number) {
-    List<byte[]> bodies =
-        IntStream.range(0, layers(number))
-            .mapToObj(layer -> courier.receive(stamp.bank, partTopic(number, layer)))
-            .map(layer -> unseal(stamp, number, layer).body)
-            .toList();
-    return part(stamp.round, stamp.bank, stamp.cut, number, wholeBody(bodies));
+    return courier.receive(stamp.bank, partTopic(number));
   }
 
   public Stamp stamp() {
@@ -197,7 +157,7 @@ public final class Upload {
   }
 
   /** How many layers a part has. */
-  public int layers(int number) {
+  private int layers(int number) {
     return number < rosterPages() ? 1 : layers;
   }
 
@@ -208,7 +168,7 @@ public final class Upload {
 
   /** The layers of a whole part, which must be the one that belongs in this place. */
   public List<byte[]> layersOf(int number, byte[] part) {
-    byte[] body = unseal(stamp, number, part).body;
+    byte[] body = unseal(stamp, number, part);
     if (!names(number, entry(body))) {
       throw new FormatException(
           "expected part %d of %s, found one with another hash".formatted(number, stamp));
@@ -222,10 +182,10 @@ public final class Upload {
     return bodies;
   }
 
-  private static Layer unseal(Stamp stamp, int number, byte[] part) {
+  private static byte[] unseal(Stamp stamp, int number, byte[] part) {
     boolean first = Envelope.version(part) == 1;
     ByteReader in = Envelope.read(PART, first ? 1 : PART_VERSION, part);
-    boolean early = !first && in.readBoolean();
+    if (!first) in.readBoolean();
     requireStamp(
         stamp,
         first
@@ -236,7 +196,7 @@ public final class Upload {
       throw new FormatException(
           "expected part %d of %s, found part %d".formatted(number, stamp, found));
     }
-    return new Layer(in.readBytes(), early);
+    return in.readBytes();
   }
 
   private static void requireStamp(Stamp expected, Stamp found) {

@@ -223,7 +223,7 @@ class FormatsTest {
     UploadHeader header = new UploadHeader(30, List.of(new UploadHeader.Peer(cut, 0, 0)), Map.of());
     byte[] first = RosterPage.encode(roster, roster.rows(), 30, 0, 30);
     return new Sealed(
-        Upload.index(round, 0, header, Packed.join(Upload.entry(first), Upload.entry(page)), 1),
+        Upload.index(round, 0, header, Packed.join(Upload.entry(first), Upload.entry(page))),
         List.of(Upload.part(round, 0, cut, 0, first), Upload.part(round, 0, cut, 1, page)));
   }
 

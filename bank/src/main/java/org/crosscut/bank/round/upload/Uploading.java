@@ -52,7 +52,7 @@ final class Uploading {
     UploadHeader header = map.header(errors(sample));
     post.tellHub(
         Upload.TOPIC,
-        () -> Upload.index(post.spec().round(), post.bank(), header, entries(map, sentByRank), 1));
+        () -> Upload.index(post.spec().round(), post.bank(), header, entries(map, sentByRank)));
   }
 
   /** What the index says of all parts, in their order. */
@@ -81,6 +81,6 @@ final class Uploading {
 
   private static void send(Post post, int number, byte[] body) {
     byte[] part = Upload.part(post.spec().round(), post.bank(), post.cut(), number, body);
-    post.courier().send(post.spec().hub(), Upload.partTopic(number, 0), part);
+    post.courier().send(post.spec().hub(), Upload.partTopic(number), part);
   }
 }

@@ -4,7 +4,6 @@ import java.util.List;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ final class Fit {
         sample.getFirst().tiles(),
         (tile, out) -> {
           int[] bits = new int[Tile.CHUNK];
-try (Union all = new Union(sample, tile)) {
+          try (Union all = new Union(sample, tile)) {
             while (all.next()) {
               moveInPlace(all.size(), all.near, all.far, pull, bits, all.weight);
               out.add(all.kind(), all.size(), all.near, all.far, all.weight);
@@ -78,12 +77,16 @@ try (Union all = new Union(sample, tile)) {
     }
   }
 
-  private static void moveInPlace(int size, int[] near, int[] far, byte[] pull, int[] bits, float[] drawn) {
+  private static void moveInPlace(
+      int size, int[] near, int[] far, byte[] pull, int[] bits, float[] drawn) {
     Hoist.arrays(near, far, pull, bits, drawn);
     for (int i = 0; i < size; i++) {
       float weight = Drawn.weight(drawn[i]);
       float change = Drawn.mobility(drawn[i]) * ((pull[near[i]] + pull[far[i]]) * PULL_STEP);
-      bits[i] = Math.max(Float.floatToRawIntBits(weight + change), Float.floatToRawIntBits(LEAST_PART * weight));
+      bits[i] =
+          Math.max(
+              Float.floatToRawIntBits(weight + change),
+              Float.floatToRawIntBits(LEAST_PART * weight));
     }
     for (int i = 0; i < size; i++) {
       bits[i] = WeightCode.roundBits(bits[i]);

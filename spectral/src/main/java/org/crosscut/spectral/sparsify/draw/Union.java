@@ -5,8 +5,8 @@ import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 
 /**
- * Reads one tile of several files that share no pair, as if they were one. It copies runs, and so is
- * fastest if one file has most entries.
+ * Reads one tile of several files that share no pair, as if they were one. It copies runs, and so
+ * is fastest if one file has most entries.
  */
 final class Union implements AutoCloseable {
   final int[] near = new int[Tile.CHUNK];
