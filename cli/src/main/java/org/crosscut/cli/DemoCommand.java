@@ -1,6 +1,7 @@
 package org.crosscut.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -15,8 +16,9 @@ import org.crosscut.client.input.TransferInput;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
-import org.crosscut.lab.generate.DatasetFiles;
+import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Payments;
+import org.crosscut.lab.generate.Weeks;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig;
 import picocli.CommandLine.Command;
@@ -34,6 +36,8 @@ final class DemoCommand extends Action {
   private static final int K = 40;
   private static final long SEED = 1;
   private static final int CLUSTERS_SHOWN = 8;
+  private static final int FLOWS = 5;
+  private static final double AMOUNT_LAUNDERED = 2000;
 
   @Option(
       names = "--wait",
@@ -44,8 +48,9 @@ final class DemoCommand extends Action {
   void run(Terminal terminal) throws IOException, InterruptedException {
     try (TemporaryCluster temporary = new TemporaryCluster()) {
       Path folder = temporary.scratch("transfers");
-      DatasetFiles.write(new Payments(ACCOUNTS, TRANSFERS, K, SEED).build(), folder, true);
-      terminal.print("Made %,d accounts in communities, with a few rings across banks.", ACCOUNTS);
+      writeTransfers(folder);
+      terminal.print(
+          "Made %,d accounts in communities, with a few rings and flows across banks.", ACCOUNTS);
       TransferInput input = TransferInput.open(folder, InputOptions.DEFAULT);
       LocalCluster cluster = temporary.cluster();
       Steps.up(cluster, ClusterSpec.of(input.banks(), 1).forSmallGraphs(), terminal);
@@ -53,8 +58,41 @@ final class DemoCommand extends Action {
       Steps.ingest(client, Ingest.check(input, "", terminal), terminal);
       Manifest manifest = Steps.round(client, RoundRequest.of(K), terminal);
       showTightest(PagedTable.clusters(client.hub(), manifest.id()).rows(), terminal);
+      PagedTable.flows(client.hub(), manifest.id())
+          .ifPresent(flows -> showFlows(flows.rows(), terminal));
       offerConsole(client.file(), terminal);
     }
+  }
+
+  private static void writeTransfers(Path folder) throws IOException {
+    Dataset dataset = new Payments(ACCOUNTS, TRANSFERS, K, SEED).build();
+    Weeks weeks = Weeks.of(dataset);
+    weeks.launder(FLOWS, AMOUNT_LAUNDERED);
+    Files.createDirectories(folder);
+    for (int bank = 0; bank < dataset.banks(); bank++) {
+      Files.write(
+          folder.resolve(dataset.bankNames().get(bank) + ".csv"),
+          weeks.csv(bank, weeks.payments()));
+    }
+  }
+
+  private static void showFlows(List<JsonNode> flows, Terminal terminal) {
+    terminal.print("%nThe strongest flows of new payments among accounts in ordinary use:%n");
+    Columns table = new Columns("FLOW", "SHAPE", "ACCOUNTS", "BANKS", "SCORE");
+    flows.stream()
+        .limit(FLOWS)
+        .forEach(row ->
+            table.add(
+                row.path("id").asString(),
+                row.path("shape").asString(),
+                row.path("accounts").asInt(),
+                row.path("banks").asInt(),
+                Math.round(row.path("score").asDouble())));
+    table.print(terminal);
+    flows.stream()
+        .limit(1)
+        .forEach(row ->
+            terminal.print("%n%s: %s", row.path("id").asString(), row.path("reason").asString()));
   }
 
   private static void showTightest(List<JsonNode> clusters, Terminal terminal) {

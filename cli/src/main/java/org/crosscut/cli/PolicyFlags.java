@@ -67,6 +67,13 @@ final class PolicyFlags {
           "When the standby takes over by itself from a hub that a bank cannot reach. Default: 5m. 0s is never.")
   private @Nullable Duration takeoverAfter;
 
+  @Option(
+      names = "--flows",
+      negatable = true,
+      description =
+          "Whether the banks search for flows, and so tell each other scores of payments. Default: yes, but no after an upgrade.")
+  private @Nullable Boolean flows;
+
   Policy applyTo(Policy old) {
     if (keep != null && keep < 1) {
       throw new Failure("--keep must be at least 1, got " + keep + ".");
@@ -77,7 +84,8 @@ final class PolicyFlags {
         window(old.window()),
         noSchedule ? null : schedule(old.schedule()),
         old.largeRoundAccounts(),
-        takeoverAfter == null ? old.takeoverAfter() : takeoverAfter.toString());
+        takeoverAfter == null ? old.takeoverAfter() : takeoverAfter.toString(),
+        requireNonNullElse(flows, old.searchesFlows()));
   }
 
   private @Nullable String window(@Nullable String old) {

@@ -16,8 +16,8 @@ import org.crosscut.ledger.store.Sums;
  * A snapshot whose sums the store has pinned under its round's number. In a checkpoint:
  *
  * <pre>
- * Cut = round:varint position:varint windowStart:varint firstDay:zigzag transfers:zigzag
- *       amount:Decimal BinMap totals:List accounts:varint
+ * Cut = round:varint position:varint windowStart:varint firstDay:zigzag newestDay:zigzag
+ *       transfers:zigzag amount:Decimal BinMap totals:List accounts:varint
  * </pre>
  */
 final class Cut implements Snapshot {
@@ -52,6 +52,7 @@ final class Cut implements Snapshot {
         new Window.View(
             in.readVarLong(),
             (int) in.readSignedVarLong(),
+            (int) in.readSignedVarLong(),
             in.readSignedVarLong(),
             Decimal.readValue(in),
             BinMap.read(in)),
@@ -62,7 +63,9 @@ final class Cut implements Snapshot {
 
   void write(ByteWriter out) {
     out.writeVarLong(round).writeVarLong(position).writeVarLong(windowStart());
-    out.writeSignedVarLong(firstDay()).writeSignedVarLong(transfers());
+    out.writeSignedVarLong(firstDay())
+        .writeSignedVarLong(newestDay())
+        .writeSignedVarLong(transfers());
     Decimal.writeValue(out, amount());
     PeerTotals.write(totals, view.bins().write(out));
     out.writeVarInt(accounts.size());
@@ -85,6 +88,11 @@ final class Cut implements Snapshot {
   @Override
   public int firstDay() {
     return view.firstDay();
+  }
+
+  @Override
+  public int newestDay() {
+    return view.newestDay();
   }
 
   @Override

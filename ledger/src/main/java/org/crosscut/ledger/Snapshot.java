@@ -23,6 +23,9 @@ public interface Snapshot extends ShardSource {
    */
   int firstDay();
 
+  /** The newest booking day with more than stray rows, or {@link Bins#UNDATED} if none has any. */
+  int newestDay();
+
   /** The rows that this bank owns in the window, up to the cut. */
   long transfers();
 

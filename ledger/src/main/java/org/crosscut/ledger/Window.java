@@ -45,7 +45,8 @@ final class Window {
    * @param start the first position whose undated rows are in
    * @param firstDay the first booking day that is in, or {@link Bins#UNDATED} if all are
    */
-  record View(long start, int firstDay, long transfers, BigDecimal amount, BinMap bins) {}
+  record View(
+      long start, int firstDay, int newestDay, long transfers, BigDecimal amount, BinMap bins) {}
 
   private record Pending(long position, @Nullable Reading reading) {}
 
@@ -137,13 +138,13 @@ final class Window {
     if (!daily) {
       lastJoined = Math.max(0, epochs.size() - 1);
       fold(day(stamp.dateMillis()));
-      return view(erasedBefore, Bins.UNDATED, out);
+      return view(erasedBefore, Bins.UNDATED, day(stamp.dateMillis()), out);
     }
     long nowMillis = reading == null ? dates.provenNow() : reading.millis();
     long today = reading == null ? day(nowMillis) : today(reading);
     int firstDay = Math.clamp(today - days, Bins.UNDATED, Integer.MAX_VALUE);
     leaveOutDated(firstDay, days, out);
-    return view(leaveOutUndated(nowMillis, days, out), firstDay, out);
+    return view(leaveOutUndated(nowMillis, days, out), firstDay, today, out);
   }
 
   /** Days in the future do not count, so that no schedule of payments folds the present. */
@@ -229,11 +230,12 @@ final class Window {
     }
   }
 
-  private View view(long start, int firstDay, BitSet out) {
+  private View view(long start, int firstDay, long today, BitSet out) {
     List<Bin> seen = bins.kept().stream().filter(bin -> !out.get(bin.number)).toList();
     return new View(
         start,
         firstDay,
+        NewestDay.of(seen, today),
         seen.stream().mapToLong(bin -> bin.transfers).sum(),
         seen.stream().map(bin -> bin.amount).reduce(BigDecimal.ZERO, BigDecimal::add),
         bins.view(bin -> !out.get(bin.number)));

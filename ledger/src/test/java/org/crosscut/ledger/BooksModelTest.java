@@ -255,20 +255,18 @@ class BooksModelTest {
   }
 
   private static void readDays(Shard owned, Shard mirrors, Map<OnDay, Ring.Sum> into) {
-    DaySums.ofOwned(
-        owned,
-        (payer, payee, day, amount, payments) ->
-            into.put(
-                new OnDay(new Pair(Kind.OWNED, payer, payee), day),
-                new Ring.Sum(amount.toBigDecimal(), payments)));
-    DaySums.ofMirrors(
-        mirrors,
-        (payerBank, tag, payee, day, amount, payments) -> {
-          assertEquals(tag & 0xff, payerBank);
+    for (DaySums sums : List.of(DaySums.ofOwned(owned), DaySums.ofMirrors(mirrors))) {
+      while (sums.next()) {
+        if (sums.isIncoming()) assertEquals(sums.other() & 0xff, sums.payerBank());
+        Pair pair =
+            new Pair(sums.isIncoming() ? Kind.MIRROR : Kind.OWNED, sums.account(), sums.other());
+        for (int i = 0; i < sums.days(); i++) {
           into.put(
-              new OnDay(new Pair(Kind.MIRROR, payee, tag), day),
-              new Ring.Sum(amount.toBigDecimal(), payments));
-        });
+              new OnDay(pair, sums.day(i)),
+              new Ring.Sum(sums.amount(i).toBigDecimal(), sums.payments(i)));
+        }
+      }
+    }
   }
 
   private static void readTotals(Snapshot cut, int shard, Map<Pair, Ring.Sum> into) {

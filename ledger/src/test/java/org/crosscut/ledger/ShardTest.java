@@ -19,8 +19,10 @@ import org.crosscut.base.Weighting;
 import org.crosscut.ledger.Shards.Wanted;
 import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.KeySums;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Scratch;
+import org.crosscut.ledger.store.Sums;
 import org.crosscut.ledger.store.Tally;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,10 +90,12 @@ class ShardTest {
 
   private static List<String> days(Shard shard) {
     List<String> read = new ArrayList<>();
-    shard
-        .sums()
-        .forEachPart(
-            (key, bin, amount, _) -> read.add(key + " " + bin + " " + amount.doubleValue()));
+    KeySums days = new KeySums();
+    for (Sums sums = shard.sums(); sums.next(days); ) {
+      for (int i = 0; i < days.size(); i++) {
+        read.add(sums.key() + " " + days.bin(i) + " " + days.amount(i).doubleValue());
+      }
+    }
     return read;
   }
 

@@ -110,6 +110,10 @@ public record NodeConfig(
    * @param takeoverAfter at both hubs, for how long a bank must lack the one that publishes before
    *     the other takes over: an ISO-8601 duration, of which zero means never. By default it is
    *     five minutes, which outlasts a restart of a whole site.
+   * @param flows at a bank, whether it takes part in the search for flows, which finds laundering
+   *     among accounts in ordinary use. A new cluster does. A file from before 0.5 does not say,
+   *     which means no, since banks then tell each other scores of payments: turn it on once the
+   *     bank accepts that (docs/flows.md, journal/flows.md).
    */
   public record Policy(
       int keptClusterings,
@@ -117,7 +121,8 @@ public record NodeConfig(
       @Nullable String window,
       @Nullable Schedule schedule,
       @Nullable Long largeRoundAccounts,
-      @Nullable String takeoverAfter) {
+      @Nullable String takeoverAfter,
+      @Nullable Boolean flows) {
     private static final Duration TAKEOVER_AFTER = Duration.ofMinutes(5);
     private static final long LARGE_ROUND_ACCOUNTS = 20_000_000;
 
@@ -128,13 +133,17 @@ public record NodeConfig(
         Weighting weights,
         @Nullable String window,
         @Nullable Schedule schedule) {
-      this(keptClusterings, weights, window, schedule, null, null);
+      this(keptClusterings, weights, window, schedule, null, null, true);
     }
 
     /** {@link Long#MAX_VALUE} for never. */
     public long takeoverMillis() {
       Duration after = takeoverAfter == null ? TAKEOVER_AFTER : Duration.parse(takeoverAfter);
       return after.isZero() ? Long.MAX_VALUE : after.toMillis();
+    }
+
+    public boolean searchesFlows() {
+      return Boolean.TRUE.equals(flows);
     }
 
     public boolean callsLarge(long accounts) {
@@ -147,6 +156,7 @@ public record NodeConfig(
     }
 
     public Policy {
+      flows = Boolean.TRUE.equals(flows);
       if (window != null && !window.matches("P[1-9]\\d{0,4}D")) {
         throw new IllegalArgumentException(
             "window must be whole days, such as P30D, got " + window);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
@@ -87,6 +88,7 @@ final class Published extends Consortium {
       save(bank, Request.putJson("/v1/sources/" + SOURCE, PROFILE));
     }
     saveOddRing();
+    saveFlow(payments);
     round(K);
     save(
         "bank2",
@@ -97,6 +99,33 @@ final class Published extends Consortium {
                 .toArray(String[]::new)));
     round(K);
     await("the hub has logged both rounds", () -> at("hub").roundSteps().size() == 4);
+  }
+
+  /** The only dated rows: a cycle over ordinary accounts, two at each bank. */
+  private void saveFlow(Dataset payments) {
+    List<String> ends =
+        IntStream.range(0, 6)
+            .map(n ->
+                IntStream.range(0, 2000)
+                    .filter(a -> payments.bank(a) == n % 3)
+                    .skip(n)
+                    .findFirst()
+                    .orElseThrow())
+            .mapToObj(
+                account -> "bank" + payments.bank(account) + "," + Dataset.accountName(account))
+            .toList();
+    for (String bank : payments.bankNames()) {
+      String csv =
+          IntStream.range(0, 6)
+              .mapToObj(n ->
+                  "%s,%s,%d.25,2026-03-0%d"
+                      .formatted(ends.get(n), ends.get((n + 1) % 6), 90 - n, n + 1))
+              .filter(row -> row.contains(bank))
+              .collect(
+                  Collectors.joining(
+                      "\n", "from_bank,from_account,to_bank,to_account,amount,booking_date\n", ""));
+      save(bank, Request.transfers("flow", csv.getBytes(UTF_8)));
+    }
   }
 
   private void saveOddRing() {

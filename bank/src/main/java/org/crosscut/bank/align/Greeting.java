@@ -29,13 +29,17 @@ public record Greeting(long cut, byte[] key) {
   private static final String FORMAT = "greeting";
   private static final String ALGORITHM = "HmacSHA256";
 
-  /** The keys of different rounds tell nothing about each other or the secret. */
   public static Greeting of(byte[] secret, long round, long cut) {
+    return new Greeting(cut, keyFor("pseudonyms", secret, round));
+  }
+
+  /** The keys of different purposes or rounds tell nothing about each other or the secret. */
+  public static byte[] keyFor(String purpose, byte[] secret, long round) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(new SecretKeySpec(secret, ALGORITHM));
-      byte[] derived = mac.doFinal(("pseudonyms/" + round).getBytes(UTF_8));
-      return new Greeting(cut, Arrays.copyOf(derived, KeyedHash.KEY_BYTES));
+      byte[] derived = mac.doFinal((purpose + "/" + round).getBytes(UTF_8));
+      return Arrays.copyOf(derived, KeyedHash.KEY_BYTES);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has " + ALGORITHM, e);
     }

@@ -13,7 +13,7 @@ public final class KeyedHash {
   private final long key0;
   private final long key1;
 
-  KeyedHash(byte[] key) {
+  public KeyedHash(byte[] key) {
     key0 = (long) Packed.LONGS.get(key, 0);
     key1 = (long) Packed.LONGS.get(key, Long.BYTES);
   }

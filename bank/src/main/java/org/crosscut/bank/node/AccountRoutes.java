@@ -25,18 +25,21 @@ final class AccountRoutes {
       int cluster,
       boolean stale,
       @Nullable Integer candidate,
-      @Nullable String ring) {}
+      @Nullable String ring,
+      @Nullable List<String> flows) {}
 
   private final String bank;
   private final FileStore files;
   private final ServedClusterings servedClusterings;
   private final LabelTables tables;
+  private final FlowEvidenceRoutes flows;
 
   AccountRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, LabelTables tables) {
     this.bank = voter.node().config().site();
     this.files = voter.files();
     this.servedClusterings = servedClusterings;
     this.tables = tables;
+    this.flows = new FlowEvidenceRoutes(voter, servedClusterings);
   }
 
   void add(Api api) {
@@ -55,6 +58,7 @@ final class AccountRoutes {
         Action.DOWNLOAD_PSEUDONYMS,
         this::pseudonyms);
     new MemberRoutes(bank, servedClusterings, tables).add(api);
+    flows.add(api);
   }
 
   private void labels(Context request) {
@@ -87,7 +91,13 @@ final class AccountRoutes {
     String ring = rank.flatMap(r -> outcome.orElseThrow().trail(r)).map(Trail::id).orElse(null);
     Api.json(
         request,
-        new Account(picked.id(), label.cluster(), picked.stale(), rank.orElse(null), ring));
+        new Account(
+            picked.id(),
+            label.cluster(),
+            picked.stale(),
+            rank.orElse(null),
+            ring,
+            flows.idsWith(label.account(), picked.clustering())));
   }
 
   private void pseudonyms(Context request) {

@@ -17,6 +17,8 @@ import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.bank.flows.FlowBrief;
+import org.crosscut.bank.flows.FlowFile;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.build.ShareMemory;
@@ -290,10 +292,28 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                   c -> voter.recall(c.files().labels(), table -> earlier(voter, spec, c, table)))
               .orElse(null);
       Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
-      briefed = new Briefed(state.attempt(), brief);
+      briefed = new Briefed(state.attempt(), brief.withFlows(flows(voter, spec)));
     }
     briefed = new Briefed(state.attempt(), briefed.brief);
     return briefed.brief;
+  }
+
+  /** Null unless the bank takes part, and has booking days. */
+  private @Nullable FlowBrief flows(Voter<BankState, ?, ?> voter, RoundSpec spec) {
+    if (!voter.policies().searchesFlows()) return null;
+    byte[] memory =
+        voter.state().latest().flatMap(last -> flowMemory(voter, last)).orElse(new byte[0]);
+    return FlowBrief.of(spec, ledger.snapshot(spec.round()), secret, memory, List.of());
+  }
+
+  private Optional<byte[]> flowMemory(Voter<?, ?, ?> voter, Clustering last) {
+    int bank = last.manifest().banks().indexOf(config.site());
+    return voter
+        .recall(last.files().flows(), name -> FlowFile.decode(voter.files().read(name)))
+        .flatMap(file ->
+            voter.recall(
+                last.files().outcome(),
+                name -> file.memoryAfter(Outcome.decode(voter.files().read(name)), bank)));
   }
 
   private Manifest.Cut cut(RoundSpec spec) {
@@ -342,6 +362,9 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     byte[] audit = spec.audit() ? AuditPseudonyms.encodeIndex(result.auditParts()) : null;
     return new Participant.Result(
         cut(spec),
-        voter.store(null, result.labelIndex(), parts, audit).withBlocks(result.blocks()));
+        voter
+            .store(null, result.labelIndex(), parts, audit)
+            .withBlocks(result.blocks())
+            .withFlows(result.flows()));
   }
 }

@@ -236,7 +236,7 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     return amount == null ? "" : amount.toPlainString();
   }
 
-  private static String cell(@Nullable String account) {
+  static String cell(@Nullable String account) {
     return account == null ? "" : Cells.inert(account);
   }
 
@@ -269,7 +269,7 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
         });
   }
 
-  private static void csv(Context request, String header, Consumer<CsvWriter> rows) {
+  static void csv(Context request, String header, Consumer<CsvWriter> rows) {
     Api.csv(
         request,
         out -> {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.crosscut.base.Indices;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -42,24 +43,37 @@ public record RingMemory(long round, int[] forgotten, List<Members> rings) {
 
   /** Both are of one clustering. */
   public static RingMemory of(Outcome outcome, LabelTable table, int bank) {
+    IntFunction<List<String>> listed =
+        rank ->
+            table.ring(outcome.candidates().get(rank - 1).group()).members().stream()
+                .map(LabelTable.Label::account)
+                .toList();
+    return of(outcome.round(), outcome.known(), table.ringMemory(), listed, bank);
+  }
+
+  /**
+   * Of a round's rings, or of its flows.
+   *
+   * @param earlier the memory that it was given
+   * @param listed by rank, the bank's members of those that it lists
+   */
+  public static RingMemory of(
+      long round, List<Listing> known, byte[] earlier, IntFunction<List<String>> listed, int bank) {
     Map<Trail.Id, long[]> stored = new HashMap<>();
-    decode(table.ringMemory()).rings.forEach(ring -> stored.put(ring.ring, ring.hashes));
-    List<Listing> known = outcome.known();
+    decode(earlier).rings.forEach(ring -> stored.put(ring.ring, ring.hashes));
     List<Members> rings = new ArrayList<>();
     for (Listing listing : known) {
       Trail.Id id = listing.trail().ownId();
       long[] hashes =
-          listing.round() == outcome.round()
-              ? table.ring(outcome.candidates().get(listing.rank() - 1).group()).members().stream()
-                  .mapToLong(member -> hash(member.account()))
-                  .toArray()
+          listing.round() == round
+              ? listed.apply(listing.rank()).stream().mapToLong(RingMemory::hash).toArray()
               : stored.getOrDefault(id, new long[0]);
       rings.add(new Members(id, hashes));
     }
     int[] forgotten =
         Indices.where(
             known.size(), at -> rings.get(at).hashes.length < known.get(at).accountsAt(bank));
-    return new RingMemory(outcome.round(), forgotten, rings);
+    return new RingMemory(round, forgotten, rings);
   }
 
   /** Stored tables depend on this. An earlier release may have spelled the id otherwise. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a bank must store before the hub may publish the round.
@@ -12,11 +13,25 @@ import org.crosscut.base.codec.ByteWriter;
  * @param labelParts the names of the parts' files, which the voters already have
  * @param blocks likewise those of the blocks for the next round
  * @param auditParts likewise those of the {@code AuditPseudonyms}, if the round is audited
+ * @param flows likewise that of the {@code FlowFile}, if the bank has searched for flows
  */
 public record BankResult(
-    byte[] labelIndex, List<String> labelParts, List<String> blocks, List<String> auditParts) {
+    byte[] labelIndex,
+    List<String> labelParts,
+    List<String> blocks,
+    List<String> auditParts,
+    @Nullable String flows) {
+  public BankResult(
+      byte[] labelIndex, List<String> labelParts, List<String> blocks, List<String> auditParts) {
+    this(labelIndex, labelParts, blocks, auditParts, null);
+  }
+
+  BankResult withFlows(@Nullable String file) {
+    return new BankResult(labelIndex, labelParts, blocks, auditParts, file);
+  }
+
   BankResult withBlocks(List<String> files) {
-    return new BankResult(labelIndex, labelParts, files, auditParts);
+    return new BankResult(labelIndex, labelParts, files, auditParts, flows);
   }
 
   /** For the way from rank 0 to the leader. */
@@ -26,12 +41,17 @@ public record BankResult(
       out.writeVarInt(files.size());
       files.forEach(out::writeString);
     }
-    return out.toArray();
+    return (flows == null ? out : out.writeString(flows)).toArray();
   }
 
   public static BankResult decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new BankResult(in.readBytes(), names(in), names(in), names(in));
+    return new BankResult(
+        in.readBytes(),
+        names(in),
+        names(in),
+        names(in),
+        in.remaining() > 0 ? in.readString() : null);
   }
 
   private static List<String> names(ByteReader in) {

@@ -2,6 +2,7 @@ package org.crosscut.bank.round;
 
 import java.util.List;
 import java.util.Optional;
+import org.crosscut.bank.flows.FlowSearch;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.close.Closing;
 import org.crosscut.bank.round.upload.Post;
@@ -29,9 +30,13 @@ public record BankRound(RoundSpec spec, int bank) {
         BuiltShare built = opening.build()) {
       Post post = opening.align();
       Sparsifying.upload(built.share(), () -> post, progress, spec, bank);
-      Optional<BankResult> result = new Closing(built, post, voters, progress).run(brief.earlier());
-      List<String> blocks = opening.blockFiles();
-      return result.map(found -> found.withBlocks(blocks));
+      try (FlowSearch flows =
+          new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, given)) {
+        Optional<BankResult> result =
+            new Closing(built, post, voters, progress).run(brief.earlier());
+        List<String> blocks = opening.blockFiles();
+        return result.map(found -> found.withBlocks(blocks).withFlows(flows.await()));
+      }
     }
   }
 }

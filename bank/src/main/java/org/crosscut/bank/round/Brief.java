@@ -2,6 +2,7 @@ package org.crosscut.bank.round;
 
 import java.util.List;
 import org.crosscut.bank.align.Greeting;
+import org.crosscut.bank.flows.FlowBrief;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
@@ -16,9 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param accounts the dictionary's size at the cut
  * @param earlier the bank's last label table, if it has one that can be read
  * @param blocks the files of its {@link KeptBlocks}, or none
+ * @param flows null if the bank does not search for flows; only rank 0 needs it
  */
 public record Brief(
-    long cut, int accounts, Greeting greeting, @Nullable Earlier earlier, List<String> blocks) {
+    long cut,
+    int accounts,
+    Greeting greeting,
+    @Nullable Earlier earlier,
+    List<String> blocks,
+    @Nullable FlowBrief flows) {
   /**
    * A stored label table, and the round that made it.
    *
@@ -52,12 +59,17 @@ public record Brief(
         accounts,
         Greeting.of(secret, spec.round(), snapshot.position()),
         earlier,
-        blocks);
+        blocks,
+        null);
   }
 
   public Brief forRank(int rank) {
     if (rank == 0 || earlier == null) return this;
     Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0]);
-    return new Brief(cut, accounts, greeting, less, blocks);
+    return new Brief(cut, accounts, greeting, less, blocks, null);
+  }
+
+  public Brief withFlows(@Nullable FlowBrief search) {
+    return new Brief(cut, accounts, greeting, earlier, blocks, search);
   }
 }

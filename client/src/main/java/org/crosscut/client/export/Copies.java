@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -28,7 +29,16 @@ final class Copies {
 
   // Every other column is text, account ids above all.
   private static final Set<String> WHOLE_NUMBERS =
-      Set.of("cluster", "candidate", "rank", "accounts", "banks");
+      Set.of(
+          "cluster",
+          "candidate",
+          "rank",
+          "accounts",
+          "banks",
+          "pairs",
+          "cross_bank_pairs",
+          "from_node",
+          "to_node");
   private static final Set<String> REAL_NUMBERS =
       Set.of("volume", "cut", "conductance", "cross_bank_share", "links", "score");
 
@@ -38,6 +48,7 @@ final class Copies {
 
   private static final String AMOUNT = "amount";
   private static final String MOMENT = "first_at";
+  private static final String DAY = "date";
 
   private Copies() {}
 
@@ -77,7 +88,17 @@ final class Copies {
     try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv)) {
       Iterator<CsvRecord> rows = reader.iterator();
       List<String> names = rows.next().getFields();
-      MessageType schema = new MessageType("row", names.stream().map(Copies::typeOf).toList());
+      // Beside a rank, a candidate is an id.
+      List<String> kinds =
+          names.stream()
+              .map(n -> n.equals("candidate") && names.contains("rank") ? "id" : n)
+              .toList();
+      MessageType schema =
+          new MessageType(
+              "row",
+              IntStream.range(0, names.size())
+                  .mapToObj(i -> typeOf(kinds.get(i), names.get(i)))
+                  .toList());
       try (ParquetWriter<CsvRecord> writer =
           ParquetWriter.writeFile(
               schema,
@@ -86,8 +107,8 @@ final class Copies {
                 for (int field = 0; field < names.size(); field++) {
                   String name = names.get(field);
                   if (!row.getField(field).isEmpty()
-                      || typeOf(name).isRepetition(Type.Repetition.REQUIRED)) {
-                    out.write(name, valueOf(name, row.getField(field)));
+                      || schema.getType(field).isRepetition(Type.Repetition.REQUIRED)) {
+                    out.write(name, valueOf(kinds.get(field), row.getField(field)));
                   }
                 }
               })) {
@@ -98,31 +119,39 @@ final class Copies {
     }
   }
 
-  private static Type typeOf(String column) {
+  private static Type typeOf(String column, String name) {
     if (WHOLE_IF_KNOWN.contains(column)) {
-      return Types.optional(PrimitiveTypeName.INT64).named(column);
+      return Types.optional(PrimitiveTypeName.INT64).named(name);
     }
     if (column.equals(AMOUNT)) {
-      return Types.optional(PrimitiveTypeName.DOUBLE).named(column);
+      return Types.optional(PrimitiveTypeName.DOUBLE).named(name);
     }
     if (column.equals(MOMENT)) {
       return Types.optional(PrimitiveTypeName.INT64)
           .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS))
-          .named(column);
+          .named(name);
+    }
+    if (column.equals(DAY)) {
+      return Types.required(PrimitiveTypeName.INT32)
+          .as(LogicalTypeAnnotation.dateType())
+          .named(name);
     }
     if (WHOLE_NUMBERS.contains(column)) {
-      return Types.required(PrimitiveTypeName.INT64).named(column);
+      return Types.required(PrimitiveTypeName.INT64).named(name);
     }
     return REAL_NUMBERS.contains(column)
-        ? Types.required(PrimitiveTypeName.DOUBLE).named(column)
+        ? Types.required(PrimitiveTypeName.DOUBLE).named(name)
         : Types.required(PrimitiveTypeName.BINARY)
             .as(LogicalTypeAnnotation.stringType())
-            .named(column);
+            .named(name);
   }
 
   private static Object valueOf(String column, String text) {
     if (column.equals(MOMENT)) {
       return Instant.parse(text).toEpochMilli();
+    }
+    if (column.equals(DAY)) {
+      return Math.toIntExact(LocalDate.parse(text).toEpochDay());
     }
     if (WHOLE_NUMBERS.contains(column) || WHOLE_IF_KNOWN.contains(column)) {
       return Long.valueOf(text);

@@ -11,9 +11,11 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -41,12 +43,16 @@ public final class Export {
   static final String PAYMENTS = "payments";
   static final String CLUSTERS = "clusters";
   static final String CANDIDATES = "candidates";
+  static final String FLOWS = "flows";
+  static final String FLOW_MEMBERS = "flow_members";
+  static final String FLOW_PAYMENTS = "flow_payments";
 
   /** The tables that name accounts, which only banks have. */
-  private static final List<String> ACCOUNT_TABLES = List.of(LABELS, MEMBERS, PAYMENTS);
+  private static final List<String> ACCOUNT_TABLES =
+      List.of(LABELS, MEMBERS, PAYMENTS, FLOW_MEMBERS, FLOW_PAYMENTS);
 
   private static final List<String> TABLES =
-      List.of(LABELS, MEMBERS, PAYMENTS, CLUSTERS, CANDIDATES);
+      Stream.concat(ACCOUNT_TABLES.stream(), Stream.of(CLUSTERS, CANDIDATES, FLOWS)).toList();
 
   /** Files beyond those that every export has. */
   public enum Extra {
@@ -131,14 +137,23 @@ public final class Export {
     PagedTable candidates = PagedTable.candidates(overview, id);
     clusters.write(csv(CLUSTERS));
     candidates.write(csv(CANDIDATES));
+    Map<String, PagedTable> counts = new HashMap<>(Map.of(LABELS, clusters, MEMBERS, candidates));
+    Optional<PagedTable> flows = PagedTable.flows(overview, id);
+    if (flows.isPresent()) {
+      flows.get().write(csv(FLOWS));
+      counts.put(FLOW_MEMBERS, flows.get());
+    }
+    Set<String> absent = flows.isPresent() ? Set.of() : Set.of(FLOWS, FLOW_MEMBERS, FLOW_PAYMENTS);
     for (String table : ACCOUNT_TABLES) {
-      gatherFromBanks(table, Map.of(LABELS, clusters, MEMBERS, candidates).get(table));
+      if (absent.contains(table)) continue;
+      gatherFromBanks(table, counts.get(table));
       if (extras.contains(Extra.SPREADSHEET)) {
         Copies.writeForSpreadsheets(csv(table), draft.resolve(table + Copies.SPREADSHEET));
       }
     }
     if (extras.contains(Extra.PARQUET)) {
       for (String table : TABLES) {
+        if (absent.contains(table)) continue;
         reporter.progress("Writing " + table + Copies.PARQUET);
         Copies.writeParquet(csv(table), draft.resolve(table + Copies.PARQUET));
       }
@@ -200,7 +215,10 @@ public final class Export {
             banks,
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
-              cluster.site(bank).download("/v1/clusterings/" + id + "/" + table, part).orFail();
+              cluster
+                  .site(bank)
+                  .download("/v1/clusterings/" + id + "/" + table.replace('_', '-'), part)
+                  .orFail();
               if (counts != null) requireRows(part, counts.accountsAt(bank));
               return part;
             });

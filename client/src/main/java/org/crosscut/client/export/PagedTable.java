@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
@@ -59,6 +60,16 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
             "joined",
             "left"),
         fetch(site, id, "candidates"));
+  }
+
+  /** Empty if no bank has searched for any. */
+  public static Optional<PagedTable> flows(SiteClient site, long id) {
+    Request first = Request.get("/v1/clusterings/" + id + "/flows?limit=1");
+    if (site.send(first).orFail().json().path("searched").isEmpty()) return Optional.empty();
+    String columns =
+        "rank,id,shape,accounts,banks,score,list,accounts_by_bank,pairs,cross_bank_pairs,reason,"
+            + "first_clustering,first_at,change,earlier_rank,joined,left";
+    return Optional.of(new PagedTable(List.of(columns.split(",")), fetch(site, id, "flows")));
   }
 
   private static List<JsonNode> fetch(SiteClient site, long id, String name) {

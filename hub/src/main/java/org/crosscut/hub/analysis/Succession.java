@@ -8,10 +8,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.protocol.outcome.Listing;
 import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Spread;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +43,7 @@ public final class Succession {
 
   private static final int NONE = -1;
 
-  private final List<Candidate> now;
+  private final List<? extends Spread> now;
   private final long since;
   private final List<Listing> known;
 
@@ -74,10 +78,14 @@ public final class Succession {
   private record Match(
       int now, int before, int kept, double likeness, boolean engulfs, boolean isSplinter) {}
 
-  private Succession(Trail.Night tonight, List<Candidate> now, @Nullable Outcome earlier) {
+  private Succession(
+      Trail.Night tonight,
+      List<? extends Spread> now,
+      @Nullable Outcome earlier,
+      Function<Outcome, List<Listing>> knownOf) {
     this.now = now;
     this.since = earlier == null ? 0 : earlier.round();
-    this.known = earlier == null ? List.of() : earlier.known();
+    this.known = earlier == null ? List.of() : knownOf.apply(earlier);
     this.successor = new int[known.size()];
     this.lost = new int[known.size()];
     Arrays.fill(successor, NONE);
@@ -95,17 +103,34 @@ public final class Succession {
       @Nullable Outcome earlier,
       List<RingOverlaps> byBank,
       long accounts) {
-    Succession succession = new Succession(tonight, now, earlier);
-    succession.carryOver(succession.matches(byBank));
-    succession.noteHeirs();
-    return new Rings(succession.trails, succession.unlisted(tonight.round(), accounts));
+    return new Succession(tonight, now, earlier, Outcome::known)
+        .run(tonight, place -> now.get(place).group(), byBank, Shortlist.places(accounts));
+  }
+
+  /**
+   * The same for flows, which the banks name by their places. A round lists up to {@code places}.
+   */
+  public static Rings ofFlows(
+      Trail.Night tonight,
+      List<Flow> now,
+      @Nullable Outcome earlier,
+      List<RingOverlaps> byBank,
+      int places) {
+    return new Succession(tonight, now, earlier, last -> last.flows().known(last.round()))
+        .run(tonight, place -> place, byBank, places);
+  }
+
+  private Rings run(
+      Trail.Night tonight, IntUnaryOperator groupAt, List<RingOverlaps> byBank, int places) {
+    carryOver(matches(byBank, groupAt));
+    noteHeirs();
+    return new Rings(trails, unlisted(tonight.round(), places));
   }
 
   /** The most alike first, and of equals those with the ring that was listed last. */
-  private List<Match> matches(List<RingOverlaps> byBank) {
-
+  private List<Match> matches(List<RingOverlaps> byBank, IntUnaryOperator groupAt) {
     Map<Integer, Integer> placeNow = new HashMap<>();
-    now.forEach(candidate -> placeNow.put(candidate.group(), placeNow.size()));
+    IntStream.range(0, now.size()).forEach(place -> placeNow.put(groupAt.applyAsInt(place), place));
 
     for (RingOverlaps told : byBank) {
       BitSet rings = new BitSet();
@@ -214,8 +239,8 @@ public final class Succession {
    * All that the last round listed stay. Of the others, those go first whose last rank times the
    * rounds that they have missed is highest, since weak candidates come and go every night.
    */
-  private List<Listing> unlisted(long round, long accounts) {
-    int most = LISTS_REMEMBERED * Shortlist.places(accounts);
+  private List<Listing> unlisted(long round, int places) {
+    int most = LISTS_REMEMBERED * places;
     return IntStream.range(0, known.size())
         .filter(before -> !continued.get(before))
         .mapToObj(before -> known.get(before).losing(lost[before]))

@@ -13,6 +13,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.hub.analysis.Shortlist;
 import org.crosscut.hub.analysis.Succession;
+import org.crosscut.hub.flows.FlowHub;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
@@ -60,7 +61,17 @@ public final class HubRound {
       Progress listener) {
     spec.checkRunnable();
     team.renew(attemptTeam);
-    StageClock progress = new StageClock(listener);
+    try (FlowHub flows = new FlowHub(spec, team.rank(), courier, previous, requestedAt)) {
+      return cluster(courier, previous, requestedAt, new StageClock(listener), flows);
+    }
+  }
+
+  private Optional<HubResult> cluster(
+      Courier courier,
+      @Nullable Outcome previous,
+      Instant requestedAt,
+      StageClock progress,
+      FlowHub flows) {
     Solving.Solved solved = solving.run(courier, progress);
     Merged merged = solved.merged();
     History history = solved.history();
@@ -104,7 +115,15 @@ public final class HubRound {
                 .toList(),
             vertices);
     Outcome outcome =
-        new Outcome(spec.round(), k, table, candidates, lineage, past.trails(), past.unlisted());
+        new Outcome(
+            spec.round(),
+            k,
+            table,
+            candidates,
+            lineage,
+            past.trails(),
+            past.unlisted(),
+            flows.await());
     return Optional.of(conclude(courier, solved.uploads(), vertices, solution, outcome, progress));
   }
 

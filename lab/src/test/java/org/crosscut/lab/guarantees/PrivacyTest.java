@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -38,6 +39,7 @@ import org.crosscut.net.gateway.Capture;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Signal;
+import org.crosscut.protocol.flows.FlowLinks;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,9 @@ class PrivacyTest {
           .map(BigDecimal::new)
           .toList();
 
+  /** Passed round a cycle over all banks, on the day of {@link #TIME}. */
+  private static final BigDecimal LAUNDERED = new BigDecimal("91735264.83");
+
   private static final String TIME = "2019-03-17T04:31:59";
   private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount";
 
@@ -76,6 +81,12 @@ class PrivacyTest {
           "ghost-support",
           "ghost-labels",
           "credits",
+          "flow-seeds",
+          "flow-names",
+          "flow-halves",
+          "flow-pass-1",
+          "flow-pass-2",
+          "flow-chosen",
           "label-changes");
   private static final Set<String> TO_THE_HUB =
       Set.of(
@@ -90,6 +101,8 @@ class PrivacyTest {
           "label-changes",
           "cluster-sums",
           "tally-sums",
+          "flow-peers",
+          "flow-links",
           "ring-overlaps");
   private static final int HUB = HubSite.HUB.site();
 
@@ -121,10 +134,11 @@ class PrivacyTest {
     exactAmounts.add(AMOUNTS.get(3).multiply(BigDecimal.TWO));
     plantInALoad(folder);
     plantInRefusedCalls();
+    plantAFlow();
     for (int round = 0; round < 2; round++) {
       long id = scene.round().id();
       exactAmounts.add(scene.client().manifest("bank0", id).cutOf("bank0").amount());
-      for (String page : List.of("", "/clusters", "/candidates", "/audit/sparsifier")) {
+      for (String page : List.of("", "/clusters", "/candidates", "/flows", "/audit/sparsifier")) {
         hubReplies.add(read("hub", id, page));
       }
       pseudonyms.add(read("bank0", id, "/audit/pseudonyms").lines().toList());
@@ -133,6 +147,19 @@ class PrivacyTest {
       hubPages.add(scene.client().hub().send(Request.get(page)).orFail().text());
     }
     scene.cluster().down();
+  }
+
+  private static void plantAFlow() {
+    for (String bank : Scene.BANKS) {
+      String rows =
+          IntStream.range(0, 6)
+              .mapToObj(n ->
+                  "bank%d,%s-mule-%d,bank%d,%2$s-mule-%d,%s,%sZ"
+                      .formatted(n % 3, MARK, n, (n + 1) % 3, (n + 1) % 6, LAUNDERED, TIME))
+              .filter(row -> row.contains(bank))
+              .collect(Collectors.joining("\n", HEADER + ",booked_at\n", ""));
+      scene.client().site(bank).send(Request.transfers("flow", rows.getBytes(UTF_8))).orFail();
+    }
   }
 
   private static void plantInALoad(Path folder) throws IOException {
@@ -210,7 +237,19 @@ class PrivacyTest {
   }
 
   @Test
-  void banksSendEachOtherOnlyPingsAlignmentClassesAndLabels() throws IOException {
+  void theHubListsTheFlowFromNumbersTooSmallToBeAnAmountOrADay() throws IOException {
+    assertTrue(hubReplies.stream().anyMatch(reply -> reply.contains("\"shape\":\"cycle\"")));
+    List<Capture.Entry> uploads =
+        capture("hub").stream().filter(entry -> entry.topic().startsWith(FlowLinks.TOPIC)).toList();
+    assertFalse(uploads.isEmpty());
+    for (Capture.Entry upload : uploads) {
+      String decoded = FlowLinks.decode(upload.body(), upload.site()).toString();
+      assertFalse(Pattern.compile("\\d{3}").matcher(decoded).find(), decoded);
+    }
+  }
+
+  @Test
+  void banksSendEachOtherOnlyPingsAlignmentClassesLabelsAndScores() throws IOException {
     for (String bank : Scene.BANKS) {
       for (Capture.Entry entry : capture(bank)) {
         if (entry.site() != HUB && entry.topic().equals(Capture.SIGNAL)) {
@@ -316,7 +355,7 @@ class PrivacyTest {
   private static Stream<String> allPlanted() {
     return Stream.concat(
         Stream.of(MARK, TIME).flatMap(PrivacyTest::spellings),
-        exactAmounts.stream().flatMap(PrivacyTest::spellings));
+        Stream.concat(exactAmounts.stream(), Stream.of(LAUNDERED)).flatMap(PrivacyTest::spellings));
   }
 
   /** Needles have one character for each byte. */

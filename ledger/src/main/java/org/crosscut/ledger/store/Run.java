@@ -1,6 +1,5 @@
 package org.crosscut.ledger.store;
 
-import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
@@ -58,12 +57,7 @@ public final class Run {
   static final class Writer {
     private final ByteWriter out;
 
-    // The sums of the present key, in order of bin.
-    private int[] bins = new int[1];
-    private Decimal[] amounts = {new Decimal()};
-    private long[] tallies = new long[1];
-    private int open;
-
+    private final KeySums open = new KeySums();
     private long key = -1;
     private long writtenKey;
     private int writtenBin;
@@ -75,24 +69,11 @@ public final class Run {
     }
 
     void add(long rowKey, int bin, Decimal amount, long tally) {
-      int place = 0;
-      if (rowKey == key) {
-        place = Arrays.binarySearch(bins, 0, open, bin);
-        if (place >= 0) {
-          amounts[place].add(amount);
-          tallies[place] += tally;
-          return;
-        }
-        place = -place - 1;
-        makeRoomAt(place);
-      } else {
+      if (rowKey != key) {
         writeKey();
         key = rowKey;
       }
-      bins[place] = bin;
-      amounts[place].set(amount);
-      tallies[place] = tally;
-      open++;
+      open.add(bin, amount, tally);
     }
 
     byte[] finish() {
@@ -101,36 +82,15 @@ public final class Run {
           new ByteWriter().writeVarInt(keys).writeVarInt(sums).toArray(), out.toArray());
     }
 
-    private void makeRoomAt(int place) {
-      if (open == bins.length) {
-        bins = Arrays.copyOf(bins, 2 * open);
-        tallies = Arrays.copyOf(tallies, 2 * open);
-        amounts = Arrays.copyOf(amounts, 2 * open);
-        for (int i = open; i < amounts.length; i++) {
-          amounts[i] = new Decimal();
-        }
-      }
-      if (place < open) {
-        Decimal spare = amounts[open];
-        System.arraycopy(bins, place, bins, place + 1, open - place);
-        System.arraycopy(tallies, place, tallies, place + 1, open - place);
-        System.arraycopy(amounts, place, amounts, place + 1, open - place);
-        amounts[place] = spare;
-      }
-    }
-
     private void writeKey() {
-      int before = sums;
-      for (int i = 0; i < open; i++) {
-        writeSum(bins[i], amounts[i], tallies[i]);
+      for (int i = 0; i < open.size(); i++) {
+        writeSum(open.bin(i), open.amount(i), open.tally(i));
       }
-      keys += sums > before ? 1 : 0;
-      open = 0;
+      keys += Integer.signum(open.size());
+      open.clear();
     }
 
     private void writeSum(int bin, Decimal amount, long tally) {
-      // Only a sum that no later row could tell from an absent one may go: voters merge at
-      // different moments and must still agree.
       if (tally == 0 && amount.signum() == 0) {
         return;
       }

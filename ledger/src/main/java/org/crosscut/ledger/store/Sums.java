@@ -16,12 +16,6 @@ public final class Sums {
   private static final long FINISHED = Long.MAX_VALUE;
   private static final long UNREAD = -1;
   private static final int MOST_OPENINGS = 8;
-  private static final int SUMS_AT_ONCE = 1 << 13;
-
-  /** Hears of a key's sum under one of the map's numbers. The amount is only lent. */
-  public interface PartVisitor {
-    void visit(long key, int number, Decimal amount, long tally);
-  }
 
   /** Runs that come in pieces, and the map to read them by. */
   public record Runs(List<RunPieces> pieces, BinMap map) {}
@@ -176,33 +170,29 @@ public final class Sums {
     return tally;
   }
 
-  /** Visits all that is left, in order of key and then of the map's numbers. */
-  public void forEachPart(PartVisitor visitor) {
-    for (long first; (first = tournament[1]) != FINISHED; ) {
-      byte[] some;
-      try {
-        some = toRun(SUMS_AT_ONCE, 0);
-      } catch (RunPieces.Gone e) {
-        openAt(first);
-        continue;
-      }
-      for (Run.Reader part = new Run.Reader(some, BinMap.NONE); part.next(); ) {
-        visitor.visit(part.key, part.number, part.amount, part.tally);
-      }
+  /** Instead of {@link #next}: moves to the next key, and gives its sums by the map's numbers. */
+  public boolean next(KeySums into) {
+    key = tournament[1];
+    into.clear();
+    if (key == FINISHED) {
+      return false;
+    }
+    try {
+      do {
+        Run.Reader reader = readers[places[1]];
+        into.add(reader.number, reader.amount, reader.tally);
+      } while (advance(places[1]) == key);
+      return true;
+    } catch (RunPieces.Gone e) {
+      openAt(key);
+      return next(into);
     }
   }
 
   /** All that is left, as one run whose bins are the map's numbers. */
   byte[] toRun() {
-    return toRun(Long.MAX_VALUE, mostKeysInARun);
-  }
-
-  /** Ends between two keys, once it has taken enough. */
-  private byte[] toRun(long enough, int expectedSums) {
-    Run.Writer run = new Run.Writer(expectedSums);
-    for (long taken = 0;
-        tournament[1] != FINISHED && (taken < enough || tournament[1] == key);
-        taken++) {
+    Run.Writer run = new Run.Writer(mostKeysInARun);
+    while (tournament[1] != FINISHED) {
       Run.Reader reader = readers[places[1]];
       key = reader.key;
       run.add(key, reader.number, reader.amount, reader.tally);

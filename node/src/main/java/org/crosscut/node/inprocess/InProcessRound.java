@@ -10,12 +10,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.crosscut.bank.flows.FlowBrief;
+import org.crosscut.bank.flows.FlowFile;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
@@ -49,6 +52,7 @@ public final class InProcessRound {
   private IntFunction<List<byte[]>> previousBlocks = _ -> List.of();
 
   private IntFunction<@Nullable RoundInput> previousInput = _ -> null;
+  private IntFunction<@Nullable List<String>> watchlists = _ -> List.of();
 
   private record Node(int site, int rank) {}
 
@@ -59,9 +63,14 @@ public final class InProcessRound {
    * What a bank would store.
    *
    * @param labelTable the files, as {@link LabelTable#of} takes them
+   * @param flows its part of the listed flows
    */
   public record BankFiles(
-      List<byte[]> labelTable, List<byte[]> blocks, List<byte[]> auditParts, RoundInput input) {
+      List<byte[]> labelTable,
+      List<byte[]> blocks,
+      List<byte[]> auditParts,
+      RoundInput input,
+      FlowFile flows) {
     /** As an audited bank serves them. */
     public byte[] pseudonymsCsv() {
       ByteArrayOutputStream csv = new ByteArrayOutputStream();
@@ -94,6 +103,12 @@ public final class InProcessRound {
     previousBlocks = bank -> earlier.banks.get(bank).blocks();
     previousInput = bank -> earlier.banks.get(bank).input();
     return after(Outcome.decode(earlier.hub.outcome()), _ -> earlier);
+  }
+
+  /** Gives each bank the accounts that it watches, or null if it does not search for flows. */
+  public InProcessRound watching(IntFunction<@Nullable List<String>> byBank) {
+    watchlists = byBank;
+    return this;
   }
 
   /** Forgets what one node has kept, as a restart would. */
@@ -172,9 +187,16 @@ public final class InProcessRound {
                 : Brief.Earlier.of(
                     "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
+    byte[] memory =
+        last == null
+            ? new byte[0]
+            : last.banks.get(bank).flows().memoryAfter(Outcome.decode(last.hub.outcome()), bank);
+    List<String> watched = watchlists.apply(bank);
+    FlowBrief flows =
+        watched == null ? null : FlowBrief.of(spec, snapshot, secret, memory, watched);
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     new BankRound(spec, bank)
-        .run(team, courier, brief.forRank(team.rank()), voters, stages)
+        .run(team, courier, brief.withFlows(flows).forRank(team.rank()), voters, stages)
         .ifPresent(result -> results.put(bank, files(result, input)));
   }
 
@@ -184,6 +206,9 @@ public final class InProcessRound {
         Stream.concat(Stream.of(result.labelIndex()), parts).toList(),
         result.blocks().stream().map(stored::get).toList(),
         result.auditParts().stream().map(stored::get).toList(),
-        input);
+        input,
+        Optional.ofNullable(result.flows())
+            .map(name -> FlowFile.decode(Objects.requireNonNull(stored.get(name))))
+            .orElse(FlowFile.NONE));
   }
 }

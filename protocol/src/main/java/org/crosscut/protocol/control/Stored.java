@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  *     audit} does
  * @param blocks at a bank, files that only make the next round quicker
  * @param audit present only on a cluster that is audited
+ * @param flows at a bank that searched for flows, its part of those that are listed
  */
 public record Stored(
     @Nullable String outcome,
     @Nullable String labels,
     List<String> labelParts,
     List<String> blocks,
-    @Nullable String audit) {
+    @Nullable String audit,
+    @Nullable String flows) {
   /** Earlier releases' logs lack the lists. */
   public Stored {
     labelParts = List.copyOf(Objects.requireNonNullElse(labelParts, List.of()));
@@ -32,7 +34,7 @@ public record Stored(
       @Nullable String labels,
       List<String> labelParts,
       @Nullable String audit) {
-    this(outcome, labels, labelParts, List.of(), audit);
+    this(outcome, labels, labelParts, List.of(), audit, null);
   }
 
   public Stored(@Nullable String outcome, @Nullable String labels, @Nullable String audit) {
@@ -40,15 +42,19 @@ public record Stored(
   }
 
   Stored withOutcome(String name) {
-    return new Stored(name, labels, labelParts, blocks, audit);
+    return new Stored(name, labels, labelParts, blocks, audit, flows);
   }
 
   public Stored withBlocks(List<String> names) {
-    return new Stored(outcome, labels, labelParts, names, audit);
+    return new Stored(outcome, labels, labelParts, names, audit, flows);
+  }
+
+  public Stored withFlows(@Nullable String name) {
+    return new Stored(outcome, labels, labelParts, blocks, audit, name);
   }
 
   public Stream<String> names() {
-    return Stream.of(Stream.of(outcome, labels, audit), labelParts.stream(), blocks.stream())
+    return Stream.of(Stream.of(outcome, labels, audit, flows), labelParts.stream(), blocks.stream())
         .flatMap(names -> names.flatMap(Stream::ofNullable));
   }
 }

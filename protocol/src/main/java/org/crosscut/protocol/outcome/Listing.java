@@ -21,6 +21,7 @@ public record Listing(Trail trail, long round, int rank, List<Long> accountsByBa
   private static final int RANK = ROUND + 1;
   private static final int LOST = RANK + 1;
   private static final int ACCOUNTS = LOST + 1;
+  static final int LAST_CONTEXT = ACCOUNTS;
 
   public Listing losing(int accounts) {
     return new Listing(trail, round, rank, accountsByBank, accounts);

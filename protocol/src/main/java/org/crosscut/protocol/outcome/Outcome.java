@@ -14,12 +14,12 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * <pre>
  * Outcome = Envelope("outcome", 5, Symbols(round k {@link ClusterTable Table}
  *                                          count {@link Candidate}{count} {@link Lineage} {@link Trail Trails}
- *                                          {@link Listing Listings}))
+ *                                          {@link Listing Listings} {@link FlowTable Flows}))
  * round   = high low                               the bits from 31 up, and those below
  * </pre>
  *
  * <p>Version 2 has no trails. Version 3 has no candidate's rest, and no trail's kin. Version 4 has
- * no listings, and no trail's return.
+ * no listings or flows, and no trail's return.
  *
  * @param clusters the k clusters and then the islands, so that a row's place is its id
  * @param candidates the best first, so that a candidate's rank is its place plus one
@@ -33,7 +33,8 @@ public record Outcome(
     List<Candidate> candidates,
     Lineage lineage,
     List<Trail> trails,
-    List<Listing> unlisted) {
+    List<Listing> unlisted,
+    FlowTable flows) {
   public static final String TOPIC = "outcome";
 
   static final int VERSION_WITH_KIN = 4;
@@ -41,6 +42,18 @@ public record Outcome(
   private static final int VERSION = VERSION_WITH_UNLISTED;
   private static final int VERSION_WITHOUT_TRAILS = 2;
   private static final int LOW_BITS = Integer.SIZE - 1;
+
+  /** With no flows. */
+  public Outcome(
+      long round,
+      int k,
+      ClusterTable clusters,
+      List<Candidate> candidates,
+      Lineage lineage,
+      List<Trail> trails,
+      List<Listing> unlisted) {
+    this(round, k, clusters, candidates, lineage, trails, unlisted, FlowTable.NONE);
+  }
 
   /** The rank of a group in a bank's label table; empty if raw edges showed it to be no ring. */
   public Optional<Integer> rankOf(int group) {
@@ -87,6 +100,7 @@ public record Outcome(
     lineage.write(out);
     Trail.write(trails, out);
     Listing.write(unlisted, clusters.banks(), out);
+    flows.write(out, clusters.banks());
     return out.seal(TOPIC, VERSION);
   }
 
@@ -105,8 +119,13 @@ public record Outcome(
         version > VERSION_WITHOUT_TRAILS ? Trail.read(in, candidates.size(), version) : List.of();
     List<Listing> unlisted =
         version >= VERSION_WITH_UNLISTED ? Listing.read(in, clusters.banks(), version) : List.of();
+    FlowTable flows =
+        version >= VERSION_WITH_UNLISTED
+            ? FlowTable.read(in, clusters.banks(), version)
+            : FlowTable.NONE;
     in.expectEnd();
-    return new Outcome(round, k, clusters, List.copyOf(candidates), lineage, trails, unlisted);
+    return new Outcome(
+        round, k, clusters, List.copyOf(candidates), lineage, trails, unlisted, flows);
   }
 
   static void putRound(SymbolWriter out, int context, long round) {

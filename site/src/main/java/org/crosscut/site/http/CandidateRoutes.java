@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Listing;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ public final class CandidateRoutes {
           "cross_bank_share", (_, candidate) -> candidate.crossBankShare());
 
   /** The values of the parameter {@code change}. */
-  private static final Map<String, Set<Trail.Change>> CHANGES =
+  static final Map<String, Set<Trail.Change>> CHANGES =
       Map.of(
           "new",
           Set.of(Trail.Change.NEW),
@@ -133,13 +135,16 @@ public final class CandidateRoutes {
     return IntStream.rangeClosed(1, outcome.trails().size())
         .filter(rank -> outcome.trails().get(rank - 1).answersTo(id))
         .findFirst()
-        .orElseThrow(() -> new ApiError(404, whyUnlisted(id, outcome)));
+        .orElseThrow(() ->
+            new ApiError(
+                404, whyUnlisted(id, outcome.round(), outcome.unlisted(), Trail.Id::toString)));
   }
 
-  private static String whyUnlisted(String id, Outcome outcome) {
-    return "clustering %d does not list %s".formatted(outcome.round(), id)
-        + outcome.unlisted().stream()
-            .filter(ring -> ring.trail().id().equals(id))
+  static String whyUnlisted(
+      String id, long round, List<Listing> unlisted, Function<Trail.Id, String> spelling) {
+    return "clustering %d does not list %s".formatted(round, id)
+        + unlisted.stream()
+            .filter(ring -> spelling.apply(ring.trail().ownId()).equals(id))
             .findFirst()
             .map(ring ->
                 ", which last had rank %d in clustering %d".formatted(ring.rank(), ring.round()))

@@ -45,5 +45,6 @@ public final class ClusteringRoutes {
         });
     new ClusterRoutes(servedClusterings).add(api);
     new CandidateRoutes(servedClusterings).add(api);
+    new FlowRoutes(servedClusterings).add(api);
   }
 }

@@ -49,6 +49,11 @@ public final class Policies {
     return sure ? days.stream().max(Comparator.naturalOrder()).orElseThrow() : 0;
   }
 
+  /** Only if no voter says otherwise, since what has been disclosed cannot be taken back. */
+  public boolean searchesFlows() {
+    return heard.values().stream().allMatch(Policy::searchesFlows);
+  }
+
   void hear(String voter, Policy policy) {
     heard.put(voter, policy);
   }

@@ -1,0 +1,41 @@
+package org.crosscut.bank.flows;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.crosscut.bank.align.Greeting;
+import org.crosscut.bank.align.KeyedHash;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.Bins;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a voter tells the rank that searches for flows.
+ *
+ * @param newestDay as {@link Snapshot#newestDay}
+ * @param key this round's, from which pseudonyms derive. It never leaves the bank.
+ * @param memory a {@link org.crosscut.bank.rings.RingMemory} of the earlier flows; may be empty
+ * @param watched the ids on the bank's watchlist
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record FlowBrief(
+    int newestDay, int accounts, byte[] key, byte[] memory, List<String> watched) {
+  /** Null if no row has a booking day. */
+  public static @Nullable FlowBrief of(
+      RoundSpec spec, Snapshot cut, byte[] secret, byte[] memory, List<String> watched) {
+    if (cut.newestDay() == Bins.UNDATED) return null;
+    byte[] key = Greeting.keyFor("flows", secret, spec.round());
+    return new FlowBrief(cut.newestDay(), cut.accounts().size(), key, memory, watched);
+  }
+
+  /** A number that looks random to whoever lacks the key. */
+  LongUnaryOperator scrambler() {
+    KeyedHash hasher = new KeyedHash(key);
+    return number -> {
+      long[] hash = {0};
+      hasher.hash(Packed.of(new long[] {number}), 0, Long.BYTES, hash, new int[1], 0);
+      return hash[0];
+    };
+  }
+}

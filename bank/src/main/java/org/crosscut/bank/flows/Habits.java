@@ -1,0 +1,116 @@
+package org.crosscut.bank.flows;
+
+import java.util.BitSet;
+
+/**
+ * What each account did before the window: with how many pairs, and how much it paid and received.
+ * The sums are whole numbers that stop at a limit, so the order of adding them does not matter.
+ *
+ * <pre>
+ * Habit = isActive:1 pairs:11 received:25 paid:25       bits; each count's highest stays clear
+ * </pre>
+ */
+final class Habits {
+  static final int KINDS = 256;
+
+  /** Sums are in such parts of a usual pair's, so that no currency matters. */
+  private static final int UNITS_A_USUAL_SUM = 16;
+
+  /** One account in so many is busy. */
+  private static final int BUSY_ONE_IN = 8;
+
+  private static final int SUM_BITS = 25;
+  private static final long MOST_SUM = (1L << SUM_BITS - 1) - 1;
+  private static final int PAIRS_AT = 2 * SUM_BITS;
+  private static final long MOST_PAIRS = (1L << 10) - 1;
+  private static final long CARRIES =
+      MOST_SUM + 1 | MOST_SUM + 1 << SUM_BITS | MOST_PAIRS + 1 << PAIRS_AT;
+  private static final long ACTIVE = Long.MIN_VALUE;
+  private static final int KINDS_OF_SUM = 16;
+
+  private final long[] habits;
+  private final double unitsAnAmount;
+
+  Habits(int accounts, double usualSum) {
+    habits = new long[accounts];
+    unitsAnAmount = UNITS_A_USUAL_SUM / usualSum;
+  }
+
+  /** One thread's additions. They are made in batches, so that their cache misses overlap. */
+  final class Adder implements AutoCloseable {
+    private final int[] accounts = new int[1 << 10];
+    private final long[] additions = new long[accounts.length];
+    private int size;
+
+    /** Notes a pair that has a positive sum, of which it paid so much before the window. */
+    void add(int account, boolean isPayee, double before) {
+      add(account, isPayee, before, ACTIVE);
+    }
+
+    /** The same for its payments with non-members, which alone make it no vertex. */
+    void addOutside(int account, boolean isPayee, double before) {
+      add(account, isPayee, before, 0);
+    }
+
+    private void add(int account, boolean isPayee, double before, long mark) {
+      long sum = Math.min((long) (before * unitsAnAmount) + 1, MOST_SUM);
+      accounts[size] = account;
+      additions[size++] =
+          mark | (before > 0 ? 1L << PAIRS_AT | sum << (isPayee ? SUM_BITS : 0) : 0);
+      if (size == accounts.length) close();
+    }
+
+    @Override
+    public void close() {
+      synchronized (habits) {
+        for (int i = 0; i < size; i++) {
+          long habit = habits[accounts[i]] + (additions[i] & ~ACTIVE) | additions[i] & ACTIVE;
+          habits[accounts[i]] = (habit & CARRIES) == 0 ? habit : limited(habit);
+        }
+      }
+      size = 0;
+    }
+  }
+
+  private static long limited(long habit) {
+    return habit & ACTIVE
+        | field(habit, 0, MOST_SUM)
+        | field(habit, SUM_BITS, MOST_SUM) << SUM_BITS
+        | field(habit, PAIRS_AT, MOST_PAIRS) << PAIRS_AT;
+  }
+
+  private static long field(long habit, int at, long most) {
+    return Math.min(most, habit >>> at & 2 * most + 1);
+  }
+
+  /** Whether it has any pair, in the window or before. */
+  boolean isActive(int account) {
+    return habits[account] < 0;
+  }
+
+  /** By the doublings of its pairs, and the quadruplings of its sum. It is 0 with no past. */
+  int kind(int account, boolean isPayee) {
+    long pairs = field(habits[account], PAIRS_AT, MOST_PAIRS);
+    long sum = field(habits[account], isPayee ? SUM_BITS : 0, MOST_SUM);
+    return doublings(pairs) * KINDS_OF_SUM + doublings(sum) / 2;
+  }
+
+  private static int doublings(long count) {
+    return Long.SIZE - 1 - Long.numberOfLeadingZeros(count + 1);
+  }
+
+  /** Those of the accounts that have most turnover. */
+  BitSet busiest(BitSet accounts) {
+    Bar bar = new Bar(0, 1 << Sizes.BITS);
+    accounts.stream().forEach(account -> bar.count(turnover(account)));
+    bar.set(accounts.cardinality() / BUSY_ONE_IN);
+    BitSet busy = new BitSet();
+    accounts.stream().filter(account -> turnover(account) > bar.height()).forEach(busy::set);
+    return busy;
+  }
+
+  private int turnover(int account) {
+    return Sizes.of(
+        1.0 + field(habits[account], 0, MOST_SUM) + field(habits[account], SUM_BITS, MOST_SUM));
+  }
+}

@@ -1,0 +1,101 @@
+package org.crosscut.bank.flows;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.crosscut.base.Parallel;
+
+/**
+ * This bank's ends of some live links, by account and then by day, with what comes in first. Two
+ * ends at one account make a joint if they are near in that order, lead to different accounts, and
+ * are not a payment out before one in. Joints are found anew whenever they are needed.
+ */
+final class Joints {
+  static final int PARTS = 256;
+
+  /** So the work for an end is bounded, however many its account has. */
+  private static final int MOST_ENDS_APART = 16;
+
+  private static final int DAY_AT = Integer.SIZE + 1;
+  private static final int ACCOUNT_AT = DAY_AT + 6;
+
+  /** Hears of a joint, with its score in points. */
+  interface Visitor {
+    void visit(int earlierEnd, int laterEnd, int score, boolean isPassedOn);
+  }
+
+  private final LiveLinks live;
+  private final Directory directory;
+  private final Scoring scoring;
+
+  /** By account modulo the parts, sorted keys: the rest of the account, day:6 isPayer:1 end:32. */
+  private final long[][] parts = new long[PARTS][];
+
+  Joints(LiveLinks live, IntPredicate included, Directory directory, Scoring scoring) {
+    this.live = live;
+    this.directory = directory;
+    this.scoring = scoring;
+    List<LongArrayList> keys = Stream.generate(LongArrayList::new).limit(PARTS).toList();
+    for (int link = 0; link < live.size(); link++) {
+      if (!included.test(link)) continue;
+      add(live.nearEnd(link), keys);
+      if (live.pool().isInner(live.link(link))) add(live.nearEnd(link) ^ 1, keys);
+    }
+    Parallel.forEach(
+        PARTS,
+        part -> {
+          parts[part] = keys.get(part).toLongArray();
+          Arrays.sort(parts[part]);
+        });
+  }
+
+  /** The joints of only some of the live links. */
+  Joints among(BitSet links) {
+    return new Joints(live, links::get, directory, scoring);
+  }
+
+  private void add(int end, List<LongArrayList> keys) {
+    int account = live.account(end);
+    long day = live.pool().day(live.link(end / 2));
+    keys.get(account % PARTS)
+        .add(
+            (long) (account / PARTS) << ACCOUNT_AT
+                | day << DAY_AT
+                | (end & 1L) << Integer.SIZE
+                | end);
+  }
+
+  /** Visits the joints of one part of the accounts. No end is in two parts. */
+  void forEach(int part, Visitor visitor) {
+    long[] keys = parts[part];
+    Pool pool = live.pool();
+    int[] sizes = new int[keys.length];
+    long[] farAccounts = new long[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      int link = live.link((int) keys[i] / 2);
+      sizes[i] = pool.size(link);
+      farAccounts[i] = (long) farTag(link, (keys[i] & 1) == 1) << Integer.SIZE | pool.peer(link);
+    }
+    for (int i = 0; i < keys.length; i++) {
+      for (int j = i + 1; j < keys.length && j <= i + MOST_ENDS_APART; j++) {
+        // Days take five of their six bits, so the next account is over 32 days on.
+        long days = (keys[j] >>> DAY_AT) - (keys[i] >>> DAY_AT);
+        if (days > Scoring.MOST_DAYS_APART) break;
+        long turn = (keys[j] & 1) - (keys[i] & 1);
+        if (turn < 0 || farAccounts[i] == farAccounts[j]) continue;
+        int apart = Math.abs(sizes[i] - sizes[j]);
+        int score = scoring.joint(turn > 0, apart, (int) days);
+        visitor.visit((int) keys[i], (int) keys[j], score, turn > 0 && Scoring.areAlike(apart));
+      }
+    }
+  }
+
+  private int farTag(int link, boolean isAtPayer) {
+    Pool pool = live.pool();
+    if (pool.isIncoming(link)) return pool.other(link);
+    return directory.tag(isAtPayer ? pool.other(link) : pool.account(link));
+  }
+}

@@ -1,0 +1,58 @@
+package org.crosscut.bank.flows;
+
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * How many links a bank keeps at each step. These bound its heap and its bytes by its accounts,
+ * whatever they have paid.
+ *
+ * @param accounts its own that have payments, or fewer where bytes are scarce
+ */
+record Quotas(int accounts) {
+  /** A round whose bound allows less than this for an account has its quotas cut in proportion. */
+  private static final double AMPLE_BYTES_AN_ACCOUNT = 48;
+
+  /** So many live links are no matter for any heap. */
+  private static final int AFFORDABLE_LINKS = 1 << 19;
+
+  static Quotas of(RoundSpec spec, int active) {
+    long all = Math.max(1, (long) active * spec.banks().size());
+    double bytes = (double) RoundSpec.growingBytes(all, spec.epsilon()) / all;
+    return new Quotas((int) (active * Math.min(1, bytes / AMPLE_BYTES_AN_ACCOUNT)));
+  }
+
+  /** To peers, for each list and direction. One costs about five bytes in all. */
+  int named() {
+    return Math.max(accounts / 16, Math.min(accounts / 8, AFFORDABLE_LINKS));
+  }
+
+  /** The peers that it names links to. One costs about a kilobyte, however few those are. */
+  int peers() {
+    return 8 + accounts / 1000;
+  }
+
+  /** The live links between its own accounts, for each list. */
+  int inner() {
+    return accounts / 8;
+  }
+
+  /** The links that its accounts pay and the hub gets, for all lists together. This is promised. */
+  int submitted() {
+    return accounts / 50;
+  }
+
+  /** The main list's part of those. */
+  int main() {
+    return accounts / 100;
+  }
+
+  /** The part that watched accounts may take from the busy list. */
+  int watched() {
+    return accounts / 200;
+  }
+
+  /** The links that it picks because they continue those of watched accounts. */
+  int sequels() {
+    return accounts / 25;
+  }
+}

@@ -1,0 +1,205 @@
+package org.crosscut.bank.flows;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
+import org.crosscut.protocol.flows.FlowLinks;
+import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.wire.SymbolReader;
+import org.crosscut.protocol.wire.SymbolWriter;
+import org.crosscut.spectral.components.DisjointSets;
+
+/**
+ * The links that go to the hub. A payer's bank chooses them and tells the payee's, with a check
+ * that rules out a name matched by chance. Both then put them in an order that the hub cannot
+ * foresee.
+ *
+ * <pre>
+ * Chosen = Envelope("flow-chosen", 1, Symbols(salt salt (set(place) check{count}){lists}))
+ * </pre>
+ */
+final class Submission {
+  private static final int SALT = SymbolWriter.ASCENDING_CONTEXTS;
+  private static final int CHECK = SALT + 1;
+  private static final int CHECK_MASK = (1 << 24) - 1;
+
+  /** A live link of a list, and whether this bank has the payment that its payer's bank means. */
+  private record Entry(int live, boolean isSame) {}
+
+  private final Pool pool;
+  private final Directory directory;
+  private final List<Relay> lists;
+  private final LongUnaryOperator scrambler;
+
+  /** By list and then by {@link FlowLinks#lane}. */
+  private final List<List<List<Entry>>> lanes;
+
+  private final IntArrayList submitted = new IntArrayList();
+
+  Submission(int banks, Directory directory, List<Relay> lists, LongUnaryOperator scrambler) {
+    this.pool = lists.getFirst().live().pool();
+    this.directory = directory;
+    this.lists = lists;
+    this.scrambler = scrambler;
+    this.lanes =
+        lists.stream()
+            .map(_ -> Stream.<List<Entry>>generate(ArrayList::new).limit(2L * banks).toList())
+            .toList();
+  }
+
+  /** Agrees the links with the peers, and returns the upload. */
+  byte[] agree(Quotas quotas, Peers peers) {
+    BitSet watched = lists.get(FlowList.WATCHED.ordinal()).choose(quotas.watched());
+    int left = quotas.submitted() - quotas.main() - watched.cardinality();
+    List<BitSet> chosen =
+        List.of(
+            lists.get(FlowList.MAIN.ordinal()).choose(quotas.main()),
+            lists.get(FlowList.BUSY.ordinal()).choose(left),
+            watched);
+    peers.swap("flow-chosen", (out, peer) -> tell(out, peer, chosen), this::hear);
+    tell(new SymbolWriter(), directory.bank(), chosen);
+    Int2IntMap pseudonyms = pseudonyms();
+    List<FlowLinks> upload = new ArrayList<>();
+    for (int list = 0; list < lists.size(); list++) upload.add(upload(list, pseudonyms));
+    return FlowLinks.encode(upload, directory.bank());
+  }
+
+  private void tell(SymbolWriter out, int peer, List<BitSet> chosen) {
+    // No account has a negative number, so this says nothing of their pseudonyms.
+    long salt = scrambler.applyAsLong(-1L - peer) >>> 2;
+    out.put(SALT, (int) (salt >>> 31));
+    out.put(SALT, (int) salt & Integer.MAX_VALUE);
+    for (int list = 0; list < lists.size(); list++) {
+      int[] shared = lists.get(list).live().with(peer);
+      BitSet isChosen = chosen.get(list);
+      int[] places = Indices.where(shared.length, place -> isChosen.get(shared[place]));
+      out.putSet(0, places, shared.length);
+      List<Entry> lane = lanes.get(list).get(FlowLinks.lane(peer, false));
+      for (int place : places) {
+        out.put(CHECK, check(list, shared[place]));
+        lane.add(new Entry(shared[place], true));
+      }
+      Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
+    }
+  }
+
+  private void hear(SymbolReader in, int peer) {
+    long salt = (long) in.get(SALT) << 31 | in.get(SALT);
+    for (int list = 0; list < lists.size(); list++) {
+      int[] shared = lists.get(list).live().with(peer);
+      List<Entry> lane = lanes.get(list).get(FlowLinks.lane(peer, true));
+      for (int place : in.getSet(0, shared.length)) {
+        lane.add(new Entry(shared[place], in.get(CHECK) == check(list, shared[place])));
+      }
+      Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
+    }
+  }
+
+  private int check(int list, int live) {
+    return (int) LinkNames.identity(pool, directory, lists.get(list).live().link(live))
+        & CHECK_MASK;
+  }
+
+  /** Numbers the accounts at this bank's ends, in the order of the round's key. */
+  private Int2IntMap pseudonyms() {
+    IntSet seen = new IntOpenHashSet();
+    for (int list = 0; list < lists.size(); list++) {
+      for (List<Entry> lane : lanes.get(list)) {
+        for (Entry entry : lane) {
+          int link = lists.get(list).live().link(entry.live);
+          seen.add(pool.account(link));
+          if (pool.isInner(link)) seen.add(pool.other(link));
+        }
+      }
+    }
+    long[] order =
+        seen.intStream()
+            .mapToLong(a -> scrambler.applyAsLong(a) << Integer.SIZE | a)
+            .sorted()
+            .toArray();
+    Int2IntMap pseudonyms = new Int2IntOpenHashMap(order.length);
+    for (long keyed : order) pseudonyms.put((int) keyed, pseudonyms.size());
+    return pseudonyms;
+  }
+
+  private FlowLinks upload(int list, Int2IntMap pseudonyms) {
+    Relay relay = lists.get(list);
+    List<FlowLinks.Link> links = new ArrayList<>();
+    Int2IntMap placeOfLive = new Int2IntOpenHashMap();
+    for (int lane = 0; lane < lanes.get(list).size(); lane++) {
+      for (Entry entry : lanes.get(list).get(lane)) {
+        int link = relay.live().link(entry.live);
+        int near = entry.isSame ? pseudonyms.get(pool.account(link)) : FlowLinks.NOBODY;
+        int far = pool.isInner(link) ? pseudonyms.get(pool.other(link)) : FlowLinks.NOBODY;
+        boolean isIncoming = pool.isIncoming(link);
+        if (entry.isSame) placeOfLive.put(entry.live, links.size());
+        submitted.add(link);
+        links.add(
+            new FlowLinks.Link(
+                lane,
+                relay.live().weight(entry.live),
+                entry.isSame ? relay.source(entry.live) : 0,
+                isIncoming ? far : near,
+                isIncoming ? near : far));
+      }
+    }
+    return new FlowLinks(links, forest(relay, placeOfLive, links.size()));
+  }
+
+  /**
+   * At each account, the strongest joints that connect its ends. They do not say which came first.
+   */
+  private List<FlowLinks.Joint> forest(Relay relay, Int2IntMap placeOfLive, int links) {
+    record Ranked(int strength, int oneEnd, int otherEnd, int score, boolean isPassedOn) {}
+    LiveLinks live = relay.live();
+    BitSet included = new BitSet();
+    placeOfLive.keySet().intStream().forEach(included::set);
+    Joints joints = relay.joints().among(included);
+    DisjointSets trees = new DisjointSets(2 * links);
+    List<FlowLinks.Joint> kept = new ArrayList<>();
+    for (int part = 0; part < Joints.PARTS; part++) {
+      List<Ranked> all = new ArrayList<>();
+      joints.forEach(
+          part,
+          (one, other, score, isPassedOn) ->
+              all.add(
+                  new Ranked(
+                      FlowLinks.strength(score, live.weight(one / 2), live.weight(other / 2)),
+                      2 * placeOfLive.get(one / 2) + one % 2,
+                      2 * placeOfLive.get(other / 2) + other % 2,
+                      score,
+                      isPassedOn)));
+      all.sort(Comparator.comparingInt(ranked -> -ranked.strength));
+      for (Ranked joint : all) {
+        if (trees.find(joint.oneEnd) == trees.find(joint.otherEnd)) continue;
+        trees.union(joint.oneEnd, joint.otherEnd);
+        kept.add(
+            new FlowLinks.Joint(
+                Math.min(joint.oneEnd, joint.otherEnd) / 2,
+                Math.max(joint.oneEnd, joint.otherEnd) / 2,
+                joint.score,
+                joint.isPassedOn));
+      }
+    }
+    kept.sort(
+        Comparator.comparingInt(FlowLinks.Joint::first).thenComparingInt(FlowLinks.Joint::second));
+    return kept;
+  }
+
+  /** By their places in the upload, the links' numbers in the pool. */
+  int[] links() {
+    return submitted.toIntArray();
+  }
+}

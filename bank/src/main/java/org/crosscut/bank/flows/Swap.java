@@ -1,0 +1,200 @@
+package org.crosscut.bank.flows;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.base.Parallel;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.wire.SymbolReader;
+import org.crosscut.protocol.wire.SymbolWriter;
+
+/**
+ * Gets the other half of each link that either of its banks has picked. A link that the peer lacks,
+ * as for want of a mirror, is dropped.
+ *
+ * <pre>
+ * Seeds   = Envelope("flow-seeds", 1, Symbols({@link LinkNames}))
+ * Names   = Envelope("flow-names", 1, Symbols({@link LinkNames} Half{lists}{names}))
+ * Answers = Envelope("flow-halves", 1, Symbols(Half*))     one for each Half given in the Names
+ * Half    = isGiven [points:signed]
+ * </pre>
+ */
+final class Swap {
+  private static final int GIVEN = LinkNames.CONTEXTS;
+  private static final int POINTS = GIVEN + Scoring.LISTS.size();
+  private static final int NO_HALF = Integer.MIN_VALUE;
+
+  private final Pool pool;
+  private final Directory directory;
+  private final Rarity rarity;
+  private final List<BitSet> picked;
+  private final List<Talk> talks;
+
+  /** {@code picked} is by list. */
+  Swap(int banks, Pool pool, Directory directory, Rarity rarity, List<BitSet> picked) {
+    this.pool = pool;
+    this.directory = directory;
+    this.rarity = rarity;
+    this.picked = picked;
+    this.talks = IntStream.range(0, banks).mapToObj(Talk::new).toList();
+    for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
+      for (int link = pool.first(shard); link < pool.end(shard); link++) {
+        if (!pool.isInner(link)) talks.get(pool.peer(link)).links.add(link);
+      }
+    }
+  }
+
+  /** The peers of the picked links or, if those are too many, of the best. */
+  BitSet wanted(int most, BitSet seeds) {
+    double[] worth = new double[talks.size()];
+    for (int list = 0; list < picked.size(); list++) {
+      BitSet links = picked.get(list);
+      for (int link = links.nextSetBit(0); link >= 0; link = links.nextSetBit(link + 1)) {
+        if (pool.isInner(link)) continue;
+        worth[pool.peer(link)] +=
+            most >= talks.size() - 1 || seeds.get(link)
+                ? Double.POSITIVE_INFINITY
+                : Math.scalb(1.0, rarity.points(list, link) / 2);
+      }
+    }
+    BitSet wanted = new BitSet();
+    IntStream.range(0, worth.length)
+        .filter(peer -> worth[peer] > 0)
+        .boxed()
+        .sorted(Comparator.comparingDouble(peer -> -worth[peer]))
+        .limit(most)
+        .forEach(wanted::set);
+    return wanted;
+  }
+
+  /** Tells the peers the seeds of the {@link Watch} here, and returns them with theirs. */
+  BitSet withSeedsOf(Peers peers, BitSet seeds) {
+    int[][] heard = new int[talks.size()][0];
+    peers.swap(
+        "flow-seeds",
+        (out, peer) -> talks.get(peer).links.write(out, seeds),
+        (in, peer) -> heard[peer] = talks.get(peer).links.read(in));
+    BitSet all = (BitSet) seeds.clone();
+    Arrays.stream(heard).flatMapToInt(Arrays::stream).filter(link -> link >= 0).forEach(all::set);
+    return all;
+  }
+
+  /** By list. */
+  List<LiveLinks> run(Peers peers) {
+    BitSet onAnyList = new BitSet();
+    picked.forEach(onAnyList::or);
+    peers.swap(
+        "flow-names",
+        (out, peer) -> talks.get(peer).name(out, onAnyList),
+        (in, peer) -> talks.get(peer).match(in));
+    peers.swap(
+        "flow-halves",
+        (out, peer) -> talks.get(peer).answer(out),
+        (in, peer) -> talks.get(peer).hear(in));
+    return Parallel.map(picked.size(), this::live);
+  }
+
+  private LiveLinks live(int list) {
+    Talk own = talks.get(directory.bank());
+    picked.get(list).stream()
+        .filter(pool::isInner)
+        .forEach(link -> own.accept(own.askedHere, list, link, 0));
+    return new LiveLinks(pool, talks.stream().map(talk -> talk.agreed(list)).toList());
+  }
+
+  private static void putHalf(SymbolWriter out, int list, int half) {
+    out.put(GIVEN + list, half == NO_HALF ? 0 : 1);
+    if (half != NO_HALF) out.putSigned(POINTS + list, half);
+  }
+
+  private static int getHalf(SymbolReader in, int list) {
+    return in.get(GIVEN + list) == 0 ? NO_HALF : in.getSigned(POINTS + list);
+  }
+
+  /** The swap with one peer. */
+  private final class Talk {
+    private final int peer;
+    private final LinkNames links = new LinkNames(pool, directory);
+
+    /** The links that this bank has named, in order. */
+    private final IntArrayList named = new IntArrayList();
+
+    /** For each half that the peer has given, its list and the answer. */
+    private final IntArrayList answers = new IntArrayList();
+
+    // By list, the links that have both halves, as LiveLinks takes them.
+    private final List<LongArrayList> askedHere = byList();
+    private final List<LongArrayList> askedThere = byList();
+
+    Talk(int peer) {
+      this.peer = peer;
+    }
+
+    private static List<LongArrayList> byList() {
+      return Stream.generate(LongArrayList::new).limit(Scoring.LISTS.size()).toList();
+    }
+
+    void name(SymbolWriter out, BitSet onAnyList) {
+      named.addAll(links.write(out, onAnyList));
+      for (int i = 0; i < named.size(); i++) {
+        int link = named.getInt(i);
+        for (int list = 0; list < picked.size(); list++) {
+          putHalf(out, list, picked.get(list).get(link) ? rarity.points(list, link) : NO_HALF);
+        }
+      }
+    }
+
+    void match(SymbolReader in) {
+      for (int link : links.read(in)) {
+        for (int list = 0; list < picked.size(); list++) {
+          int half = getHalf(in, list);
+          if (half == NO_HALF) continue;
+          // If both have named a link, only the lower bank's name is answered.
+          boolean isTaken =
+              link >= 0
+                  && rarity.admits(list, link)
+                  && !(directory.bank() < peer && picked.get(list).get(link));
+          answers.add(list);
+          answers.add(isTaken ? accept(askedThere, list, link, half) : NO_HALF);
+        }
+      }
+      links.clear();
+    }
+
+    void answer(SymbolWriter out) {
+      for (int i = 0; i < answers.size(); i += 2)
+        putHalf(out, answers.getInt(i), answers.getInt(i + 1));
+    }
+
+    void hear(SymbolReader in) {
+      for (int i = 0; i < named.size(); i++) {
+        int link = named.getInt(i);
+        for (int list = 0; list < picked.size(); list++) {
+          int half = picked.get(list).get(link) ? getHalf(in, list) : NO_HALF;
+          if (half != NO_HALF) accept(askedHere, list, link, half);
+        }
+      }
+    }
+
+    /** Makes the link live, and returns this bank's points for it. */
+    int accept(List<LongArrayList> into, int list, int link, int otherHalf) {
+      int points = rarity.points(list, link);
+      int weight = points + otherHalf - Scoring.points(Scoring.LISTS.get(list).cost());
+      into.get(list).add(LiveLinks.entry(link, weight));
+      return points;
+    }
+
+    /** In the same order at both banks. */
+    long[] agreed(int list) {
+      boolean isLower = directory.bank() < peer;
+      LongArrayList all = (isLower ? askedHere : askedThere).get(list);
+      all.addAll((isLower ? askedThere : askedHere).get(list));
+      return all.toLongArray();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.crosscut.bank.node;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.http.Context;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.crosscut.bank.flows.FlowCase;
+import org.crosscut.bank.flows.FlowFile;
+import org.crosscut.ledger.rows.Cells;
+import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.outcome.FlowTable;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.FlowRoutes;
+import org.crosscut.site.http.Opened;
+import org.crosscut.site.http.Parameters;
+import org.crosscut.site.http.ServedClusterings;
+import org.crosscut.site.http.ServedClusterings.Picked;
+import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that name this bank's accounts and payments in flows. */
+final class FlowEvidenceRoutes {
+  private record Evidence(
+      long clustering, boolean stale, int rank, String id, @JsonUnwrapped FlowCase flow) {}
+
+  private final String bank;
+  private final ServedClusterings servedClusterings;
+  private final Opened<String, FlowFile> files;
+
+  FlowEvidenceRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings) {
+    this.bank = voter.node().config().site();
+    this.servedClusterings = servedClusterings;
+    this.files = new Opened<>(name -> voter.files().read(name, FlowFile::decode));
+  }
+
+  void add(Api api) {
+    String all = ServedClusterings.PATH;
+    api.get(FlowRoutes.PATH + "/evidence", Api.ANALYSIS, Action.READ_FLOW, this::evidence);
+    api.get(all + "/flow-members", Api.ANALYSIS, Action.DOWNLOAD_FLOWS, this::members);
+    api.get(all + "/flow-payments", Api.ANALYSIS, Action.DOWNLOAD_FLOWS, this::payments);
+  }
+
+  /** The ids of the flows that an account is in, or null if there are none. */
+  @Nullable List<String> idsWith(String account, Clustering clustering) {
+    List<String> ids =
+        fileOf(clustering)
+            .ranksWith(account)
+            .mapToObj(rank -> servedClusterings.outcome(clustering).flows().id(rank))
+            .toList();
+    return ids.isEmpty() ? null : ids;
+  }
+
+  FlowFile fileOf(Clustering clustering) {
+    String name = clustering.files().flows();
+    return name == null ? FlowFile.NONE : files.get(name);
+  }
+
+  private void evidence(Context request) {
+    Picked picked = servedClusterings.pick(request);
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
+    int rank = FlowRoutes.rank(request, outcome);
+    FlowCase flow = fileOf(picked.clustering()).get(rank);
+    Api.json(
+        request, new Evidence(picked.id(), picked.stale(), rank, outcome.flows().id(rank), flow));
+  }
+
+  private void members(Context request) {
+    csv(request, "account", flow -> flow.accounts().stream().map(id -> List.of(Cells.inert(id))));
+  }
+
+  private void payments(Context request) {
+    csv(
+        request,
+        "from_bank,from_account,from_node,to_bank,to_account,to_node,date,amount,transfers",
+        flow ->
+            flow.arrows().stream()
+                .flatMap(arrow ->
+                    arrow.payments().stream().map(payment -> cells(flow, arrow, payment))));
+  }
+
+  private static List<String> cells(FlowCase flow, FlowCase.Arrow arrow, FlowCase.Payment payment) {
+    List<String> cells = new ArrayList<>();
+    for (int place : List.of(arrow.from(), arrow.to())) {
+      FlowCase.Node node = flow.nodes().get(place);
+      cells.addAll(
+          List.of(node.bank(), MemberRoutes.cell(node.account()), Integer.toString(place)));
+    }
+    cells.addAll(
+        List.of(
+            payment.date().toString(),
+            payment.amount().toPlainString(),
+            Long.toString(payment.transfers())));
+    return cells;
+  }
+
+  /** Each row begins with this bank, and ends with its flow's id and rank. */
+  private void csv(Context request, String columns, Function<FlowCase, Stream<List<String>>> rows) {
+    Optional<Integer> only = Parameters.optionalNumber(request, "rank");
+    Clustering clustering = servedClusterings.pick(request).clustering();
+    FlowTable table = servedClusterings.outcome(clustering).flows();
+    FlowFile file = fileOf(clustering);
+    MemberRoutes.csv(
+        request,
+        "bank," + columns + ",candidate,rank",
+        csv -> {
+          for (int rank : file.ranks().filter(r -> r == only.orElse(r)).toArray()) {
+            List<String> source = List.of(table.id(rank), Integer.toString(rank));
+            rows.apply(file.get(rank))
+                .forEach(row ->
+                    csv.writeRecord(
+                        Stream.of(List.of(bank), row, source).flatMap(List::stream).toList()));
+          }
+        });
+  }
+}

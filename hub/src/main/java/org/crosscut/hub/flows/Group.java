@@ -1,0 +1,127 @@
+package org.crosscut.hub.flows;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.flows.FlowPictures;
+import org.crosscut.protocol.outcome.Flow;
+
+/** Links that hang together, as a graph of their accounts. It may be listed as a flow. */
+final class Group {
+  static final int MOST_ACCOUNTS = 256;
+
+  // What a group's score adds to its links' and joints', in points (journal/flows.md).
+  private static final int POINTS_A_LOOP = 16;
+  private static final int MOST_LOOPS = 3;
+  private static final int POINTS_A_BANK = 6;
+  private static final int MOST_BANKS = 4;
+
+  /** A directed pair, by its ends' places among the accounts. */
+  record Pair(int from, int to) {}
+
+  private final LinkGraph graph;
+  private final Map<Long, Integer> accounts = new LinkedHashMap<>();
+
+  /** Each with its first link. */
+  private final Map<Pair, Integer> pairs = new LinkedHashMap<>();
+
+  private final BitSet banks = new BitSet();
+
+  private final int passing;
+  private final int points;
+
+  /** {@code sum} is that of the links and their joints. */
+  Group(LinkGraph graph, IntList links, int sum, int passing) {
+    this.graph = graph;
+    this.passing = passing;
+
+    for (int link : links) {
+      pairs.putIfAbsent(
+          new Pair(add(graph.payers.getLong(link)), add(graph.payees.getLong(link))), link);
+    }
+    this.points =
+        sum
+            + POINTS_A_LOOP * Math.min(MOST_LOOPS, oneWay().size() - accounts.size() + 1)
+            + POINTS_A_BANK * (Math.min(MOST_BANKS, banks.cardinality()) - 2);
+  }
+
+  /** Money that goes straight back is a refund, and makes no loop. One pair stands for both. */
+  private List<Pair> oneWay() {
+    return pairs.keySet().stream()
+        .filter(p -> p.from < p.to || !pairs.containsKey(new Pair(p.to, p.from)))
+        .toList();
+  }
+
+  private int add(long account) {
+    banks.set(LinkGraph.bankOf(account));
+    return accounts.computeIfAbsent(account, _ -> accounts.size());
+  }
+
+  int points() {
+    return points;
+  }
+
+  Set<Long> accounts() {
+    return accounts.keySet();
+  }
+
+  List<Long> watched() {
+    return accounts().stream()
+        .filter(account -> graph.watchedAccounts.contains((long) account))
+        .toList();
+  }
+
+  IntStream banks() {
+    return banks.stream();
+  }
+
+  boolean qualifiesFor(FlowList list) {
+    if (list == FlowList.WATCHED) return !watched().isEmpty();
+    return points > 0
+        && accounts.size() >= 3
+        && accounts.size() <= MOST_ACCOUNTS
+        && banks.cardinality() > 1;
+  }
+
+  Flow asFlow(FlowList list, int allBanks) {
+    long[] byBank = new long[allBanks];
+    accounts().forEach(account -> byBank[LinkGraph.bankOf(account)]++);
+    List<Integer> bankOf = banksOfAccounts();
+    long crossing =
+        pairs.keySet().stream().filter(p -> !bankOf.get(p.from).equals(bankOf.get(p.to))).count();
+    return new Flow(
+        list,
+        Shapes.of(accounts.size(), oneWay()),
+        Arrays.stream(byBank).boxed().toList(),
+        pairs.size(),
+        (int) crossing,
+        passing,
+        points);
+  }
+
+  FlowPictures.Picture pictureFor(int bank, int rank) {
+    List<FlowPictures.Arrow> arrows = new ArrayList<>();
+    pairs.forEach((pair, link) ->
+        arrows.add(new FlowPictures.Arrow(pair.from, pair.to, placeAt(bank, link))));
+    return new FlowPictures.Picture(rank, banksOfAccounts(), arrows);
+  }
+
+  private List<Integer> banksOfAccounts() {
+    return accounts().stream().map(LinkGraph::bankOf).toList();
+  }
+
+  private int placeAt(int bank, int link) {
+    if (LinkGraph.bankOf(graph.payers.getLong(link)) == bank)
+      return graph.placesAtPayer.getInt(link);
+    return LinkGraph.bankOf(graph.payees.getLong(link)) == bank
+        ? graph.placesAtPayee.getInt(link)
+        : FlowPictures.FOREIGN;
+  }
+}

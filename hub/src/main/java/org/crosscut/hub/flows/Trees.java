@@ -1,0 +1,190 @@
+package org.crosscut.hub.flows;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.base.Indices;
+import org.crosscut.protocol.flows.FlowLinks;
+import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.spectral.components.DisjointSets;
+
+/**
+ * Cuts a list's links into groups. It takes a maximum spanning forest of the joints, hangs each
+ * tree from its heaviest link, and cuts off every branch that adds nothing to what it hangs from.
+ */
+final class Trees {
+  /**
+   * Lent to each link around a watched account, where less is reason enough, and twice to its own.
+   */
+  private static final int WATCHED_POINTS = 6;
+
+  private static final int NONE = -1;
+
+  private final LinkGraph graph;
+  private final int lent;
+  private final int[] looks;
+
+  /** By account, a link that it pays; and by link, the next with the same payer. */
+  private final Long2IntMap firstPaid = new Long2IntOpenHashMap();
+
+  private final int[] nextPaid;
+
+  /** By link, its first half of a joint in the forest; and by half, the next at the same link. */
+  private final int[] firstHalf;
+
+  private final int[] nextHalf;
+
+  /** By link, the half at it of the joint that it hangs from. */
+  private final int[] upward;
+
+  /** By link, its weight with that of the branches that it keeps. */
+  private final int[] points;
+
+  Trees(LinkGraph graph, FlowList list) {
+    this.lent = list == FlowList.WATCHED ? WATCHED_POINTS : 0;
+    this.graph = graph;
+    this.looks = graph.looks();
+    this.firstHalf = new int[graph.size()];
+    this.nextHalf = new int[2 * graph.scores.size()];
+    this.upward = new int[graph.size()];
+    this.points = graph.weights.toIntArray();
+    this.nextPaid = new int[graph.size()];
+    firstPaid.defaultReturnValue(NONE);
+    for (int link = 0; link < points.length; link++) {
+      points[link] += lentTo(link);
+      nextPaid[link] = firstPaid.put(graph.payers.getLong(link), link);
+    }
+    Arrays.fill(firstHalf, NONE);
+    Arrays.fill(upward, NONE);
+    span();
+    prune(hang());
+  }
+
+  private int lentTo(int link) {
+    return graph.watched.get(link) ? 2 * lent : lent;
+  }
+
+  /** Joint j has the halves 2j, at its first link, and 2j + 1. */
+  private int linkAt(int half) {
+    return (half % 2 == 0 ? graph.firsts : graph.seconds).getInt(half / 2);
+  }
+
+  private void span() {
+    DisjointSets trees = new DisjointSets(graph.size());
+    IntUnaryOperator strength =
+        j ->
+            FlowLinks.strength(
+                graph.scores.getInt(j), points[linkAt(2 * j)], points[linkAt(2 * j + 1)]);
+    for (int joint :
+        descending(
+            graph.scores.size(), strength, j -> looks[linkAt(2 * j)] + looks[linkAt(2 * j + 1)])) {
+      int first = linkAt(2 * joint);
+      int second = linkAt(2 * joint + 1);
+      if (!graph.isWhole(first)
+          || !graph.isWhole(second)
+          || trees.find(first) == trees.find(second)) continue;
+      trees.union(first, second);
+      for (int half = 2 * joint; half < 2 * joint + 2; half++) {
+        nextHalf[half] = firstHalf[linkAt(half)];
+        firstHalf[linkAt(half)] = half;
+      }
+    }
+  }
+
+  /** Returns the links, each after the one that it hangs from. */
+  private IntArrayList hang() {
+    IntArrayList order = new IntArrayList(graph.size());
+    for (int root : descending(graph.size(), link -> points[link], link -> looks[link])) {
+      if (upward[root] != NONE) continue;
+      order.add(root);
+      for (int next = order.size() - 1; next < order.size(); next++) {
+        int link = order.getInt(next);
+        for (int half = firstHalf[link]; half != NONE; half = nextHalf[half]) {
+          if (half == upward[link]) continue;
+          upward[linkAt(half ^ 1)] = half ^ 1;
+          order.add(linkAt(half ^ 1));
+        }
+      }
+    }
+    return order;
+  }
+
+  private void prune(IntArrayList order) {
+    while (!order.isEmpty()) {
+      int link = order.popInt();
+      if (upward[link] == NONE) continue;
+      int gain = points[link] + graph.scores.getInt(upward[link] / 2);
+      if (gain > 0) {
+        points[linkAt(upward[link] ^ 1)] += gain;
+      } else {
+        upward[link] = NONE;
+      }
+    }
+  }
+
+  /** The groups, by descending sum of their links and joints. Each is made when it is asked for. */
+  Stream<Group> groups() {
+    int[] roots = Indices.where(graph.size(), link -> upward[link] == NONE && graph.isWhole(link));
+    return Arrays.stream(descending(roots.length, i -> points[roots[i]], i -> looks[roots[i]]))
+        .mapToObj(i -> groupAt(roots[i]));
+  }
+
+  private Group groupAt(int root) {
+    IntArrayList links = IntArrayList.of(root);
+    LongSet passing = new LongOpenHashSet();
+    for (int next = 0; next < links.size(); next++) {
+      int link = links.getInt(next);
+      for (int half = firstHalf[link]; half != NONE; half = nextHalf[half]) {
+        int below = linkAt(half ^ 1);
+        if (upward[below] != (half ^ 1)) continue;
+        links.add(below);
+        if (graph.passedOn.get(half / 2)) {
+          long payee = graph.payees.getLong(link);
+          passing.add(payee == graph.payers.getLong(below) ? payee : graph.payers.getLong(link));
+        }
+      }
+    }
+    int sum = points[root] - links.intStream().map(this::lentTo).sum();
+    return new Group(graph, withChords(links), sum, passing.size());
+  }
+
+  /**
+   * Adds the links between their accounts that were too weak by themselves, as may close a cycle.
+   */
+  private IntList withChords(IntList links) {
+    LongSet accounts = new LongLinkedOpenHashSet();
+    for (int link : links) {
+      accounts.add(graph.payers.getLong(link));
+      accounts.add(graph.payees.getLong(link));
+    }
+    IntSet all = new IntLinkedOpenHashSet(links);
+    for (long payer : accounts) {
+      int link = firstPaid.get(payer);
+      for (int left = Group.MOST_ACCOUNTS;
+          link != NONE && left > 0;
+          link = nextPaid[link], left--) {
+        if (accounts.contains(graph.payees.getLong(link))) all.add(link);
+      }
+    }
+    return new IntArrayList(all);
+  }
+
+  private static int[] descending(int count, IntUnaryOperator key, IntUnaryOperator tie) {
+    long[] keys = new long[count];
+    Arrays.setAll(keys, i -> ((long) -key.applyAsInt(i) << Integer.SIZE) + tie.applyAsInt(i));
+    int[] order = IntStream.range(0, count).toArray();
+    LongArrays.radixSortIndirect(order, keys, true);
+    return order;
+  }
+}

@@ -1,0 +1,335 @@
+package org.crosscut.lab.inprocess;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.crosscut.bank.flows.FlowCase;
+import org.crosscut.bank.flows.FlowFile;
+import org.crosscut.base.Method;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
+import org.crosscut.base.Weighting;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.Weeks;
+import org.crosscut.ledger.LocalLedger;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.node.inprocess.InProcessRound;
+import org.crosscut.node.inprocess.InProcessRound.Result;
+import org.crosscut.node.inprocess.Switchboard;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.flows.FlowLinks;
+import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.flows.FlowPeers;
+import org.crosscut.protocol.outcome.Flow;
+import org.crosscut.protocol.outcome.FlowTable;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The search for flows in whole rounds, on a background to which no constant was fitted. */
+class FlowsTest extends Rounds {
+  private static final int ACCOUNTS = 8000;
+  private static final int LAST_DAY = Weeks.DAYS - 1;
+
+  private Weeks weeks = Weeks.crossing(ACCOUNTS, 4, 1);
+  private List<String> banks = List.of("bank0", "bank1", "bank2", "bank3");
+  private IntFunction<@Nullable List<String>> watchlists = _ -> List.of();
+  private BiPredicate<Integer, Weeks.Payment> isSent = (_, _) -> true;
+  private Switchboard links = new Switchboard();
+  private @Nullable Result last;
+  private List<Snapshot> cuts = List.of();
+  private int loaded;
+  private long rounds;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void findsLaunderingAmongOrdinaryAccountsWithinItsQuotas(int seed) {
+    weeks = Weeks.crossing(20_000, banks.size(), seed);
+    List<Weeks.Pattern> planted = weeks.launder(10, 5000);
+    FlowTable table = round();
+
+    List<Weeks.Pattern> found =
+        planted.stream()
+            .filter(p -> rankOf(p.accounts()) > 0 && rankOf(p.accounts()) <= 15)
+            .toList();
+    assertTrue(found.size() >= 8, found.size() + " found");
+    long named =
+        found.stream()
+            .filter(p ->
+                table.flows().get(rankOf(p.accounts()) - 1).shape().name().equals(p.shape().name()))
+            .count();
+    assertTrue(named >= found.size() - 2, named + " have their shape");
+    assertTrue(pairsAtHub() <= weeks.accounts() / 50, pairsAtHub() + " pairs");
+    long bytes =
+        links.messages().stream()
+            .filter(FlowsTest::isOfFlows)
+            .mapToLong(m -> m.body().length)
+            .sum();
+    assertTrue(bytes < 3L * weeks.accounts(), bytes + " bytes");
+  }
+
+  @Test
+  void aBankSeesTheWholeShapeAndExactlyItsOwnAccountsAndPayments() {
+    List<Integer> ring = cycle(7000, 9000.25, LAST_DAY - 10);
+    weeks.pay(ring.get(0), ring.get(1), -0.15, LAST_DAY);
+    FlowTable table = round();
+    assertEquals(Flow.Shape.CYCLE, table.flows().get(rankOf(ring) - 1).shape());
+
+    Map<List<String>, Map<LocalDate, BigDecimal>> truth = new HashMap<>();
+    for (Weeks.Payment p : weeks.payments()) {
+      if (p.day() <= LAST_DAY - 21) continue;
+      truth
+          .computeIfAbsent(ids(List.of(p.payer(), p.payee())), _ -> new HashMap<>())
+          .merge(
+              Weeks.FIRST_DAY.plusDays(p.day()), BigDecimal.valueOf(p.cents(), 2), BigDecimal::add);
+    }
+    for (int rank = 1; rank <= table.flows().size(); rank++) {
+      Flow flow = table.flows().get(rank - 1);
+      String[] ids = new String[(int) flow.accounts()];
+      for (int bank = 0; bank < banks.size(); bank++) {
+        List<FlowCase.Node> nodes = file(bank).get(rank).nodes();
+        assertEquals(flow.accountsByBank().get(bank) == 0 ? 0 : ids.length, nodes.size());
+        for (int node = 0; node < nodes.size(); node++) {
+          assertEquals(
+              nodes.get(node).bank().equals(banks.get(bank)), nodes.get(node).account() != null);
+          if (nodes.get(node).account() instanceof String id) ids[node] = id;
+        }
+      }
+      for (int bank = 0; bank < banks.size(); bank++) {
+        FlowCase seen = file(bank).get(rank);
+        for (FlowCase.Arrow arrow : seen.arrows()) {
+          List<String> pair = List.of(ids[arrow.from()], ids[arrow.to()]);
+          assertTrue(truth.containsKey(pair), pair + " is no pair");
+          assertEquals(
+              Collections.disjoint(pair, seen.accounts()) ? Map.of() : truth.get(pair),
+              arrow.payments().stream()
+                  .collect(Collectors.toMap(FlowCase.Payment::date, p -> p.amount().setScale(2))));
+        }
+      }
+    }
+  }
+
+  @Test
+  void theSamePaymentsGiveTheSameFlowsUnderOtherPseudonyms() {
+    weeks.launder(3, 5000);
+    FlowTable first = round();
+    Map<String, ByteBuffer> uploads = bodies(links, m -> m.kind().equals(FlowLinks.TOPIC));
+    FlowTable second = round();
+
+    assertTrue(first.flows().size() > 3);
+    assertEquals(first.flows(), second.flows());
+    assertEquals(
+        List.of(Trail.Change.STEADY),
+        second.trails().stream().map(Trail::change).distinct().toList());
+    assertTrue(
+        Collections.disjoint(uploads.values(), bodies(links, FlowsTest::isOfFlows).values()));
+  }
+
+  @Test
+  void anIdLastsWhileAFlowGrowsIsReversedAndComesBack() {
+    List<Integer> ring = cycle(7000, 9000, LAST_DAY - 10);
+    String id = round().id(rankOf(ring));
+    weeks.pay(ring.getLast(), next(7500, weeks.bank(ring.getLast())), 9000, LAST_DAY - 4);
+    Trail grown = round().trails().get(rankOf(ring) - 1);
+    assertEquals(List.of(id, 1), List.of(Flow.id(grown.ownId()), grown.joined()));
+
+    cycle(7000, -9000, LAST_DAY - 6);
+    round();
+    assertEquals(0, rankOf(ring));
+
+    cycle(7000, 9000, LAST_DAY - 5);
+    FlowTable table = round();
+    assertEquals(id, table.id(rankOf(ring)));
+    assertEquals(Trail.Change.RETURNED, table.trails().get(rankOf(ring) - 1).change());
+  }
+
+  @Test
+  void aRingThatHasLongPaidTheSameIsNoFlowButSmallPaymentsAheadHideNone() {
+    List<Integer> standing = cycle(7000, 9000, LAST_DAY - 40);
+    cycle(7000, 9000, LAST_DAY - 10);
+    List<Integer> warmed = cycle(7500, 50, LAST_DAY - 40);
+    cycle(7500, 9000, LAST_DAY - 19);
+    // Nor does one row that is misdated at each bank move the window.
+    IntStream.range(0, 4).forEach(n -> weeks.pay(warmed.get(n), 0, 5, LAST_DAY + 5 + 100 * n));
+    round();
+    assertEquals(0, rankOf(standing));
+    assertEquals(1, rankOf(warmed));
+  }
+
+  @Test
+  void aBankThatTakesNoPartSaysOnlyThatAndNoLabelDependsOnFlows() {
+    weeks.launder(3, 5000);
+    round();
+    Map<String, ByteBuffer> others =
+        bodies(links, m -> !isOfFlows(m) && !m.kind().equals(Outcome.TOPIC));
+
+    watchlists = bank -> bank == 1 ? null : List.of();
+    last = null;
+    rounds = 0;
+    FlowTable table = round();
+    assertEquals(others, bodies(links, m -> !isOfFlows(m) && !m.kind().equals(Outcome.TOPIC)));
+    assertEquals(
+        Set.of("1>4 " + FlowPeers.TOPIC),
+        bodies(links, m -> isOfFlows(m) && (m.from() == 1 || m.to() == 1)).keySet());
+    assertEquals(List.of(0, 2, 3), table.searched());
+    assertFalse(table.flows().isEmpty());
+    assertTrue(table.flows().stream().allMatch(flow -> flow.accountsByBank().get(1) == 0));
+  }
+
+  @Test
+  void aMissingMirrorCostsOnlyItsOwnLink() {
+    List<Integer> ring = cycle(7000, 9000, LAST_DAY - 10);
+    int first = ring.getFirst();
+    isSent = (bank, p) -> bank == weeks.bank(p.payer()) || (p.payee() != first && p.payee() > 3000);
+    assertEquals(Flow.Shape.CHAIN, round().flows().get(rankOf(ring) - 1).shape());
+
+    // All of the second bank's mirrors are late.
+    isSent = (bank, p) -> bank != 1 || bank == weeks.bank(p.payer());
+    weeks.launder(3, 5000);
+    round();
+    assertNotEquals(0, rankOf(ring));
+  }
+
+  @Test
+  void aWatchedAccountHasItsFlowListedHoweverWeak() {
+    List<Integer> chain = List.of(7000, next(7100, weeks.bank(7000)), 7900);
+    weeks.pay(chain.get(0), chain.get(1), 60, LAST_DAY - 9);
+    weeks.pay(chain.get(1), chain.get(2), 58, LAST_DAY - 7);
+    round();
+    assertEquals(0, rankOf(chain));
+
+    int bank = weeks.bank(chain.getFirst());
+    watchlists = at -> at == bank ? List.of(ids(chain).getFirst(), "nobody") : List.of();
+    FlowTable table = round();
+    int[] ranks =
+        file(bank)
+            .ranksWith(ids(chain).getFirst())
+            .filter(rank -> members(rank).containsAll(ids(chain)))
+            .toArray();
+    assertEquals(1, ranks.length);
+    assertEquals(FlowList.WATCHED, table.flows().get(ranks[0] - 1).list());
+
+    watchlists = _ -> ids(IntStream.range(0, 400).boxed().toList());
+    round();
+    assertTrue(pairsAtHub() <= ACCOUNTS / 50, pairsAtHub() + " pairs");
+  }
+
+  @Test
+  void noMessageDependsOnTheRanks() {
+    weeks.launder(3, 5000);
+    round();
+    Map<String, ByteBuffer> alone = bodies(links, FlowsTest::isOfFlows);
+    last = null;
+    rounds = 0;
+    round(3);
+    assertEquals(alone, bodies(links, FlowsTest::isOfFlows));
+  }
+
+  @Test
+  void ofManySmallBanksEachTalksToFew() {
+    banks = IntStream.range(0, 40).mapToObj(bank -> "bank" + bank).toList();
+    weeks = Weeks.crossing(ACCOUNTS, banks.size(), 1);
+    List<Integer> ring = cycle(7000, 9000, LAST_DAY - 10);
+    round();
+    assertEquals(1, rankOf(ring));
+    assertTrue(bodies(links, m -> m.kind().equals("flow-names")).size() <= 2 * 8 * banks.size());
+  }
+
+  /** Six accounts from the first on, each at another bank than the last, pay on a day apart. */
+  private List<Integer> cycle(int first, double amount, int day) {
+    List<Integer> ring = new ArrayList<>(List.of(first));
+    while (ring.size() < 6)
+      ring.add(next(ring.getLast(), weeks.bank(ring.getLast()), weeks.bank(first)));
+    IntStream.range(0, 6)
+        .forEach(n -> weeks.pay(ring.get(n), ring.get((n + 1) % 6), amount, day + n));
+    return ring;
+  }
+
+  private int next(int from, Integer... otherThanAt) {
+    return IntStream.range(from, ACCOUNTS)
+        .filter(a -> !List.of(otherThanAt).contains(weeks.bank(a)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private FlowTable round() {
+    return round(1);
+  }
+
+  private FlowTable round(int ranks) {
+    while (ledgers.size() < banks.size()) ledger(banks, ledgers.size());
+    List<Weeks.Payment> news = weeks.payments().subList(loaded, weeks.payments().size());
+    loaded += news.size();
+    Parallel.forEach(
+        banks.size(),
+        bank ->
+            weeks
+                .batches(bank, news.stream().filter(p -> isSent.test(bank, p)).toList())
+                .forEach(ledgers.get(bank)::addCsv));
+    RoundSpec spec =
+        new RoundSpec(++rounds, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
+    if (!news.isEmpty()) cuts = ledgers.stream().map(LocalLedger::cut).toList();
+    InProcessRound round = new InProcessRound(spec, cuts, _ -> Progress.NONE).watching(watchlists);
+    links = new Switchboard();
+    last = (last == null ? round : round.after(last)).attempt(links, _ -> ranks);
+    return Outcome.decode(last.hub().outcome()).flows();
+  }
+
+  private FlowFile file(int bank) {
+    return Objects.requireNonNull(last).banks().get(bank).flows();
+  }
+
+  private List<String> members(int rank) {
+    return IntStream.range(0, banks.size())
+        .boxed()
+        .flatMap(bank -> file(bank).accounts(rank).stream())
+        .toList();
+  }
+
+  /** Of the first flow that shares half of its union with the accounts, or 0. */
+  private int rankOf(List<Integer> accounts) {
+    return accounts.stream()
+        .flatMapToInt(account -> file(weeks.bank(account)).ranksWith(Dataset.accountName(account)))
+        .filter(rank ->
+            3 * members(rank).stream().filter(ids(accounts)::contains).count()
+                >= members(rank).size() + accounts.size())
+        .min()
+        .orElse(0);
+  }
+
+  private long pairsAtHub() {
+    return links.messages().stream()
+        .filter(message -> message.kind().equals(FlowLinks.TOPIC))
+        .flatMap(message -> FlowLinks.decode(message.body(), message.from()).stream())
+        .flatMap(list -> list.links().stream())
+        .filter(link -> link.payer() != FlowLinks.NOBODY)
+        .count();
+  }
+
+  private static List<String> ids(List<Integer> accounts) {
+    return accounts.stream().map(Dataset::accountName).toList();
+  }
+
+  private static boolean isOfFlows(Switchboard.Message message) {
+    return message.kind().startsWith("flow-");
+  }
+}

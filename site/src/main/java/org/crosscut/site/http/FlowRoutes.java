@@ -1,0 +1,155 @@
+package org.crosscut.site.http;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.http.Context;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.crosscut.base.Indices;
+import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.outcome.Flow;
+import org.crosscut.protocol.outcome.FlowTable;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
+import org.jspecify.annotations.Nullable;
+
+/** The ranked flows, which every site serves. They name no account. */
+public final class FlowRoutes {
+  /** The path of one flow. */
+  public static final String PATH = ServedClusterings.PATH + "/flows/{rank}";
+
+  /** A flow as it is served. */
+  public record Row(
+      int rank,
+      String id,
+      String list,
+      String shape,
+      long accounts,
+      int banks,
+      Map<String, Long> accountsByBank,
+      int pairs,
+      int crossBankPairs,
+      double score,
+      String reason,
+      long firstClustering,
+      @Nullable Instant firstAt,
+      String change,
+      @Nullable Integer earlierRank,
+      int joined,
+      int left) {}
+
+  private record Page(
+      long clustering, boolean stale, List<String> searched, int total, List<Row> flows) {}
+
+  private record One(long clustering, boolean stale, @JsonUnwrapped Row flow) {}
+
+  private final ServedClusterings servedClusterings;
+
+  FlowRoutes(ServedClusterings servedClusterings) {
+    this.servedClusterings = servedClusterings;
+  }
+
+  void add(Api api) {
+    api.get(ServedClusterings.PATH + "/flows", Api.ANALYSIS, this::page);
+    api.get(PATH, Api.ANALYSIS, this::one);
+  }
+
+  /** Of the flow that the request's path names, by its rank, its id, or one that merged into it. */
+  public static int rank(Context request, Outcome outcome) {
+    String text = request.pathParam("rank").toUpperCase(Locale.ROOT);
+    int count = outcome.flows().flows().size();
+    int rank =
+        text.matches("F\\d{1,18}-\\d{1,9}")
+            ? rankOfId(text, outcome)
+            : Parameters.number(request, "rank");
+    Call.of(request).aboutCandidate(rank);
+    if (rank < 1 || rank > count) {
+      throw new ApiError(404, "no flow has rank " + rank + "; this clustering has " + count);
+    }
+    return rank;
+  }
+
+  private static int rankOfId(String id, Outcome outcome) {
+    FlowTable table = outcome.flows();
+    for (int rank = 1; rank <= table.flows().size(); rank++) {
+      Stream<String> absorbed = table.trails().get(rank - 1).absorbed().stream().map(Flow::id);
+      if (table.id(rank).equals(id) || absorbed.anyMatch(id::equals)) return rank;
+    }
+    throw new ApiError(
+        404, CandidateRoutes.whyUnlisted(id, outcome.round(), table.unlisted(), Flow::id));
+  }
+
+  private void page(Context request) {
+    Paging paging = Paging.of(request);
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    FlowTable table = servedClusterings.outcome(picked.clustering()).flows();
+    List<String> banks = picked.banks();
+    int[] places = select(request, table, banks);
+    List<Row> rows = paging.rows(places.length, i -> row(table, banks, places[i] + 1));
+    List<String> searched = table.searched().stream().map(banks::get).toList();
+    Api.page(
+        request, rows.size(), new Page(picked.id(), picked.stale(), searched, places.length, rows));
+  }
+
+  private static int[] select(Context request, FlowTable table, List<String> banks) {
+    Predicate<Object> list = chosen(request, "list", FlowList.values());
+    Predicate<Object> shape = chosen(request, "shape", Flow.Shape.values());
+    int bank = Parameters.choice(request, "bank", banks).map(banks::indexOf).orElse(-1);
+    Set<Trail.Change> changes =
+        Parameters.choice(request, "change", CandidateRoutes.CHANGES.keySet())
+            .map(CandidateRoutes.CHANGES::get)
+            .orElse(EnumSet.allOf(Trail.Change.class));
+    return Indices.where(
+        table.flows().size(),
+        place -> {
+          Flow flow = table.flows().get(place);
+          return list.test(flow.list())
+              && shape.test(flow.shape())
+              && (bank < 0 || flow.accountsByBank().get(bank) > 0)
+              && changes.contains(table.trails().get(place).change());
+        });
+  }
+
+  private static Predicate<Object> chosen(Context request, String name, Object[] values) {
+    Optional<String> choice =
+        Parameters.choice(request, name, Arrays.stream(values).map(Object::toString).toList());
+    return value -> choice.isEmpty() || choice.get().equals(value.toString());
+  }
+
+  private void one(Context request) {
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
+    Row row = row(outcome.flows(), picked.banks(), rank(request, outcome));
+    Api.json(request, new One(picked.id(), picked.stale(), row));
+  }
+
+  public static Row row(FlowTable table, List<String> banks, int rank) {
+    Flow flow = table.flows().get(rank - 1);
+    Trail trail = table.trails().get(rank - 1);
+    return new Row(
+        rank,
+        table.id(rank),
+        flow.list().toString(),
+        flow.shape().toString(),
+        flow.accounts(),
+        flow.banks(),
+        flow.accountsByName(banks),
+        flow.links(),
+        flow.crossing(),
+        flow.score(),
+        flow.reason(),
+        trail.first().round(),
+        trail.first().at(),
+        CandidateRoutes.change(trail),
+        trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
+        trail.joined(),
+        trail.left());
+  }
+}
