@@ -130,9 +130,25 @@ public final class Distinct {
     return (int) words[id >> SHIFT] >>> id & 1;
   }
 
+  /** {@link #numberOf} the first so many ids. {@code found} is scratch space, and as long. */
+  void numbersInPlace(int[] ids, int length, long[] found) {
+    long[] all = words;
+    Hoist.arrays(ids, all, found);
+    // The shorter a loop, the more of its misses of the cache overlap.
+    for (int i = 0; i < length; i++) {
+      found[i] = all[ids[i] >> SHIFT];
+    }
+    for (int i = 0; i < length; i++) {
+      ids[i] = numberOf(ids[i], found[i]);
+    }
+  }
+
   /** How many of the ids are below this one. */
   public int numberOf(int id) {
-    long word = words[id >> SHIFT];
+    return numberOf(id, words[id >> SHIFT]);
+  }
+
+  private static int numberOf(int id, long word) {
     return (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ((1 << id) - 1));
   }
 }

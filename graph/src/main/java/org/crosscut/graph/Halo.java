@@ -135,9 +135,14 @@ public final class Halo {
 
   /** Replaces each id in {@code [from, to)}, which is owned or in the halo, by its slot. */
   public void toSlotsInPlace(int[] values, int from, int to) {
+    if (team.size() == 1) {
+      return;
+    }
     int[] outside = new int[IDS_AT_ONCE];
+    int[] numbers = new int[IDS_AT_ONCE];
+    long[] scratch = new long[IDS_AT_ONCE];
     Hoist.arrays(values, ids);
-    for (int next = team.size() == 1 ? to : from; next < to; ) {
+    for (int next = from; next < to; ) {
       // Listed without a branch, their look-ups miss the cache many at once.
       int count = 0;
       for (int end = next + Math.min(to - next, IDS_AT_ONCE); next < end; next++) {
@@ -147,7 +152,11 @@ public final class Halo {
         count += (own | (owned - 1 - own)) >>> 31;
       }
       for (int i = 0; i < count; i++) {
-        values[outside[i]] = owned + ids.numberOf(values[outside[i]] + first);
+        numbers[i] = values[outside[i]] + first;
+      }
+      ids.numbersInPlace(numbers, count, scratch);
+      for (int i = 0; i < count; i++) {
+        values[outside[i]] = owned + numbers[i];
       }
     }
   }

@@ -71,7 +71,9 @@ public final class Rows {
     count += to - from;
     for (int first = from, end; first < to; first = end) {
       end = Math.min(to - 1, first | (Graph.PAGE_ROWS - 1)) + 1;
-      runs = IntArrays.grow(runs, runsEnd + RUN);
+      if (runs.length < runsEnd + RUN) {
+        runs = IntArrays.grow(runs, runsEnd + RUN);
+      }
       runs[runsEnd++] = first / Graph.PAGE_ROWS;
       runs[runsEnd++] = there[first] - there[first & -Graph.PAGE_ROWS];
       runs[runsEnd++] = there[end] - there[first & -Graph.PAGE_ROWS];

@@ -10,7 +10,7 @@ import org.crosscut.spectral.eigen.SpectralClustering;
  */
 public final class HubMemory {
   // While it merges: each edge as it was uploaded and reversed, and where the rows begin.
-  private static final double MERGING_AN_EDGE = 8.6;
+  private static final double MERGING_AN_EDGE = 9.3;
   private static final double MERGING_A_VERTEX = 7;
 
   // While it solves.
