@@ -63,41 +63,47 @@ final class NameBlock {
     }
     out.writeByte(0).writeVarInt(lengths.length).writeVarInt(shortest).writeVarInt(longest);
     long[] words = new long[2 * varying.length + packedBytes / Long.BYTES + 2];
-for (int column = 0; column < varying.length; column++) {
-words[2 * column] = word(table, column * Long.BYTES) & ~varying[column];
-words[2 * column + 1] = varying[column];
-}
-for (int i = 0, bit = 2 * width * Byte.SIZE; i < lengths.length; i++) {
-bit = put(words, bit, (long) lengths[i] - shortest, lengthBits);
-bit = putName(words, bit, table, i * width, varying);
-}
-out.writeRaw(Packed.of(words), 0, 2 * width + packedBytes);
-}
+    for (int column = 0; column < varying.length; column++) {
+      words[2 * column] = word(table, column * Long.BYTES) & ~varying[column];
+      words[2 * column + 1] = varying[column];
+    }
+    for (int i = 0, bit = 2 * width * Byte.SIZE; i < lengths.length; i++) {
+      bit = put(words, bit, (long) lengths[i] - shortest, lengthBits);
+      bit = putName(words, bit, table, i * width, varying);
+    }
+    out.writeRaw(Packed.of(words), 0, 2 * width + packedBytes);
+  }
 
-/** The names from {@code from} on as words, in rows of one width. */
-private static byte[] table(Names names, int from, int[] lengths, int width) {
-byte[] table = new byte[lengths.length * width];
-for (int i = 0; i < lengths.length; i++) {
-System.arraycopy(names.bytes(), names.from()[from + i], table, i * width, lengths[i]);
-}
-swapInPlace(table);
-return table;
-}
+  /** The names from {@code from} on as words, in rows of one width. */
+  private static byte[] table(Names names, int from, int[] lengths, int width) {
+    byte[] table = new byte[lengths.length * width];
+    for (int i = 0; i < lengths.length; i++) {
+      System.arraycopy(names.bytes(), names.from()[from + i], table, i * width, lengths[i]);
+    }
+    swapInPlace(table);
+    return table;
+  }
 
-private static long varying(byte[] table, int first, int width) {
-long bits = 0;
-for (int at = first; at < table.length; at += width) bits |= word(table, at) ^ word(table, first);
-return bits;
-}
+  private static long varying(byte[] table, int first, int width) {
+    long bits = 0;
+    for (int at = first; at < table.length; at += width)
+      bits |= word(table, at) ^ word(table, first);
+    return bits;
+  }
 
-private static int putName(long[] words, int firstBit, byte[] table, int at, long[] varying) {
-int bit = firstBit;
-for (int column = 0; column < varying.length; column++) {
-long mask = varying[column];
-bit = put(words, bit, Long.compress(word(table, at + column * Long.BYTES), mask), Long.bitCount(mask));
-}
-return bit;
-}
+  private static int putName(long[] words, int firstBit, byte[] table, int at, long[] varying) {
+    int bit = firstBit;
+    for (int column = 0; column < varying.length; column++) {
+      long mask = varying[column];
+      bit =
+          put(
+              words,
+              bit,
+              Long.compress(word(table, at + column * Long.BYTES), mask),
+              Long.bitCount(mask));
+    }
+    return bit;
+  }
 
   /** A block's names as {@code name:bytes*}. Any other block is returned as it is. */
   static byte[] plain(byte[] block) {
@@ -108,14 +114,14 @@ return bit;
     int longest = in.readVarInt();
     long[] common = new long[Math.ceilDiv(longest, Long.BYTES)];
     long[] varying = new long[common.length];
-    
+
     int padded = (in.remaining() / Long.BYTES + 2) * Long.BYTES;
     long[] bits = Packed.longs(Arrays.copyOfRange(block, in.position(), in.position() + padded));
     for (int column = 0; column < common.length; column++) {
-common[column] = bits[2 * column];
-varying[column] = bits[2 * column + 1];
-}
-int width = common.length * Long.BYTES;
+      common[column] = bits[2 * column];
+      varying[column] = bits[2 * column + 1];
+    }
+    int width = common.length * Long.BYTES;
     byte[] table = new byte[lengths.length * width];
     int lengthBits = bitsOf(longest - shortest);
     for (int i = 0, at = 0, bit = 2 * width * Byte.SIZE; i < lengths.length; i++) {

@@ -1,0 +1,61 @@
+# Traffic when most pairs cross
+
+**The problem.** Bytes followed accounts only while communities sat inside one bank. Where customers choose their bank freely, 87 to 97% of pairs cross, an account is a ghost at six to nine banks,
+and a round sent three to six times as much. The aims were 25 bytes an account at 87%, 1.25 times that with 2.8 times the pairs, and 40 with 48 banks, in twice nine banks' time. **All are missed.**
+
+The graphs are `generate --accounts 200000 --transfers 3120000 --mixing 0.15 --seed 7`, with k = 200:
+
+| Graph | Further options | Pairs | Ghosts an account |
+|---|---|--:|--:|
+| Home | | 3.0M | 1.2 |
+| Free | `--free-choice 0.85` | 3.0M | 5.6 |
+| Dense | The same, with 9,200,000 transfers | 8.5M | 7.6 |
+| 48 banks | `--banks 48 --zipf 1 --free-choice 1` | 3.0M | 8.8 |
+
+## Where the bytes went
+
+Bytes an account in the messages' bodies, counted in one process, in a first round. Each cell is before → after.
+
+| | Home | Free | Dense | 48 banks |
+|---|--:|--:|--:|--:|
+| Edges | 10.4 → 9.7 | 28.2 → 22.4 | 42.0 → 31.9 | 31.5 → 27.6 |
+| Classes, and the support that they now need | 0.5 → 0.7 | 1.8 → 2.9 | 1.9 → 3.7 | 4.2 → 5.7 |
+| Ghosts' labels and their changes | 0.7 → 0.7 | 5.3 → 2.1 | 7.0 → 2.0 | 11.3 → 3.4 |
+| Rosters | 1.0 | 1.5 | 1.1 | 4.0 |
+| Alignment | 0.1 → 0.0 | 0.2 → 0.1 | 0.2 → 0.1 | 5.1 → 0.9 |
+| Credits | 0.1 → 0.0 | 0.2 → 0.1 | 0.2 → 0.1 | 1.9 → 0.6 |
+| Own labels, watchlists, sums, the outcome | 0.5 | 1.8 | 1.2 | 5.3 |
+| **All** | 13.3 → **12.8** | 38.9 → **31.0** | 53.6 → **40.1** | 63.2 → **47.4** |
+| Messages | 648 → 720 | 936 → 973 | 936 → 973 | 25,587 → 15,200 |
+
+We had blamed rosters, classes and labels. With nine banks they were a fifth, and the edges three quarters. The first two rows are the [sampler's](boundary-bound.md), and lower rates there broke ε.
+
+## What each change gained by itself
+
+| Change | Free | Dense | 48 banks |
+|---|--:|--:|--:|
+| Payers guess their ghosts' labels | 3.1 | 5.1 | 5.3, with the next |
+| Short messages as plain bits, with no tables or palette | 0.1 | 0.1 | 1.9 beside the labels |
+| [Slices by list](streamed-names.md), digests sized by it, one key of 16 bytes | 0.1 | 0.1 | 4.2 |
+| The hub labels short lists | 0 | 0 | 2.2, and 4,800 messages |
+| No credits where nothing is watched | 0 | 0 | 20 messages |
+| The sampler's passes, and then its support | 2.6, 2.1 | 2.2, 6.1 | 1.2, 0.9 |
+
+**Guessed labels.** A ghost's cluster is mostly its payers', which the payer's bank knows and the sender does not. That is Slepian and Wolf's problem, and syndromes solve it: two Reed-Solomon symbols for each wrong guess, in words of 255.
+A sample of twice the root of the list's length tells the payer how many to ask for, and words that fail come in full. A label falls from 7.4 bits to 3.0, and on the dense graph to 2.1, since more payers guess better. So these bytes no longer grow with the pairs.
+It costs two round trips, so a bank offers it only if three banks pay its average account; the stand-in never does. It tells the sender about what share was guessed wrong, which the docs now say.
+
+**Short lists by the hub.** A message costs about 80 bytes of TLS, frame, topic and envelope, and each ordered pair of banks sent seven. The hub has all lists, labels and changes, so with over 16 banks it sends each bank its short lists as one.
+That one is long enough to be guessed. Long lists stay with the banks, where they do not load the hub's leader. A pair now sends six messages, the sampler's new one included, and two if it shares nothing.
+
+## Measured or priced, and not built
+
+| Option | Finding |
+|---|---|
+| Name to the hub only ghosts with a kept edge | 88 to 98% had one. Telling their bank which would cost a bit each, about what it saves. |
+| The hub codes labels against the kept edges, with no further trip | A ghost with none still costs 7.4 bits, and all lists would pass through the hub. |
+| The payer sends a hash of each guess | At least 2 bits a ghost and more trips, and it shows the payers' clusters. |
+| Code an edge's target ghost by ghost, within a block | By entropy it saves 0.3 bytes an account, 1.2 on the dense graph and 0.6 with 48 banks. With the true clusters for blocks, 2.1, 4.4 and 1.4. |
+| Finer contexts in the roster | About 0.4 bytes with 48 banks, by a rough model of its entropy. Most of it is which banks pay each account, and that shortens the edges' targets in turn. |
+| Relay the other short messages through the hub, encrypted | Each crosses two links with a tag, which costs about what its frame does now. |
+| Order the lists by last night's clusters | A target costs 15 bits because the payer cannot say "in my own cluster". This would save about 6 bits an edge at k = 200 and 8 at 2,000, or 6 to 9 bytes an account, and so come close to 25. But it does nothing in a first round, puts the label table before the upload, and tells a payer the last cluster of a new payee. It is the next thing to try. |
