@@ -9,6 +9,7 @@ import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,18 @@ public final class Parallel {
     }
     loop.run();
     loop.finish();
+  }
+
+  /**
+   * As {@link #map}, for tasks that each hold their part of something too large for the heap. Only
+   * three of them run at once, or an eighth, however many threads there are.
+   */
+  public static <T> List<T> mapFewAtOnce(int tasks, IntFunction<T> task) {
+    int inTurn = Math.clamp(Math.ceilDiv(tasks, 3), 1, 8);
+    return mapRanges(tasks, inTurn, (from, to) -> IntStream.range(from, to).mapToObj(task).toList())
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** The tasks' results, in order. */

@@ -52,23 +52,24 @@ public final class NameBins implements AutoCloseable {
     this.starts = new int[source.pages()][];
     Queue<Tray> idle = new ConcurrentLinkedQueue<>();
     try {
-      Parallel.forEach(
-          starts.length,
-          page -> {
-            Tray tray = Objects.requireNonNullElseGet(idle.poll(), Tray::new);
-            starts[page] = new int[bins + 1];
-            if (hasAny(page, tagOfId)) {
-              source.forEach(
-                  page,
-                  (id, name, from, to) -> {
-                    int tag = tagOfId.applyAsInt(id);
-                    int bin = tag < 0 ? -1 : dealer.binOf(tag, name, from, to);
-                    if (bin >= 0) tray.add(bin, tag, name, from, to);
-                  });
-              offsetOfPage[page] = file.append(tray.takeByBin(starts[page]));
-            }
-            idle.add(tray);
-          });
+      var _ =
+          Parallel.mapFewAtOnce(
+              starts.length,
+              page -> {
+                Tray tray = Objects.requireNonNullElseGet(idle.poll(), Tray::new);
+                starts[page] = new int[bins + 1];
+                if (hasAny(page, tagOfId)) {
+                  source.forEach(
+                      page,
+                      (id, name, from, to) -> {
+                        int tag = tagOfId.applyAsInt(id);
+                        int bin = tag < 0 ? -1 : dealer.binOf(tag, name, from, to);
+                        if (bin >= 0) tray.add(bin, tag, name, from, to);
+                      });
+                  offsetOfPage[page] = file.append(tray.takeByBin(starts[page]));
+                }
+                return idle.add(tray);
+              });
     } catch (RuntimeException | Error e) {
       file.close();
       throw e;

@@ -42,7 +42,7 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   private static final double A_PAID_ENTRY = 4;
 
   /** While it is agreed, if no mirror has it. */
-  private static final double AN_UNMIRRORED_ENTRY = 100;
+  private static final double AN_UNMIRRORED_ENTRY = 105;
 
   /** Before anything has been read. */
   public static ShareMemory guess(long ids, long pairs) {

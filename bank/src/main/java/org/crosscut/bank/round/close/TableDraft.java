@@ -74,7 +74,7 @@ public final class TableDraft implements AutoCloseable {
               return part >= first && part < end ? part : -1;
             });
     try {
-      this.parts = Parallel.map(end - first, i -> begin(first + i, earlier));
+      this.parts = Parallel.mapFewAtOnce(end - first, i -> begin(first + i, earlier));
       if (team.size() > 1) share(Math.ceilDiv(count, team.size()));
     } catch (RuntimeException | Error e) {
       names.close();
