@@ -3,6 +3,7 @@ package org.crosscut.protocol;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
@@ -99,7 +100,15 @@ public record RoundSpec(
 
   /** Refuses a round with groups: run without them, it would show the hub more than was asked. */
   public void checkRunnable() {
-    if (groupSize > 1) throw new Refusal(NO_GROUPS);
+    objection()
+        .ifPresent(reason -> {
+          throw new Refusal(reason);
+        });
+  }
+
+  /** Why {@link #checkRunnable} would refuse. */
+  public Optional<String> objection() {
+    return Optional.of(NO_GROUPS).filter(_ -> groupSize > 1);
   }
 
   /** The hub's site number. */

@@ -87,8 +87,8 @@ final class Steering {
     moving = !survey.deadlocked();
     Optional<String> deadlock = deadlock(survey, nowMillis);
     Optional<String> refusal =
-        errands
-            .unloggedRefusal(own.round())
+        spec.objection()
+            .or(() -> errands.unloggedRefusal(own.round()))
             .or(() -> blame(banks.out(nowMillis), "cannot reach %s"))
             .or(() -> blame(banks.withOtherMembers(), "the members have changed at %s"))
             .or(survey::refusal)
