@@ -85,7 +85,8 @@ class SurvivalTest {
     List<String> before = scene.leaderOf("bank1").team();
     assertEquals(1, before.size());
     assertNotEquals(scene.leaderOf("bank1").node(), before.getFirst());
-    assertEquals(2, scene.leaderOf("bank0").team().size());
+    assertEquals(1, scene.leaderOf("bank0").team().size());
+    assertNotEquals(List.of(scene.leaderOf("bank0").node()), scene.leaderOf("bank0").team());
     assertEquals(3, scene.leaderOf("hub").team().size());
 
     // With its bank cut off from a peer, the round cannot end before the captain is paused.
