@@ -50,4 +50,28 @@ With the round gone, the node's JVM could be tuned for itself. CPU seconds until
 **A trap.** AES-GCM uses the processor's instructions only from optimized callers, and a call is a 16 kB record. With the higher thresholds a follower decrypted its first gigabyte at 200 MB/s, a sixth of its work in a load.
 The cipher and digest packages now have their own low thresholds.
 
+The JDK's ahead-of-time cache can serve a node now that it has no incubator module. It took one start from 5.6 to 4.4 CPU seconds, for 60 MB and 7 s of recording, so it is not used.
+
+### A cold engine
+
+`run` has one round, in ten fresh engines on one machine. Each bank's makes about 1,650 optimized compilations, and waits for them in code that counts every branch. Seconds of that round on the stand-in,
+on a quiet machine with 32 cores, one run each unless two are given. All but the first three rows have four threads an engine.
+
+| Options | Round |
+|---|--:|
+| As in 0.4 | 22.7, 20.6 |
+| The usual speculation | 26.3 |
+| High thresholds, as in the node | 41.2 |
+| Four threads | 20.0 |
+| High thresholds | 24.2, 25.7 |
+| No branch counts, and the usual speculation | 19.1 |
+| No unrolling | 17.9 |
+| No first compiler | 15.6 |
+| **Less inlining** | 15.7 |
+
+I expected fewer threads to matter most, since they fight over those counters. They hardly did, so there is no such limit. Eight combinations of the last three rows, with fewer loop optimizations, another collector or
+blocking compilation, then took 17.0 to 20.3 s on a noisier host, where less inlining alone took 17.5. So no option is left to find. With less inlining, warm rounds cost 118, 114 and 115 CPU seconds, against 120, 112 and 108.
+
+What would end this cost is compiling once for all nine banks, by one engine that a temporary cluster's nodes share. That was not built, since `run` would then stop being a small copy of a deployment.
+
 **Tests.** `EngineTest` on a real child, `OutgrownRoundTest`, `AdviceTest`, `StalledRoundsTest` and `RoomTest`. `OutgrownRoundTest` needed a larger k, since the old one now fits its 144 MiB.

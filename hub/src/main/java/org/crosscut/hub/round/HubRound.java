@@ -59,7 +59,7 @@ public final class HubRound {
       @Nullable Outcome previous,
       Instant requestedAt,
       Progress listener) {
-    
+
     team.renew(attemptTeam);
     try (FlowHub flows = new FlowHub(spec, team.rank(), courier, previous, requestedAt)) {
       return cluster(courier, previous, requestedAt, new StageClock(listener), flows);
