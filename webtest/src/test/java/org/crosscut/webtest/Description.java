@@ -52,7 +52,7 @@ record Description(JsonNode document) {
       if (method.equals("POST")) {
         return text.path("requestBody").path("content").has("text/csv")
             ? exampleBatch()
-            : Request.postJson(path.replace("{id}", "1"), Map.of());
+            : Request.postJson(path.replaceAll("\\{(id|rank)}", "1"), Map.of());
       }
       String filled =
           path.replaceAll("\\{(id|rank|cluster)}", "1")

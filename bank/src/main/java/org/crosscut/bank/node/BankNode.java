@@ -52,7 +52,8 @@ public final class BankNode {
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
-      ClusteringRoutes.add(api, servedClusterings);
+      ClusteringRoutes.add(api, servedClusterings, role.desk());
+new DeskRoutes(voter, servedClusterings, role.desk()).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
       intake.beforeRefusing(() -> catchUp(voter));
       currency.start(node, voter.log(), intake);

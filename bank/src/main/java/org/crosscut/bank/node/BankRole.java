@@ -67,6 +67,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final LedgerMarks marks;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private final Upgrade upgrade;
+private final Desk desk = new Desk();
   private @Nullable Briefed briefed;
   private volatile IntSupplier windowDays = () -> 0;
 
@@ -103,7 +104,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     if (currency.apply(entry) || upgrade.apply(index, entry)) {
       return new byte[0];
     }
-    if (!RoundEntry.begins(entry)) {
+    if (Desk.takes(entry)) {
+desk.apply(Desk.Change.of(entry));
+return new byte[0];
+}
+if (!RoundEntry.begins(entry)) {
       Ledger.checkFormat(entry);
       return ledger.apply(index, entry);
     }
@@ -133,7 +138,9 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       OldData.event(entry).ifPresent(event -> RoundState.decode(event, BankEvent.class));
     } else if (RoundEntry.begins(entry)) {
       var _ = RoundEntry.decode(entry);
-    } else if (!SharedCurrency.isWish(entry)) {
+    } else if (Desk.takes(entry)) {
+var _ = Desk.Change.of(entry);
+} else if (!SharedCurrency.isWish(entry)) {
       Ledger.checkFormat(entry);
     }
   }
@@ -142,6 +149,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public void checkpoint(Path emptyFolder) throws IOException {
     upgrade.checkpoint(emptyFolder);
     rounds.checkpoint(emptyFolder);
+desk.checkpoint(emptyFolder);
   }
 
   @Override
@@ -158,6 +166,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public void restore(@Nullable Path folder) throws IOException {
     upgrade.restore(folder);
     rounds.restore(folder);
+desk.restore(folder);
     seat(rounds.get());
   }
 
@@ -210,7 +219,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         .witnessed(marks.of(tenure));
   }
 
-  /** To be called once, as soon as the voter has started. */
+  Desk desk() {
+return desk;
+}
+
+/** To be called once, as soon as the voter has started. */
   void servedBy(Voter<BankState, ?, ?> voter) {
     windowDays = voter.policies()::windowDays;
     marks.start(voter);
@@ -303,7 +316,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     if (!voter.policies().searchesFlows()) return null;
     byte[] memory =
         voter.state().latest().flatMap(last -> flowMemory(voter, last)).orElse(new byte[0]);
-    return FlowBrief.of(spec, ledger.snapshot(spec.round()), secret, memory, List.of());
+    return FlowBrief.of(spec, ledger.snapshot(spec.round()), secret, memory, desk.watched());
   }
 
   private Optional<byte[]> flowMemory(Voter<?, ?, ?> voter, Clustering last) {

@@ -1,5 +1,6 @@
 package org.crosscut.hub.node;
 
+import org.crosscut.site.http.Dismissals;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -38,7 +39,7 @@ public final class HubNode {
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       RoundDesk desk = new RoundDesk(voter, jury);
       StatusRoutes.add(api, voter);
-      ClusteringRoutes.add(api, servedClusterings);
+      ClusteringRoutes.add(api, servedClusterings, Dismissals.NONE);
       HubRoutes.add(api, servedClusterings, desk);
       Promotion.add(api, voter);
       RoundWatch.start(voter, api);

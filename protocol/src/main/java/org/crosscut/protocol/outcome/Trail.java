@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * ever used twice.
  *
  * <pre>
- * Trails = count Night{count} (night firstRank earlierRank joined left Ids Ids returnedFrom:round){candidates}
+ * Trails = count Night{count} (night firstRank earlierRank joined left Ids Ids returnedFrom:round revision){candidates}
  * Ids    = count (round rank){count}               absorbed, then splitFrom
  * Night  = round epochSecond:round                 0 if the time is unknown
  * </pre>
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param splitFrom if it is new, the earlier ring that it came from, and whose id went to another
  * @param returnedFrom the round that last listed it, if that is before the one that the {@link
  *     Lineage} names; else 0
+ * @param revision it rises whenever its members change
  */
 public record Trail(
     Night first,
@@ -34,7 +35,7 @@ public record Trail(
     int left,
     List<Id> absorbed,
     @Nullable Id splitFrom,
-    long returnedFrom) {
+    long returnedFrom, int revision) {
   private static final int NIGHTS = Lineage.CONTEXTS;
   private static final int NIGHT = NIGHTS + 1;
   private static final int FIRST_RANK = NIGHT + 1;
@@ -69,33 +70,33 @@ public record Trail(
 
   /** Of a candidate that continues no earlier one. */
   public static Trail begin(Night night, int rank) {
-    return new Trail(night, rank, 0, 0, 0, List.of(), null, 0);
+    return new Trail(night, rank, 0, 0, 0, List.of(), null, 0, 0);
   }
 
   /** The same ring, a round later. */
   public Trail next(int rankHere, int joinedSince, int leftSince) {
-    return new Trail(first, firstRank, rankHere, joinedSince, leftSince, absorbed, null, 0);
+    return new Trail(first, firstRank, rankHere, joinedSince, leftSince, absorbed, null, 0, revision + (joinedSince + leftSince > 0 ? 1 : 0));
   }
 
   /** The same, as the heir of just these rings. */
   public Trail absorbing(List<Id> ended) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left, List.copyOf(ended), splitFrom, returnedFrom);
+        first, firstRank, earlierRank, joined, left, List.copyOf(ended), splitFrom, returnedFrom, revision);
   }
 
   /** The same, with so many more accounts that have left. */
   public Trail losing(int accounts) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left + accounts, absorbed, splitFrom, returnedFrom);
+        first, firstRank, earlierRank, joined, left + accounts, absorbed, splitFrom, returnedFrom, revision);
   }
 
   public Trail returningFrom(long round) {
-    return new Trail(first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round);
+    return new Trail(first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round, revision);
   }
 
   public Trail splittingFrom(Trail origin) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left, absorbed, origin.ownId(), returnedFrom);
+        first, firstRank, earlierRank, joined, left, absorbed, origin.ownId(), returnedFrom, revision);
   }
 
   public Id ownId() {
@@ -134,6 +135,7 @@ public record Trail(
       writeIds(trail.absorbed, out);
       writeIds(trail.splitFrom == null ? List.of() : List.of(trail.splitFrom), out);
       Outcome.putRound(out, KIN_ID, trail.returnedFrom);
+out.put(MOVED, trail.revision);
     }
   }
 
@@ -172,7 +174,7 @@ public record Trail(
               in.get(MOVED),
               hasKin ? readIds(in) : List.of(),
               hasKin ? readIds(in).stream().findFirst().orElse(null) : null,
-              version >= Outcome.VERSION_WITH_UNLISTED ? Outcome.getRound(in, KIN_ID) : 0));
+              version >= Outcome.VERSION_WITH_UNLISTED ? Outcome.getRound(in, KIN_ID) : 0, version >= Outcome.VERSION_WITH_UNLISTED ? in.get(MOVED) : 0));
     }
     return List.copyOf(trails);
   }

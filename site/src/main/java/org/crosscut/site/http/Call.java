@@ -1,5 +1,6 @@
 package org.crosscut.site.http;
 
+import java.util.Set;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,7 +16,9 @@ public final class Call {
   /** Longer than any account id, so that only junk is cut short in the audit log. */
   private static final int MOST_ACCOUNT_CHARS = 256;
 
-  private static final String ATTRIBUTE = Call.class.getName();
+  private static final Set<Action> NAMING_AN_ACCOUNT = Set.of(Action.LOOK_UP_ACCOUNT, Action.WATCH, Action.UNWATCH);
+
+private static final String ATTRIBUTE = Call.class.getName();
 
   /** Writes a reply that may be too large to hold. */
   public interface Download {
@@ -57,9 +60,9 @@ public final class Call {
     candidate = rank;
   }
 
-  /** Takes no text from the request but a look-up's account, a call that the hub does not have. */
+  /** Takes no text from the request but an account, in calls that the hub does not have. */
   AuditEntry entry(Action action, int status, @Nullable String reason) {
-    String account = action == Action.LOOK_UP_ACCOUNT ? Parameters.account(request) : null;
+    String account = NAMING_AN_ACCOUNT.contains(action) ? Parameters.account(request) : null;
     return new AuditEntry(
         Instant.now(),
         action,

@@ -20,7 +20,7 @@ public final class ClusteringRoutes {
 
   private ClusteringRoutes() {}
 
-  public static void add(Api api, ServedClusterings servedClusterings) {
+  public static void add(Api api, ServedClusterings servedClusterings, Dismissals dismissals) {
     Opened<Clustering, Summary> summaries =
         new Opened<>(kept -> Summary.of(servedClusterings.outcome(kept)));
     api.get(
@@ -44,7 +44,7 @@ public final class ClusteringRoutes {
           Api.json(request, new Summed(picked.id(), picked.stale(), summary));
         });
     new ClusterRoutes(servedClusterings).add(api);
-    new CandidateRoutes(servedClusterings).add(api);
-    new FlowRoutes(servedClusterings).add(api);
+    new CandidateRoutes(servedClusterings, dismissals).add(api);
+    new FlowRoutes(servedClusterings, dismissals).add(api);
   }
 }

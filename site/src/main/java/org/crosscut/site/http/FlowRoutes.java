@@ -25,8 +25,7 @@ public final class FlowRoutes {
   /** The path of one flow. */
   public static final String PATH = ServedClusterings.PATH + "/flows/{rank}";
 
-  /** A flow as it is served. */
-  public record Row(
+  private record Row(
       int rank,
       String id,
       String list,
@@ -43,7 +42,7 @@ public final class FlowRoutes {
       String change,
       @Nullable Integer earlierRank,
       int joined,
-      int left) {}
+      int left, Dismissals.@Nullable Note dismissed) {}
 
   private record Page(
       long clustering, boolean stale, List<String> searched, int total, List<Row> flows) {}
@@ -51,8 +50,10 @@ public final class FlowRoutes {
   private record One(long clustering, boolean stale, @JsonUnwrapped Row flow) {}
 
   private final ServedClusterings servedClusterings;
+private final Dismissals dismissals;
 
-  FlowRoutes(ServedClusterings servedClusterings) {
+  FlowRoutes(ServedClusterings servedClusterings, Dismissals dismissals) {
+this.dismissals = dismissals;
     this.servedClusterings = servedClusterings;
   }
 
@@ -98,7 +99,7 @@ public final class FlowRoutes {
         request, rows.size(), new Page(picked.id(), picked.stale(), searched, places.length, rows));
   }
 
-  private static int[] select(Context request, FlowTable table, List<String> banks) {
+  private int[] select(Context request, FlowTable table, List<String> banks) {
     Predicate<Object> list = chosen(request, "list", FlowList.values());
     Predicate<Object> shape = chosen(request, "shape", Flow.Shape.values());
     int bank = Parameters.choice(request, "bank", banks).map(banks::indexOf).orElse(-1);
@@ -106,12 +107,13 @@ public final class FlowRoutes {
         Parameters.choice(request, "change", CandidateRoutes.CHANGES.keySet())
             .map(CandidateRoutes.CHANGES::get)
             .orElse(EnumSet.allOf(Trail.Change.class));
-    return Indices.where(
+    var wanted = Dismissals.wanted(request);
+return Indices.where(
         table.flows().size(),
         place -> {
           Flow flow = table.flows().get(place);
           return list.test(flow.list())
-              && shape.test(flow.shape())
+              && shape.test(flow.shape()) && wanted.test(noteOn(table, place + 1))
               && (bank < 0 || flow.accountsByBank().get(bank) > 0)
               && changes.contains(table.trails().get(place).change());
         });
@@ -130,7 +132,11 @@ public final class FlowRoutes {
     Api.json(request, new One(picked.id(), picked.stale(), row));
   }
 
-  public static Row row(FlowTable table, List<String> banks, int rank) {
+  private Dismissals.@Nullable Note noteOn(FlowTable table, int rank) {
+return dismissals.noteOn(table.id(rank), table.trails().get(rank - 1));
+}
+
+private Row row(FlowTable table, List<String> banks, int rank) {
     Flow flow = table.flows().get(rank - 1);
     Trail trail = table.trails().get(rank - 1);
     return new Row(
@@ -150,6 +156,6 @@ public final class FlowRoutes {
         CandidateRoutes.change(trail),
         trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
         trail.joined(),
-        trail.left());
+        trail.left(), noteOn(table, rank));
   }
 }

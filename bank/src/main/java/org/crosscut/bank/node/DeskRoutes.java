@@ -1,0 +1,114 @@
+package org.crosscut.bank.node;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.http.Context;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.crosscut.base.Unavailable;
+import org.crosscut.ledger.rows.Ids;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ApiError;
+import org.crosscut.site.http.CandidateRoutes;
+import org.crosscut.site.http.FlowRoutes;
+import org.crosscut.site.http.Parameters;
+import org.crosscut.site.http.ServedClusterings;
+import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.site.http.Call;
+import org.crosscut.site.http.Dismissals.Note;
+
+/** The calls by which analysts change the {@link Desk}. */
+record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Desk desk) {
+  private static final int MOST_NOTE_CHARS = 500;
+
+  private record Watched(String account, @JsonUnwrapped @Nullable Note note) {}
+
+  private record Watching(int limit, List<Watched> accounts) {}
+
+  private record Decided(String id, @Nullable Note dismissed) {}
+
+  void add(Api api) {
+    api.get("/v1/watchlist", Api.ANALYSIS, Action.READ_WATCHLIST, this::watchlist);
+    api.post("/v1/watchlist/add", Api.ANALYSIS, Action.WATCH, this::watch);
+    api.post("/v1/watchlist/remove", Api.ANALYSIS, Action.UNWATCH, this::unwatch);
+    for (String path : List.of(CandidateRoutes.PATH, FlowRoutes.PATH)) {
+      api.post(path + "/dismiss", Api.ANALYSIS, Action.DISMISS, r -> decide(r, path, note(r)));
+      api.post(path + "/restore", Api.ANALYSIS, Action.RESTORE, r -> decide(r, path, null));
+    }
+  }
+
+  private void watchlist(Context request) {
+    voter.log().awaitCurrent();
+    List<Watched> all = desk.watchlist().stream().map(one -> new Watched(one.name(), one.note())).toList();
+    Api.json(request, new Watching(Desk.MOST_WATCHED, all));
+  }
+
+  private void watch(Context request) {
+    Desk.Change change = new Desk.Change(account(request), null, note(request));
+    if (!voter.policies().searchesFlows()) {
+      throw new ApiError(409, "this bank does not search for flows; set flows in its policy");
+    }
+    log(change);
+    if (!desk.watched().contains(change.name())) {
+      throw new ApiError(409, "the watchlist has its %d accounts; remove one first".formatted(Desk.MOST_WATCHED));
+    }
+    watchlist(request);
+  }
+
+  private void unwatch(Context request) {
+    log(new Desk.Change(account(request), null, null));
+    watchlist(request);
+  }
+
+  private void decide(Context request, String path, @Nullable Note note) {
+    Outcome outcome = servedClusterings.outcome(servedClusterings.pick(request).clustering());
+    boolean isFlow = path.equals(FlowRoutes.PATH);
+    int rank = isFlow ? FlowRoutes.rank(request, outcome) : CandidateRoutes.rank(request, outcome);
+    Trail trail =
+        isFlow
+            ? outcome.flows().trails().get(rank - 1)
+            : outcome.trail(rank).orElseThrow(() -> new ApiError(404, "a release before 0.3 stored this clustering, with no ids"));
+    String id = isFlow ? outcome.flows().id(rank) : trail.id();
+    log(new Desk.Change(id, trail.revision(), note));
+    Api.json(request, new Decided(id, note));
+  }
+
+  private void log(Desk.Change change) {
+    try {
+      voter.log().appendControl(change.entry()).join();
+    } catch (CompletionException e) {
+      throw new Unavailable("the bank could not log this; it may yet take effect", e);
+    }
+    voter.log().awaitCurrent();
+  }
+
+  private static String account(Context request) {
+    String account = Ids.canonical(Objects.requireNonNullElse(Parameters.account(request), ""));
+    if (account.isEmpty() || account.getBytes(UTF_8).length > Ids.MAX_BYTES) {
+      throw new ApiError(400, "name one of this bank's accounts, as in ?account=ID");
+    }
+    return account;
+  }
+
+  private static Note note(Context request) {
+    JsonNode note;
+    try {
+      note = Json.MAPPER.readTree(request.bodyAsBytes()).path("note");
+    } catch (JacksonException _) {
+      throw new ApiError(400, "the body is not JSON");
+    }
+    if (!note.isString() || note.asString().isBlank() || note.asString().length() > MOST_NOTE_CHARS) {
+      throw new ApiError(400, "give note, the reason in up to %d characters".formatted(MOST_NOTE_CHARS));
+    }
+    return new Note(note.asString(), Call.of(request).caller().name(), Instant.now());
+  }
+}
