@@ -75,6 +75,8 @@ Matches went by the largest overlap. With old listings in the running that is wr
 Likeness was asked only of the smaller of the two. So a town of 100 that came to hold a diluted ring of six went on under the ring's id, and a ring that came out of a town under the town's.
 What they share must now be a quarter of the larger too. Other kin are noted as a merge or a split. Tests: `SuccessionTest.aTownDoesNot…` and `norDoesARing…`.
 
+An outcome counts members by their bank's place, which shifts when a bank leaves. The hub now reorders the last one by name first, or `joined` and `left` could be wrong. Test: `SuccessionTest.aBankThatLeaves…`.
+
 Weak candidates drop out every night, so a memory that forgets the oldest first would lose a strong ring within a few nights, and one that goes by rank alone would fill up with stale ones. It goes by their product.
 In `SuccessionTest`, ten strong rings that are listed on a quarter of 60 nights keep their ids beside 400 new weak ones a night.
 

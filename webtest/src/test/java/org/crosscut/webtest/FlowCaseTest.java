@@ -1,23 +1,23 @@
 package org.crosscut.webtest;
 
+import static org.crosscut.webtest.Published.LATEST;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.lab.generate.Weeks;
 import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import tools.jackson.databind.JsonNode;
-import static org.crosscut.webtest.Published.LATEST;
-
-import org.crosscut.client.http.Request;
 
 /** An analyst's work with flows over some nights, by HTTP. */
 class FlowCaseTest {
@@ -30,26 +30,44 @@ class FlowCaseTest {
   @Test
   void evidenceDismissalsAndTheWatchlistLastThroughARestart() {
     try (Consortium cluster = new Consortium(ClusterSpec.of(BANKS, 1))) {
-      IntStream.range(0, 6).forEach(n -> weeks.pay(account(n), account((n + 1) % 6), 9000.25, 70 + n));
+      IntStream.range(0, 6)
+          .forEach(n -> weeks.pay(account(n), account((n + 1) % 6), 9000.25, 70 + n));
       weeks.pay(account(100), account(101), 3, 80);
       night(cluster);
       Caller analyst = cluster.as("bank0", "analysis");
       String id = analyst.json(LATEST + "/accounts/" + name(0)).at("/flows/0").asString();
       String flow = LATEST + "/flows/" + id;
       assertEquals("cycle", analyst.json(flow).path("shape").asString());
-      String payments = analyst.get(LATEST + "/flow-payments?rank=" + analyst.json(flow).path("rank")).text();
-      assertTrue(payments.lines().anyMatch(row -> row.matches("bank0,bank0," + name(0) + ",\\d+,bank1,,\\d+,2026-03-16,9000.25,1," + id + ",1")), payments);
+      String payments =
+          analyst.get(LATEST + "/flow-payments?rank=" + analyst.json(flow).path("rank")).text();
+      assertTrue(
+          payments
+              .lines()
+              .anyMatch(row ->
+                  row.matches(
+                      "bank0,bank0,"
+                          + name(0)
+                          + ",\\d+,bank1,,\\d+,2026-03-16,9000.25,1,"
+                          + id
+                          + ",1")),
+          payments);
       assertFalse(analyst.get(flow + "/evidence").text().contains(name(1)));
 
       String ring = ids(analyst, "candidates", "").getFirst();
       String watch = "/v1/watchlist/add?account=" + name(100);
       assertFalse(analyst.json(LATEST + "/accounts/" + name(100)).has("flows"));
       List<JsonNode> audited =
-          cluster.at("bank0").audited(
-              "main",
-              () -> Stream.of(flow + "/dismiss", LATEST + "/candidates/" + ring + "/dismiss", watch)
-                  .forEach(path -> analyst.expect(200, Request.postJson(path, NOTE))));
-      assertEquals(List.of("dismiss", "dismiss", "watch"), audited.stream().map(line -> line.path("action").asString()).toList());
+          cluster
+              .at("bank0")
+              .audited(
+                  "main",
+                  () ->
+                      Stream.of(
+                              flow + "/dismiss", LATEST + "/candidates/" + ring + "/dismiss", watch)
+                          .forEach(path -> analyst.expect(200, Request.postJson(path, NOTE))));
+      assertEquals(
+          List.of("dismiss", "dismiss", "watch"),
+          audited.stream().map(line -> line.path("action").asString()).toList());
       assertEquals(name(100), audited.getLast().path("account").asString());
 
       cluster.cluster().kill("bank0-1");
@@ -84,7 +102,8 @@ class FlowCaseTest {
     List<Weeks.Payment> news = weeks.payments().subList(saved, weeks.payments().size());
     saved += news.size();
     for (String bank : BANKS) {
-      weeks.batches(BANKS.indexOf(bank), news)
+      weeks
+          .batches(BANKS.indexOf(bank), news)
           .forEach(csv -> cluster.save(bank, Request.transfers("" + Arrays.hashCode(csv), csv)));
     }
     cluster.round(4);
@@ -92,7 +111,11 @@ class FlowCaseTest {
 
   /** Ordinary ones, at the two banks in turn. */
   private int account(int n) {
-    return IntStream.range(0, weeks.accounts()).filter(a -> weeks.bank(a) == n % 2).skip(200 + n).findFirst().orElseThrow();
+    return IntStream.range(0, weeks.accounts())
+        .filter(a -> weeks.bank(a) == n % 2)
+        .skip(200 + n)
+        .findFirst()
+        .orElseThrow();
   }
 
   private String name(int n) {
@@ -100,6 +123,11 @@ class FlowCaseTest {
   }
 
   private static List<String> ids(Caller caller, String table, String query) {
-    return caller.json(LATEST + "/" + table + query).path(table).valueStream().map(row -> row.path("id").asString()).toList();
+    return caller
+        .json(LATEST + "/" + table + query)
+        .path(table)
+        .valueStream()
+        .map(row -> row.path("id").asString())
+        .toList();
   }
 }

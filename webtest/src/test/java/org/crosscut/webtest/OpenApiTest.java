@@ -52,7 +52,7 @@ class OpenApiTest {
               case "POST /v1/rounds", "POST /v1/members/admit", "POST /v1/members/leave" -> 400;
               case "POST /v1/rounds/{id}/cancel", "POST /v1/accept-loss" -> 409;
               case "POST /v1/promote" -> 202;
-case String route when route.matches("POST .*/(watchlist/.*|dismiss)") -> 400;
+              case String route when route.matches("POST .*/(watchlist/.*|dismiss)") -> 400;
               default -> 200;
             };
         cluster.at(site).expect(call.servedAt(site) ? usual : 404, call.example());

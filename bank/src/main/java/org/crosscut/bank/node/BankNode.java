@@ -53,7 +53,7 @@ public final class BankNode {
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, role.desk());
-new DeskRoutes(voter, servedClusterings, role.desk()).add(api);
+      new DeskRoutes(voter, servedClusterings, role.desk()).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
       intake.beforeRefusing(() -> catchUp(voter));
       currency.start(node, voter.log(), intake);

@@ -67,7 +67,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final LedgerMarks marks;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private final Upgrade upgrade;
-private final Desk desk = new Desk();
+  private final Desk desk = new Desk();
   private @Nullable Briefed briefed;
   private volatile IntSupplier windowDays = () -> 0;
 
@@ -105,10 +105,10 @@ private final Desk desk = new Desk();
       return new byte[0];
     }
     if (Desk.takes(entry)) {
-desk.apply(Desk.Change.of(entry));
-return new byte[0];
-}
-if (!RoundEntry.begins(entry)) {
+      desk.apply(Desk.Change.of(entry));
+      return new byte[0];
+    }
+    if (!RoundEntry.begins(entry)) {
       Ledger.checkFormat(entry);
       return ledger.apply(index, entry);
     }
@@ -139,8 +139,8 @@ if (!RoundEntry.begins(entry)) {
     } else if (RoundEntry.begins(entry)) {
       var _ = RoundEntry.decode(entry);
     } else if (Desk.takes(entry)) {
-var _ = Desk.Change.of(entry);
-} else if (!SharedCurrency.isWish(entry)) {
+      var _ = Desk.Change.of(entry);
+    } else if (!SharedCurrency.isWish(entry)) {
       Ledger.checkFormat(entry);
     }
   }
@@ -149,7 +149,7 @@ var _ = Desk.Change.of(entry);
   public void checkpoint(Path emptyFolder) throws IOException {
     upgrade.checkpoint(emptyFolder);
     rounds.checkpoint(emptyFolder);
-desk.checkpoint(emptyFolder);
+    desk.checkpoint(emptyFolder);
   }
 
   @Override
@@ -166,7 +166,7 @@ desk.checkpoint(emptyFolder);
   public void restore(@Nullable Path folder) throws IOException {
     upgrade.restore(folder);
     rounds.restore(folder);
-desk.restore(folder);
+    desk.restore(folder);
     seat(rounds.get());
   }
 
@@ -220,10 +220,10 @@ desk.restore(folder);
   }
 
   Desk desk() {
-return desk;
-}
+    return desk;
+  }
 
-/** To be called once, as soon as the voter has started. */
+  /** To be called once, as soon as the voter has started. */
   void servedBy(Voter<BankState, ?, ?> voter) {
     windowDays = voter.policies()::windowDays;
     marks.start(voter);

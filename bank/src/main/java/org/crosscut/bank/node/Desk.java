@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.Packed;
@@ -14,7 +15,6 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.http.Dismissals;
 import org.jspecify.annotations.Nullable;
-import java.util.SequencedMap;
 
 /**
  * What a bank's analysts have decided: the accounts that it watches, and the candidates and flows
@@ -46,7 +46,8 @@ final class Desk implements Dismissals {
     }
 
     static Change of(byte[] entry) {
-      return Json.readStored(Envelope.open(CHANGE, 1, Arrays.copyOfRange(entry, 1, entry.length)), Change.class);
+      return Json.readStored(
+          Envelope.open(CHANGE, 1, Arrays.copyOfRange(entry, 1, entry.length)), Change.class);
     }
   }
 
@@ -84,8 +85,10 @@ final class Desk implements Dismissals {
   }
 
   synchronized void checkpoint(Path folder) throws IOException {
-    List<Change> all = Stream.concat(watched.values().stream(), dismissed.values().stream()).toList();
-    if (!all.isEmpty()) Files.write(folder.resolve(FILE), Envelope.seal(FILE, 1, Json.write(new Saved(all))));
+    List<Change> all =
+        Stream.concat(watched.values().stream(), dismissed.values().stream()).toList();
+    if (!all.isEmpty())
+      Files.write(folder.resolve(FILE), Envelope.seal(FILE, 1, Json.write(new Saved(all))));
   }
 
   synchronized void restore(@Nullable Path folder) throws IOException {

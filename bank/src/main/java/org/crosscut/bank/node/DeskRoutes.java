@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
 import java.time.Instant;
@@ -11,20 +13,19 @@ import org.crosscut.ledger.rows.Ids;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
+import org.crosscut.site.http.Call;
 import org.crosscut.site.http.CandidateRoutes;
+import org.crosscut.site.http.Dismissals.Note;
 import org.crosscut.site.http.FlowRoutes;
 import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import org.crosscut.site.audit.AuditEntry.Action;
-import org.crosscut.site.http.Call;
-import org.crosscut.site.http.Dismissals.Note;
 
 /** The calls by which analysts change the {@link Desk}. */
 record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Desk desk) {
@@ -48,7 +49,8 @@ record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Des
 
   private void watchlist(Context request) {
     voter.log().awaitCurrent();
-    List<Watched> all = desk.watchlist().stream().map(one -> new Watched(one.name(), one.note())).toList();
+    List<Watched> all =
+        desk.watchlist().stream().map(one -> new Watched(one.name(), one.note())).toList();
     Api.json(request, new Watching(Desk.MOST_WATCHED, all));
   }
 
@@ -59,7 +61,8 @@ record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Des
     }
     log(change);
     if (!desk.watched().contains(change.name())) {
-      throw new ApiError(409, "the watchlist has its %d accounts; remove one first".formatted(Desk.MOST_WATCHED));
+      throw new ApiError(
+          409, "the watchlist has its %d accounts; remove one first".formatted(Desk.MOST_WATCHED));
     }
     watchlist(request);
   }
@@ -76,7 +79,10 @@ record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Des
     Trail trail =
         isFlow
             ? outcome.flows().trails().get(rank - 1)
-            : outcome.trail(rank).orElseThrow(() -> new ApiError(404, "a release before 0.3 stored this clustering, with no ids"));
+            : outcome
+                .trail(rank)
+                .orElseThrow(() ->
+                    new ApiError(404, "a release before 0.3 stored this clustering, with no ids"));
     String id = isFlow ? outcome.flows().id(rank) : trail.id();
     log(new Desk.Change(id, trail.revision(), note));
     Api.json(request, new Decided(id, note));
@@ -106,8 +112,11 @@ record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Des
     } catch (JacksonException _) {
       throw new ApiError(400, "the body is not JSON");
     }
-    if (!note.isString() || note.asString().isBlank() || note.asString().length() > MOST_NOTE_CHARS) {
-      throw new ApiError(400, "give note, the reason in up to %d characters".formatted(MOST_NOTE_CHARS));
+    if (!note.isString()
+        || note.asString().isBlank()
+        || note.asString().length() > MOST_NOTE_CHARS) {
+      throw new ApiError(
+          400, "give note, the reason in up to %d characters".formatted(MOST_NOTE_CHARS));
     }
     return new Note(note.asString(), Call.of(request).caller().name(), Instant.now());
   }

@@ -1,16 +1,17 @@
 package org.crosscut.bank.node;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.site.http.Dismissals.Note;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import org.crosscut.site.http.Dismissals.Note;
 
 class DeskTest {
   private static final Note NOTE = new Note("seen", "analysis", Instant.EPOCH);
@@ -28,7 +29,8 @@ class DeskTest {
     desk.restore(folder);
     desk.apply(Desk.Change.of(new Desk.Change("F1", 0, NOTE).entry()));
 
-    assertEquals(IntStream.range(0, Desk.MOST_WATCHED).mapToObj(n -> "a" + n).toList(), desk.watched());
+    assertEquals(
+        IntStream.range(0, Desk.MOST_WATCHED).mapToObj(n -> "a" + n).toList(), desk.watched());
     assertNull(desk.noteOn("R0", TRAIL));
     assertEquals(NOTE, desk.noteOn("R1", TRAIL));
     assertEquals(NOTE, desk.noteOn("F1", TRAIL.next(1, 0, 0)));

@@ -75,7 +75,12 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
   private static List<JsonNode> fetch(SiteClient site, long id, String name) {
     List<JsonNode> rows = new ArrayList<>();
     while (true) {
-      String query = "?offset=" + rows.size() + "&limit=" + PAGE_ROWS + (name.equals("clusters") ? "" : "&dismissed=show");
+      String query =
+          "?offset="
+              + rows.size()
+              + "&limit="
+              + PAGE_ROWS
+              + (name.equals("clusters") ? "" : "&dismissed=show");
       JsonNode page =
           site.send(Request.get("/v1/clusterings/" + id + "/" + name + query)).orFail().json();
       rows.addAll(page.path(name).values());

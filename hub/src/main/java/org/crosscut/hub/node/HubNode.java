@@ -1,12 +1,13 @@
 package org.crosscut.hub.node;
 
-import org.crosscut.site.http.Dismissals;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
@@ -14,6 +15,7 @@ import org.crosscut.site.engine.Computation;
 import org.crosscut.site.engine.Engine;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
+import org.crosscut.site.http.Dismissals;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Node;
@@ -58,7 +60,9 @@ public final class HubNode {
       ByteReader brief = new ByteReader(rank.brief());
       Instant requestedAt = Instant.ofEpochSecond(brief.readLong());
       byte[] outcome = brief.readBytes();
-      Outcome previous = outcome.length == 0 ? null : Outcome.decode(outcome);
+      List<String> banksThen = List.of(Json.read(brief.readBytes(), String[].class));
+      Outcome previous =
+          outcome.length == 0 ? null : Outcome.decode(outcome).among(banksThen, spec.banks());
       return round
           .run(rank.team(), rank.courier(), previous, requestedAt, rank.progress())
           .map(HubResult::encode)

@@ -11,6 +11,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.hub.round.HubMemory;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Decider;
@@ -132,6 +133,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
     return new ByteWriter()
         .writeLong(round.requestedAt().getEpochSecond())
         .writeBytes(previous)
+        .writeBytes(Json.write(state.latest().map(c -> c.manifest().banks()).orElse(List.of())))
         .toArray();
   }
 

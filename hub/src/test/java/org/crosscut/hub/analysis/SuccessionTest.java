@@ -81,6 +81,25 @@ class SuccessionTest {
     assertEquals(town.ownId(), last.trails().getFirst().splitFrom());
   }
 
+  @Test
+  void aBankThatLeavesTakesOnlyItsOwnMembersAlong() {
+    Trail.Night night = new Trail.Night(1, null);
+    Candidate was =
+        new Candidate(0, List.of(1L, 4L, 0L), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN);
+    Outcome earlier =
+        new Outcome(
+            1, 1, TABLE, List.of(was), Lineage.none(1), List.of(Trail.begin(night, 1)), List.of());
+    // The last bank is no witness, and has gained three members.
+    Candidate is = new Candidate(0, List.of(4L, 3L), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN);
+    List<RingOverlaps> told =
+        List.of(
+            new RingOverlaps(1, new int[0], List.of(new RingOverlaps.Cell(0, 0, 4)), List.of()),
+            new RingOverlaps(0, new int[0], List.of(), List.of()));
+    Outcome seen = earlier.among(List.of("a", "b", "c"), List.of("b", "c"));
+    Trail next = Succession.of(night, List.of(is), seen, told, ACCOUNTS).trails().getFirst();
+    assertEquals(List.of(3, 1), List.of(next.joined(), next.left()));
+  }
+
   private void round(List<Integer> rings) {
     round(rings, 3);
   }

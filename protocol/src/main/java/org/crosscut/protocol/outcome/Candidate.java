@@ -82,6 +82,20 @@ public record Candidate(
     links = roundLinks(links);
   }
 
+  Candidate spread(List<Long> byBank) {
+    return new Candidate(
+        group,
+        byBank,
+        volume,
+        cut,
+        nonMembers,
+        smallerSide,
+        crossBankShare,
+        links,
+        cluster,
+        foundAs);
+  }
+
   /** As they are published. */
   public static double roundLinks(double links) {
     return Math.round(links * LINK_STEPS) / LINK_STEPS;

@@ -65,6 +65,10 @@ public record Flow(
     return "F" + id.round() + "-" + id.rank();
   }
 
+  Flow spread(List<Long> byBank) {
+    return new Flow(list, shape, byBank, links, crossing, passing, points);
+  }
+
   public double score() {
     return (double) points / FlowList.POINTS_A_UNIT;
   }

@@ -27,6 +27,10 @@ public record Listing(Trail trail, long round, int rank, List<Long> accountsByBa
     return new Listing(trail, round, rank, accountsByBank, accounts);
   }
 
+  Listing spread(List<Long> byBank) {
+    return new Listing(trail, round, rank, byBank, lost);
+  }
+
   /** Zero for a bank that has joined since. */
   public int accountsAt(int bank) {
     return bank < accountsByBank.size() ? Math.toIntExact(accountsByBank.get(bank)) : 0;

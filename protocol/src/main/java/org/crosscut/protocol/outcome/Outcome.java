@@ -3,6 +3,7 @@ package org.crosscut.protocol.outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.protocol.wire.SymbolReader;
@@ -53,6 +54,25 @@ public record Outcome(
       List<Trail> trails,
       List<Listing> unlisted) {
     this(round, k, clusters, candidates, lineage, trails, unlisted, FlowTable.NONE);
+  }
+
+  /** With its rings and flows {@linkplain Spread#accountsAmong as a later round} compares them. */
+  public Outcome among(List<String> banksThen, List<String> banksNow) {
+    if (banksThen.equals(banksNow)) return this;
+    Function<Spread, List<Long>> moved = group -> group.accountsAmong(banksThen, banksNow);
+    return new Outcome(
+        round,
+        k,
+        clusters,
+        candidates.stream().map(one -> one.spread(moved.apply(one))).toList(),
+        lineage,
+        trails,
+        unlisted.stream().map(one -> one.spread(moved.apply(one))).toList(),
+        new FlowTable(
+            flows.searched(),
+            flows.flows().stream().map(one -> one.spread(moved.apply(one))).toList(),
+            flows.trails(),
+            flows.unlisted().stream().map(one -> one.spread(moved.apply(one))).toList()));
   }
 
   /** The rank of a group in a bank's label table; empty if raw edges showed it to be no ring. */

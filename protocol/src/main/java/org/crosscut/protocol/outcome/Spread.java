@@ -1,5 +1,6 @@
 package org.crosscut.protocol.outcome;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,15 @@ public interface Spread {
   /** How many banks hold its accounts. */
   default int banks() {
     return (int) accountsByBank().stream().filter(count -> count > 0).count();
+  }
+
+  /** The counts in the order of a later round's banks, and after those the sum of any that left. */
+  default List<Long> accountsAmong(List<String> banksThen, List<String> banksNow) {
+    Map<String, Long> byName = accountsByName(banksThen);
+    List<Long> counts = new ArrayList<>();
+    banksNow.forEach(bank -> counts.add(byName.getOrDefault(bank, 0L)));
+    counts.add(accounts() - counts.stream().mapToLong(Long::longValue).sum());
+    return counts;
   }
 
   /** The counts above zero, under their banks' names. */

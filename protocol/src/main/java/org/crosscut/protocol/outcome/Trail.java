@@ -35,7 +35,8 @@ public record Trail(
     int left,
     List<Id> absorbed,
     @Nullable Id splitFrom,
-    long returnedFrom, int revision) {
+    long returnedFrom,
+    int revision) {
   private static final int NIGHTS = Lineage.CONTEXTS;
   private static final int NIGHT = NIGHTS + 1;
   private static final int FIRST_RANK = NIGHT + 1;
@@ -75,28 +76,62 @@ public record Trail(
 
   /** The same ring, a round later. */
   public Trail next(int rankHere, int joinedSince, int leftSince) {
-    return new Trail(first, firstRank, rankHere, joinedSince, leftSince, absorbed, null, 0, revision + (joinedSince + leftSince > 0 ? 1 : 0));
+    return new Trail(
+        first,
+        firstRank,
+        rankHere,
+        joinedSince,
+        leftSince,
+        absorbed,
+        null,
+        0,
+        revision + (joinedSince + leftSince > 0 ? 1 : 0));
   }
 
   /** The same, as the heir of just these rings. */
   public Trail absorbing(List<Id> ended) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left, List.copyOf(ended), splitFrom, returnedFrom, revision);
+        first,
+        firstRank,
+        earlierRank,
+        joined,
+        left,
+        List.copyOf(ended),
+        splitFrom,
+        returnedFrom,
+        revision);
   }
 
   /** The same, with so many more accounts that have left. */
   public Trail losing(int accounts) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left + accounts, absorbed, splitFrom, returnedFrom, revision);
+        first,
+        firstRank,
+        earlierRank,
+        joined,
+        left + accounts,
+        absorbed,
+        splitFrom,
+        returnedFrom,
+        revision);
   }
 
   public Trail returningFrom(long round) {
-    return new Trail(first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round, revision);
+    return new Trail(
+        first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round, revision);
   }
 
   public Trail splittingFrom(Trail origin) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left, absorbed, origin.ownId(), returnedFrom, revision);
+        first,
+        firstRank,
+        earlierRank,
+        joined,
+        left,
+        absorbed,
+        origin.ownId(),
+        returnedFrom,
+        revision);
   }
 
   public Id ownId() {
@@ -135,7 +170,7 @@ public record Trail(
       writeIds(trail.absorbed, out);
       writeIds(trail.splitFrom == null ? List.of() : List.of(trail.splitFrom), out);
       Outcome.putRound(out, KIN_ID, trail.returnedFrom);
-out.put(MOVED, trail.revision);
+      out.put(MOVED, trail.revision);
     }
   }
 
@@ -174,7 +209,8 @@ out.put(MOVED, trail.revision);
               in.get(MOVED),
               hasKin ? readIds(in) : List.of(),
               hasKin ? readIds(in).stream().findFirst().orElse(null) : null,
-              version >= Outcome.VERSION_WITH_UNLISTED ? Outcome.getRound(in, KIN_ID) : 0, version >= Outcome.VERSION_WITH_UNLISTED ? in.get(MOVED) : 0));
+              version >= Outcome.VERSION_WITH_UNLISTED ? Outcome.getRound(in, KIN_ID) : 0,
+              version >= Outcome.VERSION_WITH_UNLISTED ? in.get(MOVED) : 0));
     }
     return List.copyOf(trails);
   }

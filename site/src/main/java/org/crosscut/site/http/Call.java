@@ -1,11 +1,11 @@
 package org.crosscut.site.http;
 
-import java.util.Set;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Set;
 import org.crosscut.site.Tokens.Grant;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -16,9 +16,10 @@ public final class Call {
   /** Longer than any account id, so that only junk is cut short in the audit log. */
   private static final int MOST_ACCOUNT_CHARS = 256;
 
-  private static final Set<Action> NAMING_AN_ACCOUNT = Set.of(Action.LOOK_UP_ACCOUNT, Action.WATCH, Action.UNWATCH);
+  private static final Set<Action> NAMING_AN_ACCOUNT =
+      Set.of(Action.LOOK_UP_ACCOUNT, Action.WATCH, Action.UNWATCH);
 
-private static final String ATTRIBUTE = Call.class.getName();
+  private static final String ATTRIBUTE = Call.class.getName();
 
   /** Writes a reply that may be too large to hold. */
   public interface Download {

@@ -64,7 +64,8 @@ public final class CandidateRoutes {
       double score,
       int cluster,
       String foundAs,
-      String reason, Dismissals.@Nullable Note dismissed,
+      String reason,
+      Dismissals.@Nullable Note dismissed,
       @JsonUnwrapped @Nullable Past past) {}
 
   private record Past(
@@ -102,10 +103,10 @@ public final class CandidateRoutes {
       long clustering, boolean stale, @Nullable Long since, @JsonUnwrapped Row candidate) {}
 
   private final ServedClusterings servedClusterings;
-private final Dismissals dismissals;
+  private final Dismissals dismissals;
 
   public CandidateRoutes(ServedClusterings servedClusterings, Dismissals dismissals) {
-this.dismissals = dismissals;
+    this.dismissals = dismissals;
     this.servedClusterings = servedClusterings;
   }
 
@@ -177,8 +178,9 @@ this.dismissals = dismissals;
     Optional<Integer> bank =
         Parameters.choice(request, "bank", picked.banks()).map(picked.banks()::indexOf);
     var wanted = Dismissals.wanted(request);
-int[] places =
-        IntStream.range(0, all.size()).filter(place -> wanted.test(noteOn(outcome, place + 1)))
+    int[] places =
+        IntStream.range(0, all.size())
+            .filter(place -> wanted.test(noteOn(outcome, place + 1)))
             .filter(place -> cluster.isEmpty() || all.get(place).cluster() == cluster.get())
             .filter(place ->
                 bank.isEmpty()
@@ -214,11 +216,11 @@ int[] places =
   }
 
   private Dismissals.@Nullable Note noteOn(Outcome outcome, int rank) {
-Trail trail = outcome.trail(rank).orElse(null);
-return trail == null ? null : dismissals.noteOn(trail.id(), trail);
-}
+    Trail trail = outcome.trail(rank).orElse(null);
+    return trail == null ? null : dismissals.noteOn(trail.id(), trail);
+  }
 
-private void one(Context request) {
+  private void one(Context request) {
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     Row row = row(picked, outcome, rank(request, outcome));
@@ -242,6 +244,7 @@ private void one(Context request) {
         candidate.cluster(),
         candidate.foundAs().name().toLowerCase(Locale.ROOT),
         candidate.reason(Weighting.parse(picked.clustering().manifest().weights())),
-        noteOn(outcome, rank), outcome.trail(rank).map(trail -> Past.of(outcome, trail)).orElse(null));
+        noteOn(outcome, rank),
+        outcome.trail(rank).map(trail -> Past.of(outcome, trail)).orElse(null));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.crosscut.protocol.outcome.Trail;
 import org.jspecify.annotations.Nullable;
+
 /** The candidates and flows that this site's analysts have taken off its lists. */
 public interface Dismissals {
   /** The hub's. */
@@ -19,7 +20,8 @@ public interface Dismissals {
 
   /** By its note, whether the request's parameter {@code dismissed} asks for a row. */
   static Predicate<@Nullable Note> wanted(Context request) {
-    String choice = Parameters.choice(request, "dismissed", List.of("hide", "show", "only")).orElse("hide");
+    String choice =
+        Parameters.choice(request, "dismissed", List.of("hide", "show", "only")).orElse("hide");
     return note -> !choice.equals(note == null ? "only" : "hide");
   }
 }

@@ -42,7 +42,8 @@ public final class FlowRoutes {
       String change,
       @Nullable Integer earlierRank,
       int joined,
-      int left, Dismissals.@Nullable Note dismissed) {}
+      int left,
+      Dismissals.@Nullable Note dismissed) {}
 
   private record Page(
       long clustering, boolean stale, List<String> searched, int total, List<Row> flows) {}
@@ -50,10 +51,10 @@ public final class FlowRoutes {
   private record One(long clustering, boolean stale, @JsonUnwrapped Row flow) {}
 
   private final ServedClusterings servedClusterings;
-private final Dismissals dismissals;
+  private final Dismissals dismissals;
 
   FlowRoutes(ServedClusterings servedClusterings, Dismissals dismissals) {
-this.dismissals = dismissals;
+    this.dismissals = dismissals;
     this.servedClusterings = servedClusterings;
   }
 
@@ -108,12 +109,13 @@ this.dismissals = dismissals;
             .map(CandidateRoutes.CHANGES::get)
             .orElse(EnumSet.allOf(Trail.Change.class));
     var wanted = Dismissals.wanted(request);
-return Indices.where(
+    return Indices.where(
         table.flows().size(),
         place -> {
           Flow flow = table.flows().get(place);
           return list.test(flow.list())
-              && shape.test(flow.shape()) && wanted.test(noteOn(table, place + 1))
+              && shape.test(flow.shape())
+              && wanted.test(noteOn(table, place + 1))
               && (bank < 0 || flow.accountsByBank().get(bank) > 0)
               && changes.contains(table.trails().get(place).change());
         });
@@ -133,10 +135,10 @@ return Indices.where(
   }
 
   private Dismissals.@Nullable Note noteOn(FlowTable table, int rank) {
-return dismissals.noteOn(table.id(rank), table.trails().get(rank - 1));
-}
+    return dismissals.noteOn(table.id(rank), table.trails().get(rank - 1));
+  }
 
-private Row row(FlowTable table, List<String> banks, int rank) {
+  private Row row(FlowTable table, List<String> banks, int rank) {
     Flow flow = table.flows().get(rank - 1);
     Trail trail = table.trails().get(rank - 1);
     return new Row(
@@ -156,6 +158,7 @@ private Row row(FlowTable table, List<String> banks, int rank) {
         CandidateRoutes.change(trail),
         trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
         trail.joined(),
-        trail.left(), noteOn(table, rank));
+        trail.left(),
+        noteOn(table, rank));
   }
 }
