@@ -57,8 +57,71 @@ mostly with another bank, so it went unfitted. At 64× those accounts measured 0
 repairs, and the real cluster sent 1.17 to 1.23 times the bytes of 16×, against a target of 1.15. The
 payer's end now moves boundary edges and the ghost's does not. With the plain class, that gave 1.09.
 
-## What is left
+## When most pairs cross
 
-With banks assigned by hash, the merged error is only 0.14 at 10.8 edges a vertex. A bank sees about
-55% of an account's weight, and the allowance is cut for the worst case. Mirrors would tell it the
-rest, but no weight may depend on them.
+With banks assigned by hash, the merged error was only 0.13 at 11.8 edges an account, where one bank alone would keep 5.2.
+The aim was 25 bytes an account for a whole round, which leaves the edges and classes about 20. **That was missed.**
+
+Unless stated, figures are from one seed at ε = 0.5, with 15.5 pairs an account ("dense": 44.5). Bytes are the coded pages, plus the
+entropy of what banks tell each other.
+
+**The cause.** I expected the allowance at ghosts and the slow resistances. Switching terms off, on 100,000 accounts:
+
+| Edges an account | 9 banks | 48 banks, of Zipf sizes |
+|---|--:|--:|
+| All terms | 10.8 | 13.3 |
+| No slow resistances or crossing | 10.6 | 12.9 |
+| A tenth of the factor for ghosts | 9.6 | 12.8 |
+| Both | 9.4 | 11.6 |
+
+So it is the local resistances. A share has half of an account's pairs, and most of those end in ghosts that lead nowhere. By arithmetic it shows
+a fifth of the account's conductance. Mirrors would show more, but no weight may depend on them.
+
+**Support.** A payer's bank can tell the payee's how well it holds the account. On 60,000 accounts, with support valued at the middle of its step:
+
+| What an account's conductance counts | Edges | Dense | Merged range on cliques |
+|---|--:|--:|---|
+| Its own share | 10.9 | 17.6 | 0.65–1.35 |
+| Also an eighth of its ghosts' classes; no new message | 10.7 | 17.3 | 0.63–1.37 |
+| Its ghosts' classes and its payers' conductances, in full | 8.3 | 11.1 | **0.13**–1.40 |
+| An eighth of each | 9.3 | 12.6 | 0.60–1.40 |
+| A sixteenth of each | 9.7 | 13.3 | 0.61–1.40 |
+
+The full count, with 0.6 of the factor for ghosts, kept 7.0 edges at 0.64–1.34 on the payments graph, and would have met the target. It is wrong.
+The *cliques* are sets of eight accounts at eight banks that pay each other heavily. Each member counts all the others' edges as its own,
+so the set's whole cut gets the few quanta of one account. No share shows such a set, and every bank measured about 0.40. From inside a bank it looks just like
+an ordinary account with heavy payments, so the cap of an eighth must hold for all. These variants were switches, and were not committed.
+
+**Ghosts' classes are not counted at all**, although that costs 0.1 to 0.2 edges. Two employers who pay the same thousand accounts would each get the
+other's support back a thousand times. We found that by reasoning, not in a run.
+
+**Support is rounded down.** On a dense graph of equal amounts all eight peers err by a whole quantum, and support has no slack:
+
+| A code stands for | Edges, dense | Dense and equal amounts: edges | Highest merged ratio |
+|---|--:|--:|--:|
+| No support | 17.6 | 26.9 | 1.27 |
+| 1.41 times its step's lower end | 12.7 | 15.9 | 1.39, 1.43 |
+| **Its lower end** | 13.8 | 18.4 | 1.36, 1.39; and 1.42 on 400,000 accounts |
+
+Nobody measures that error, and it grows slowly with the accounts: by a Gaussian tail, to about 0.46 at 400 million. Lowering the variance of supported rows did not help,
+as the error is in the degrees. Steps of a factor of eight would save 0.4 bytes, but lose more when rounded down.
+
+Two smaller changes came with it. A class now allows for the number of banks that pay its account, from 0.75 times up, so 48 banks do not all
+assume 47 payers. And a small bank whose own share has no useful bulk refers its classes to a peer's.
+
+| 200,000 accounts; other seeds before and after | Edges in 0.4 | Now | Bytes in 0.4 | Now | Of which support | Merged range now |
+|---|--:|--:|--:|--:|--:|---|
+| 9 banks, by hash | 11.8 | 9.3 | 30.2 | 25.6 | 1.5 | 0.82–1.19 |
+| Dense | 18.0 | 13.7 | 43.8 | 36.1 | 1.9 | 0.75–1.27 |
+| 48 banks (Zipf exponent 0.7 before, 1 now) | 14.9 | 11.8 | 38.9 | 32.2 | 2.3 | 0.83–1.16 |
+| The stand-in's shape, 3.3 million accounts | 5.39 | 5.02 | 12.2 | 11.6 | 0.4 | 0.61–1.41 |
+
+Of the first row's gain, one edge came from [eliminating ghosts](streamed-cuts.md) in the search for slow modes, and of the last row's 0.13.
+
+**Not built.**
+
+| Idea | Why |
+|---|---|
+| The hub searches a first layer for weak sets, and sends the classes | It alone sees them. But layers cost 15% of the edges' bytes, and the hub a bank's work on all accounts. By arithmetic it saves 3 bytes with nine banks, and 7 with 48. It is the next thing to try for many banks. |
+| Payers report their errors at each ghost, and the worst are repaired | It would measure what nobody does now. It costs about 1.4 bytes, and the payers' own rates would soon bind. |
+| Coarser weights | A bit an edge, for about as many more edges |

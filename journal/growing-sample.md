@@ -1,5 +1,7 @@
 # A sample that only grows
 
+Early pairs and layers have [since been removed](streamed-sample.md#no-early-pairs-and-no-layers). Repairs still only add edges.
+
 **Problem.** At full size a bank's upload needs 33 s on its link, which stood idle until the sample was complete. And a repair drew and sent
 everything again: 33 s more, and 1.6 GB from one bank. About one first sample in 13 fails, so one round in two would have paid that at some bank.
 

@@ -135,7 +135,7 @@ final class FaultsCommand extends Action {
   @Option(
       names = "--large",
       description =
-          "Give every round porters, early pairs and patient elections, as if it were large, and strike porters too.")
+          "Give every round porters and patient elections, as if it were large, and strike porters too.")
   private boolean large;
 
   @Option(

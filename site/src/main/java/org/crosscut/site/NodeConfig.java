@@ -105,8 +105,7 @@ public record NodeConfig(
    * @param largeRoundAccounts at the hub, the size from which a round has porters and patient
    *     elections. By default it is 20 million: below that the leader carries all in about a
    *     second, and the porters' handshakes would be wasted. Lower it if the hub's voters are weak,
-   *     or to rehearse faults on a small graph (journal/porters.md). A bank that knows so many
-   *     accounts sends early pairs, as it does anyway from 20 million pairs.
+   *     or to rehearse faults on a small graph (journal/porters.md).
    * @param takeoverAfter at both hubs, for how long a bank must lack the one that publishes before
    *     the other takes over: an ISO-8601 duration, of which zero means never. By default it is
    *     five minutes, which outlasts a restart of a whole site.

@@ -35,7 +35,7 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   /**
    * Sites of three voters, to which {@link #staff} may add workers.
    *
-   * @param large whether every round counts as a large one, which has porters and early pairs
+   * @param large whether every round counts as a large one, which has porters
    */
   public static ClusterSpec spec(List<String> banks, long seed, boolean large) {
     ClusterSpec.Size size = new ClusterSpec.Size(VOTERS, 0);

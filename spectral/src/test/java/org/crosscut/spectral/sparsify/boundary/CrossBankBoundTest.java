@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 
 /** Errors that no bank can measure. Accounts are dealt to the banks in turn. */
 class CrossBankBoundTest {
-  private static final int BANKS = 9;
+  private static final int BANKS = 24;
 
   /** The first accounts, which pay each other large sums. */
-  private static final int CORE = 40 * BANKS;
+  private static final int CORE = 15 * BANKS;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final EdgeList edges = new EdgeList();
@@ -29,7 +29,7 @@ class CrossBankBoundTest {
 
   @Test
   void aWeakSetWithOneAccountAtEachBankKeepsItsCut() {
-    int accounts = CORE + 600 * BANKS;
+    int accounts = CORE + 200 * BANKS;
     for (int v = CORE; v < accounts; v++) {
       for (int i = 0; i < BANKS; i++) {
         edges.add(v, v / BANKS * BANKS + i, 1000);
@@ -53,8 +53,8 @@ class CrossBankBoundTest {
     }
     Graph thinned = assertCutsHold(CORE + payees, v -> v, 0.3);
     int kept = thinned.entries() - thinned.start()[CORE];
-    // Each of eight banks would by itself keep about 12.
-    assertTrue(kept < 60 * payees, kept / payees + " edges a payee");
+    // Without support, each of 23 banks would keep at least 7.
+    assertTrue(kept < 120 * payees, kept / payees + " edges a payee");
   }
 
   private int coreAtBankOf(int v) {
