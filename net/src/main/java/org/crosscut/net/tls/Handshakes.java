@@ -31,7 +31,7 @@ public final class Handshakes {
     refusedAtNanos.put(new Refusal(cause, site, node, detail), System.nanoTime());
   }
 
-  /** A call to the site has gone through, so the two have come to accept each other. */
+  /** The site has answered, so the two have come to accept each other. */
   public void accepted(int site) {
     refusedAtNanos
         .keySet()
