@@ -55,8 +55,13 @@ It showed that an emptied hub finds nobody once all the banks that it lists have
 
 `ChangingMembersTest` runs the runbook's own lines on five separate sites, and on a local cluster checks exact counts and vertices after a newcomer's history is loaded twice, and after a departure.
 
+`faults --members --count 4 --banks 2 --rate 2000 --accounts 4000 --k 8 --seed 1` first broke Traffic: while a newcomer waited, the link carried 54 KB in a round that no node had counted. In TLS 1.3 a caller's handshake
+ends before the other end judges it, and the newcomer's log had only three refusals for all those calls. It took the rest for broken connections, and called again after 200 ms. Now any handshake with no packet behind it waits 2 s.
+The same run then kept every promise in 25 published rounds, with at most 8 KB uncounted.
+
 ## What is left
 
+- Nobody counts the refused handshakes of a bank that is no member, about 2 KB a second. One that was removed while cut off never learns of it, and calls until it is stopped.
 - Two banks that are both gone for good cannot be removed, since each removal needs the other's word. One must be started on empty disks to give it. Letting a set leave on the word of the rest would let one bank remove all others.
 - In the fault test a guest pays the others, and nobody pays it. Its own nodes are struck only by a cut.
-- A file with no ids that extends a day which had rows with a leaver has not been tried. It no longer has all of that day's rows, so I expect it to be refused until `--resume`.
+- A file with no ids that extends a day which had rows with a leaver no longer has all of that day's rows, so it is refused until `--resume`.

@@ -233,12 +233,12 @@ final class Connector implements AutoCloseable {
 
   /** Returns whether the lane ended because one end would not accept the other. */
   private boolean runLane(LinkRequest.Dial route, Session session, Packet.Hello hello) {
- boolean shookHands = false;
- try (RawSocket socket = new RawSocket()) {
+    boolean shookHands = false;
+    try (RawSocket socket = new RawSocket()) {
       session.onClose(socket::close);
       Connection connection = dial(route, socket, session.id());
       shookHands = true;
- hello.writeTo(connection);
+      hello.writeTo(connection);
       peers
           .apply(route.to())
           .attach(Credentials.nodeOf(connection.peer()), session)
@@ -252,9 +252,10 @@ final class Connector implements AutoCloseable {
       }
       LOG.debug("session with site {} ended: {}", route.to(), e.toString());
     } finally {
-      session.close(); }
- // A caller's handshake ends before it is judged, and a reset may overtake the alert.
- return shookHands && !session.wasAnswered();
+      session.close();
+    }
+    // A caller's handshake ends before it is judged, and a reset may overtake the alert.
+    return shookHands && !session.wasAnswered();
   }
 
   /** Whichever end refused. The JDK gives the far end's alert only in words. */
@@ -288,7 +289,7 @@ final class Connector implements AutoCloseable {
     if (answered != route.to()) {
       throw new SSLPeerUnverifiedException("site " + answered + " answered in its place");
     }
-    
+
     return connection;
   }
 }

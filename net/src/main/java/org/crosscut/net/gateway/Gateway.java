@@ -86,7 +86,7 @@ public final class Gateway implements AutoCloseable {
           for (Peer peer : peers.values()) {
             peer.turnAway(node -> credentials.isRevoked(peer.site(), node));
             peer.tick();
- if (peer.reachable()) credentials.handshakes().accepted(peer.site());
+            if (peer.reachable()) credentials.handshakes().accepted(peer.site());
           }
         };
     Consumer<Throwable> note = e -> LOG.error("a tick of the gateway failed", e);

@@ -43,7 +43,7 @@ final class Session {
   private volatile Packet.Signal newestSignal = new Packet.Signal(0, new byte[0]);
   private final CountDownLatch bulkOrEnd = new CountDownLatch(1);
   private boolean closed;
- private volatile boolean answered;
+  private volatile boolean answered;
 
   Session(long id, Peer peer) {
     this.id = id;
@@ -55,9 +55,11 @@ final class Session {
   }
 
   /** Whether the far end has sent any packet, and so has accepted this end. */
- boolean wasAnswered() { return answered; }
+  boolean wasAnswered() {
+    return answered;
+  }
 
- /** Numbers a signal of this session. Bulk lanes repeat it until there is a newer one. */
+  /** Numbers a signal of this session. Bulk lanes repeat it until there is a newer one. */
   Packet.Signal number(byte[] body) {
     Packet.Signal signal = new Packet.Signal(signalsSent.incrementAndGet(), body);
     if (body.length <= MAX_REPEATED_BYTES) newestSignal = signal;
@@ -122,7 +124,8 @@ final class Session {
       while (true) {
         Packet packet = shorthand.expand(Packet.readFrom(connection));
         answered = true;
- silentTicks.set(0); boolean isChunk = packet instanceof Packet.Chunk;
+        silentTicks.set(0);
+        boolean isChunk = packet instanceof Packet.Chunk;
         if (controls && !isChunk) resetSilence();
         peer.received(this, packet);
         bulk.received(packet);

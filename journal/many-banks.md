@@ -1,0 +1,45 @@
+# Links among many banks
+
+**The problem.** Every pair of banks had a session of two lanes, with a thread to read and one to write each, and heartbeats. In 0.4 a node had 137 threads among nine banks and 261 among 32, and 64 banks never became ready on six cores.
+Each bank also told the hub the bytes of each of its sessions, so the hub merged a list of all pairs at every step. And each handshake named every site's authority.
+
+## Options
+
+Only the last was built. The others' bytes are arithmetic.
+
+| Option | Verdict |
+|---|---|
+| Sessions on demand | A handshake is over 2 KB, so 255 of them are four times a bank's 128 KiB. They must be made between rounds, and kept. |
+| Small pairs' messages through the hub, encrypted end to end | One socket a bank, but each byte crosses twice and each message needs its own tag, where TLS adds 22 bytes once. It is also a key exchange of our own, and shows the hub each pair's volume. |
+| **Silent sessions of one lane, on virtual threads** | A peer costs a socket and its buffers, and no thread or heartbeat. |
+
+It applies above 16 banks. Fewer keep platform threads and all heartbeats: nothing preempts a virtual thread, and they notice a broken link between two banks in 6 s.
+
+## Who watches a link
+
+The hub hears every bank, and each bank pings its two neighbours in the list. They carry the currency, and are the witnesses by which a leader tells its own broken route from a lost hub. Any other link counts as working while its session is open.
+It must answer one ping when that reopens, or when all sites wait for each other, so a round that is stuck on it is still refused with the true cause. Probing links in turn was dropped, since the kernel's keep-alive already does that.
+
+A bank in a crowd reports only its total and its sessions with the hubs. The commit, whose manifest grows with the banks, goes once in 5 s instead of with each heartbeat.
+
+## Figures
+
+30,000 accounts and 300,000 transfers, banks of Zipf sizes that customers choose freely, one node a site, `--small --wan`, on eight cores of a busy machine. The round is a later one. The stages of the round were being replaced meanwhile, and the changes above were not measured apart.
+
+| Banks | Start, s | Threads of a small bank's node, after rounds | The hub's | Its idle share of a core | Round, s | MB, and share of the bound |
+|--:|--:|--:|--:|--:|--:|---|
+| 20 | 18 | 112 | 179 | 3.4% | 6.5 | 1.48, 34% |
+| 48 | 69 | 113 | 294 | 3.4% | 23 | 3.67, 45% |
+
+**128 banks have not run as processes.** The one try failed at the start. Each bank called every other that was not yet up five times a second, and the link process ran out of its 20,000 files; settled, it needs 17,000.
+A bank's failed calls now wait the longer the more there are, which has not been tried at that size. The simulation of the round's control published with 256, once: that takes too long for a test.
+
+**Idle CPU** does not depend on the banks, but is not almost none. It goes into some 200 wake-ups a second of 35 polling threads, at about 0.15 ms each. Slowing four of them (an only voter's log, the voter's step between rounds, the currency and the
+folder's origin) took a node from 3.4% to 3.0%, and the sum over its threads in another ten seconds from 44 to 29 ms a second. The rest needs events in place of polls.
+
+## What is left
+
+- Bytes still grow with the peers that a bank shares payments with. In the run of 20, each ordered pair had seven messages with about 550 bytes of TLS, frames, topics and envelopes. With 255 such peers that alone is over 128 KiB.
+- The hub keeps back 128 bytes a bank for each other bank, for manifests, and has four threads for each.
+- A bank's new leader shakes hands with every peer.
+- On one machine a small bank's two processes take about 370 MB.
