@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.crosscut.bank.flows.FlowSearch;
 import org.crosscut.bank.round.build.BuiltShare;
+import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.close.Closing;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
@@ -25,11 +26,14 @@ public record BankRound(RoundSpec spec, int bank) {
   public Optional<BankResult> run(
       Team team, Courier courier, Brief brief, Voters given, Progress progress) {
     spec.checkRunnable();
+    if (brief.flows() != null) {
+      progress.expect(ShareMemory.withFlowsBytes(brief.accounts()));
+    }
     Voters voters = new MarkedVoters(given);
     try (Opening opening = new Opening(this, team, courier, brief, voters, progress);
         BuiltShare built = opening.build()) {
       Post post = opening.align();
-      Sparsifying.upload(built.share(), () -> post, progress, spec, bank);
+      Sparsifying.upload(built.share(), post, progress, spec, bank);
       try (FlowSearch flows =
           new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, given)) {
         Optional<BankResult> result =

@@ -22,7 +22,7 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
 
   // While the sample is measured, which is the usual peak.
   private static final double LASTING_AN_ID = 4;
-  private static final double AN_OWN_ACCOUNT = 46;
+  private static final double AN_OWN_ACCOUNT = 55;
   private static final double A_GHOST = 25;
 
   /** Searches for weak cuts take more for each own account, up to a budget. */
@@ -38,6 +38,11 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   /** More are seldom at their peaks together, unless tiles have reached their limit. */
   private static final int MOST_THREADS_ON_SMALL_TILES = 16;
 
+  private static final long WAITING_AN_ID = 26;
+
+  /** By arithmetic, and not measured. */
+  private static final long FLOWS_AN_ID = 30;
+
   /** For an entry of a peer's list of ghosts here. */
   private static final double A_PAID_ENTRY = 4;
 
@@ -48,6 +53,11 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   public static ShareMemory guess(long ids, long pairs) {
     long half = Math.min(ids / 2, pairs);
     return new ShareMemory(ids, half, half, pairs);
+  }
+
+  /** What a rank holds while the hub solves, if it searches for flows meanwhile. */
+  public static long withFlowsBytes(long ids) {
+    return (WAITING_AN_ID + FLOWS_AN_ID) * ids;
   }
 
   /** Before the peers have been heard. */

@@ -1,30 +1,24 @@
 package org.crosscut.bank.round.upload;
 
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.spectral.sparsify.boundary.Peers;
 
-/**
- * The sparsifier's two exchanges with the other banks.
- *
- * @param aligned may wait for the alignment, and is first asked as late as can be
- */
-record OtherBanks(int banks, int self, byte[] ghostBank, Supplier<Post> aligned) implements Peers {
+/** The sparsifier's two exchanges with the other banks. */
+record OtherBanks(int banks, int self, byte[] ghostBank, Post post) implements Peers {
   @Override
   public int rows() {
-    return aligned.get().map().rows();
+    return post.map().rows();
   }
 
   @Override
   public int[] paid(int peer) {
-    return aligned.get().map().paid(peer);
+    return post.map().paid(peer);
   }
 
   @Override
   public byte[][] swapSupport(byte[] byVertex) {
-    Post post = aligned.get();
     post.send(
         post.ghostPieces(),
         GhostClasses.SUPPORT_TOPIC,
@@ -49,7 +43,6 @@ record OtherBanks(int banks, int self, byte[] ghostBank, Supplier<Post> aligned)
 
   @Override
   public byte[] swapClasses(byte[] byRow) {
-    Post post = aligned.get();
     post.send(
         post.paidPieces(),
         GhostClasses.TOPIC,

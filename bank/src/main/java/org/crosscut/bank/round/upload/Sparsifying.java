@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.upload;
 
-import java.util.function.Supplier;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
@@ -18,15 +17,14 @@ public final class Sparsifying {
 
   private Sparsifying() {}
 
-  /** {@code post} may wait for the alignment, and is first asked as late as can be. Collective. */
-  public static void upload(
-      Share share, Supplier<Post> post, Progress progress, RoundSpec spec, int bank) {
+  /** Collective. */
+  public static void upload(Share share, Post post, Progress progress, RoundSpec spec, int bank) {
     Peers peers = new OtherBanks(spec.hub(), bank, share.ghostBank(), post);
     double epsilon = aim(spec, share.pairs().own());
     try (Sample sample =
         Sparsifier.sample(
             share.pairs(), peers, epsilon, Hashing.mix(spec.seed(), bank), progress)) {
-      Uploading.sendSample(post.get(), sample);
+      Uploading.sendSample(post, sample);
     }
   }
 
