@@ -75,12 +75,18 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   }
 
   /** Of at most k clusters, given by slot. */
-  Merit merit(int[] label, Goal.Cut cut) {
+  private Merit merit(int[] label, Goal.Cut cut) {
     return Merit.of(
         ClusterTotals.measure(votes.graph(), label, k),
         ClusterTotals.measure(graph, label, k),
         sizes(label, this::weightOfAccounts),
         goal(k, cut));
+  }
+
+  /** The same by votes alone, which is enough to tell the weak clusters. */
+  Merit meritOfVotes(int[] label) {
+    ClusterTotals totals = ClusterTotals.measure(votes.graph(), label, k);
+    return Merit.of(totals, totals, sizes(label, this::weightOfAccounts), goal(k, WHOLE));
   }
 
   /** By what share one draft has more merit than another. */

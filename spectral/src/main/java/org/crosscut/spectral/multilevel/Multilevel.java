@@ -17,6 +17,7 @@ import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.search.Merit;
+import org.crosscut.spectral.search.Search;
 import org.crosscut.spectral.tuning.Effort;
 import org.crosscut.spectral.tuning.Tuning;
 
@@ -42,8 +43,11 @@ public final class Multilevel {
 
   private boolean sketched;
 
-  /** A draft, and what made it. The core of those has its rings. */
-  private record Entry(Drafts drafts, Draft draft) {}
+  /**
+   * @param drafts made it; their core has its rings
+   * @param whole whether halving has found no more communities that are really two
+   */
+  private record Entry(Drafts drafts, Draft draft, boolean whole) {}
 
   private Multilevel(
       Graph graph,
@@ -89,7 +93,7 @@ public final class Multilevel {
   }
 
   private Solution cluster() {
-    Entry seeded = new Entry(plain, plain.fromSeeds(seed));
+    Entry seeded = new Entry(plain, plain.fromSeeds(seed), false);
     if (!isInDoubt(seeded)) {
       int weak = seeded.draft().verdict().weak();
       return new Solution(finished(seeded), islands.count(), weak, false, false);
@@ -104,7 +108,7 @@ public final class Multilevel {
       best = better(best, clarified(drafts.withoutRings(), best.draft()));
     }
     int[] label = finished(best);
-    Merit merit = plain.merit(label, WHOLE);
+    Merit merit = plain.meritOfVotes(label);
     return new Solution(label, islands.count(), merit.weak(), merit.mostlyWeak(), sketched);
   }
 
@@ -119,7 +123,11 @@ public final class Multilevel {
   private boolean mayBeMisled(Entry entry) {
     int[] label = entry.draft().community();
     long chains = chainClusters(label, Vertices.sizes(graph, label, k), tuning.mostInRing());
-    return entry.draft().verdict().suspect() + chains > tolerated;
+    Search.Verdict verdict = entry.draft().verdict();
+    // Had the spare labels come from fused communities, halving would have met about so many.
+    double met = (k - verdict.clusters()) * Math.min(1, 2.0 * effort.triedCommunities() / k);
+    boolean explained = entry.whole && met > effort.mostUnseenCouples();
+    return (explained ? verdict.faint() : verdict.suspect()) + chains > tolerated;
   }
 
   /** Whether rings may hold labels that communities need. */
@@ -157,7 +165,7 @@ public final class Multilevel {
     for (int cut = 0; cut < effort.mostRecuts() && draft.verdict().unclear() > tolerated; cut++) {
       long salt = Hashing.mix(seed, cut);
       Draft before = draft;
-      if (draft.verdict().suspect() <= tolerated
+      if (draft.verdict().weak() <= tolerated
           && !isWorthIt(
               draft,
               salt,
@@ -179,15 +187,15 @@ public final class Multilevel {
           some ->
               drafts.halvesAmong(before, some, effort, salt)
                   >= effort.doubtfulShare() * effort.triedCommunities())) {
-        break;
+        return new Entry(drafts, draft, true);
       }
       Optional<Draft> finer = drafts.halved(draft, effort, salt);
       if (finer.isEmpty()) {
-        break;
+        return new Entry(drafts, draft, true);
       }
       draft = finer.get();
     }
-    return new Entry(drafts, draft);
+    return new Entry(drafts, draft, false);
   }
 
   /**
@@ -214,7 +222,9 @@ public final class Multilevel {
         Chains.of(graph, drafts.votes().inChain(), tuning)
             .map(found -> new ChainLabels(found, drafts.votes(), k, tuning));
     int inUse = entry.draft().communities();
-    if (inUse < k && chains.isPresent()) {
+    // Among faint communities two runs differ in their spare labels, and such pieces are far
+    // tighter.
+    if (inUse < k && chains.isPresent() && entry.draft().verdict().suspect() <= tolerated) {
       inUse = chains.get().takeSpare(label, inUse);
     }
     new SpareLabels(graph, survey, drafts, k, tuning).fillInPlace(label, inUse, seed);

@@ -40,20 +40,26 @@ public final class Search {
    * How good a search's clusters are.
    *
    * @param weak those that keep no more of their votes than a cut through noise would
-   * @param suspect those that keep no more than a part of noise of their own size may, and the
-   *     spare labels if the clusters are nearer to noise than to perfect: they may then be
-   *     communities that the votes could not tell apart
+   * @param faint those that keep no more than a part of noise of their own size may, and the spare
+   *     labels if the clusters are under a quarter of the way from noise to perfect
+   * @param suspect the same, up to half of the way: the clusters may then be communities that the
+   *     votes could not tell apart, though halving can
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
    * @param gain over the first labels, as a share
    */
-  public record Verdict(int clusters, int weak, int suspect, int unclear, double gain) {
+  public record Verdict(int clusters, int weak, int faint, int suspect, int unclear, double gain) {
     public double[] fields() {
-      return new double[] {clusters, weak, suspect, unclear, gain};
+      return new double[] {clusters, weak, faint, suspect, unclear, gain};
     }
 
     public static Verdict of(double[] fields) {
       return new Verdict(
-          (int) fields[0], (int) fields[1], (int) fields[2], (int) fields[3], fields[4]);
+          (int) fields[0],
+          (int) fields[1],
+          (int) fields[2],
+          (int) fields[3],
+          (int) fields[4],
+          fields[5]);
     }
   }
 
@@ -61,7 +67,7 @@ public final class Search {
   @SuppressWarnings("ArrayRecordComponent")
   public record Found(int[] label, Verdict verdict) {
     /** What the ranks have that do not search. */
-    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0));
+    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0));
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -126,9 +132,15 @@ public final class Search {
                 .mapToDouble(c -> c.votes() * objective.votesRetention(c))
                 .sum()
             / allVotes;
-    int suspect =
-        faint + (2 * retention < 1 + goal.noiseRetention() ? goal.k() - clusters.count() : 0);
-    return new Verdict(clusters.count(), weak, suspect, unclear, worth(state) / firstWorth - 1);
+    double clarity = (retention - goal.noiseRetention()) / (1 - goal.noiseRetention());
+    int spare = goal.k() - clusters.count();
+    return new Verdict(
+        clusters.count(),
+        weak,
+        faint + (4 * clarity < 1 ? spare : 0),
+        faint + (2 * clarity < 1 ? spare : 0),
+        unclear,
+        worth(state) / firstWorth - 1);
   }
 
   private double worth(State state) {

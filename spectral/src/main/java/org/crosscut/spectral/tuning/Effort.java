@@ -12,6 +12,7 @@ package org.crosscut.spectral.tuning;
  * @param leastRecutGain as a share of the objective
  * @param mostHalvings of one draft, each of all its communities
  * @param firmness the mean square of the beliefs in a large community from which it is really two
+ * @param mostUnseenCouples halving may overlook a few fused communities, but not more than this
  * @param leastGain the share more merit that a later draft needs, so that near ties fall alike in
  *     all runs
  */
@@ -23,6 +24,7 @@ public record Effort(
     double leastRecutGain,
     int mostHalvings,
     double firmness,
+    int mostUnseenCouples,
     double leastGain) {
   public static final Effort DEFAULT =
       new Effort(
@@ -33,5 +35,6 @@ public record Effort(
           /* leastRecutGain= */ 0.005,
           /* mostHalvings= */ 3,
           /* firmness= */ 0.3,
+          /* mostUnseenCouples= */ 15,
           /* leastGain= */ 0.03);
 }
