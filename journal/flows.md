@@ -56,3 +56,23 @@ and with constants of its own 59% and 84%. The generators plant on the top tenth
 
 **Watched accounts.** Pull spreads from their links as support does, and the hub lends each such link some points. With hops of 300, where the main list found 57%, watching one member of each pattern
 found 74, 79, 79 and 78% with 0, 1, 2 and 3 units lent. It lends 1.5. Weak neighbours are seldom among the named links, so a bank first tells its peers the watched links, and they name what continues them.
+
+**Dismissals** name an id and the trail's revision, which rises whenever a member joins or leaves at any bank. A hash of the bank's own members would miss a change elsewhere.
+
+## Results
+
+The built search, with nine banks in one process, on three seeds of the study's generator that were not used before:
+
+| | Aim | Found, % | True, of the first 50 |
+|---|--:|---|---|
+| As it is | 90, and 45 true | 91, 91, 93 | 49, 49, 47 |
+| A fifth of the amount | 65 | 77, 79, 75 | 47, 47, 44 |
+| Five times the look-alikes | 75 | 85, 78, 82 | 48, 49, 47 |
+| Busy accounts, on their own list | 35 | 57, 48, 51 | |
+
+The first margin is thin: a seed has 100 patterns, so some seeds will fall below 90. On `Weeks.crossing` with 400,000 accounts, an earlier build found 95%, with all of the first 50 true.
+The messages' bodies come to 1.9 or 2.0 bytes an account, with both lists and the table in the outcome.
+
+**CPU.** At 400,000 accounts on a crowded machine, two warm rounds took 9.8 and 9.7 s of CPU with the search, and 8.9 and 8.0 s without. The search alone took 1.5 s once warm, and 8 to 15 s in a fresh JVM.
+That is 550 ns a pair, where the streamed round's budget has 100, though a pair here has 2.5 daily sums. The profile is flat, with a fifth in decoding those sums. Nothing larger has been run, so the heap
+at full size is only reckoned: about 3 GB at a bank and 1 GB at the hub, each at the first rank alone, and in neither side's estimate of its heap.

@@ -5,18 +5,25 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.export.Export;
 import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.lab.generate.Weeks;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** An analyst's work with flows over some nights, by HTTP. */
@@ -28,7 +35,7 @@ class FlowCaseTest {
   private int saved;
 
   @Test
-  void evidenceDismissalsAndTheWatchlistLastThroughARestart() {
+  void evidenceDismissalsAndTheWatchlistLastThroughARestart(@TempDir Path out) throws IOException {
     try (Consortium cluster = new Consortium(ClusterSpec.of(BANKS, 1))) {
       IntStream.range(0, 6)
           .forEach(n -> weeks.pay(account(n), account((n + 1) % 6), 9000.25, 70 + n));
@@ -82,6 +89,22 @@ class FlowCaseTest {
       assertTrue(ids(cluster.at("bank1"), "flows", "").contains(id));
       analyst.expect(200, Request.postJson(LATEST + "/candidates/" + ring + "/restore", Map.of()));
       assertTrue(ids(analyst, "candidates", "").contains(ring));
+
+      Export.write(
+          cluster.cluster().client(),
+          (_, _) -> OptionalLong.empty(),
+          2,
+          out,
+          Set.of(Export.Extra.PARQUET, Export.Extra.SPREADSHEET),
+          Reporter.SILENT);
+      assertTrue(
+          Files.readAllLines(out.resolve("flows.csv")).get(1).startsWith("1," + id + ",cycle,"));
+      assertTrue(
+          Files.readAllLines(out.resolve("flow_members.csv"))
+              .contains("bank1," + name(1) + "," + id + ",1"));
+      assertTrue(
+          Files.readAllLines(out.resolve("flow_payments.csv"))
+              .containsAll(payments.lines().toList()));
 
       // An account joins at the other bank. The flow stays listed on later nights too.
       weeks.pay(account(4), account(7), 9000, 74);

@@ -1,6 +1,8 @@
 package org.crosscut.site.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
+import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.NodeConfig.Policy;
@@ -47,6 +50,13 @@ class PoliciesTest {
     policies.hear("c", window(2));
     assertEquals(2, policies.windowDays());
     assertEquals(Optional.empty(), policies.trouble());
+  }
+
+  @Test
+  void aPolicyFromBeforeFlowsDoesNotConsentToThem() {
+    byte[] old = "{\"kept_clusterings\": 7, \"weights\": \"amount\"}".getBytes(UTF_8);
+    assertFalse(Json.read(old, Policy.class).searchesFlows());
+    assertTrue(Json.read(Json.write(Policy.DEFAULT), Policy.class).searchesFlows());
   }
 
   private static Policy window(int days) {
