@@ -4,7 +4,7 @@
  * <p>{@link org.crosscut.spectral.Solver} clusters a whole graph by either method.
  *
  * <ul>
- *   <li>{@code sparsify}: thins a bank's edges, with the sparse products in {@code kernel}.
+ *   <li>{@code sparsify}: thins a bank's edges.
  *   <li>{@code components}: finds the islands.
  *   <li>{@code eigen}, {@code kmeans} and {@code dense}: eigenvectors, and clusters from them.
  *   <li>{@code multilevel}: the default method, which runs those on aggregates of accounts. It has

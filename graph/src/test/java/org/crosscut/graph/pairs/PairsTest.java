@@ -2,6 +2,7 @@ package org.crosscut.graph.pairs;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -41,6 +42,15 @@ class PairsTest {
         assertEquals(graph.entries() / 2, pairs.count());
         pairs.pass(tile -> assertRows(graph, tile));
       }
+    }
+  }
+
+  /** Another thread may have its reader by then, which would show only now and then. */
+  @Test
+  void aClosedTileCannotBeRead() {
+    try (Pairs pairs = Graphs.pairsOf(Team.SOLO, 7, 7, 7, random(7, 30, 1))) {
+      Tile closed = pairs.read(0, tile -> tile);
+      assertThrows(IllegalStateException.class, closed::next);
     }
   }
 
