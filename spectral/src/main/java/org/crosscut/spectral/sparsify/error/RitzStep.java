@@ -6,8 +6,8 @@ import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.SymmetricEigen;
 
 /**
- * The 3 x 3 problem of a {@link Probe}: which mix of the best vector so far, the
- * momentum and a new trial has the most extreme ratio of error to exact energy.
+ * The 3 x 3 problem of a {@link Probe}: which mix of the best vector so far, the momentum and a new
+ * trial has the most extreme ratio of error to exact energy.
  */
 final class RitzStep {
   private static final int VECTORS = 3;
