@@ -1,7 +1,7 @@
 # Traffic when most pairs cross
 
-**The problem.** Bytes followed accounts only while communities sat inside one bank. Where customers choose their bank freely, 87 to 97% of pairs cross, an account is a ghost at six to nine banks,
-and a round sent three to six times as much. The aims were 25 bytes an account at 87%, 1.25 times that with 2.8 times the pairs, and 40 with 48 banks, in twice nine banks' time. **All are missed.**
+**The problem.** Bytes followed accounts only while communities sat inside one bank. Where customers choose their bank freely, about nine pairs in ten cross, an account is a ghost at six to nine banks,
+and a round sent three to six times as much. The aims were 25 bytes an account at 87%, 1.25 times that with 2.8 times the pairs, and 40 with 48 banks, in twice nine banks' time. **Only the ratio comes close.**
 
 The graphs are `generate --accounts 200000 --transfers 3120000 --mixing 0.15 --seed 7`, with k = 200:
 
@@ -11,6 +11,8 @@ The graphs are `generate --accounts 200000 --transfers 3120000 --mixing 0.15 --s
 | Free | `--free-choice 0.85` | 3.0M | 5.6 |
 | Dense | The same, with 9,200,000 transfers | 8.5M | 7.6 |
 | 48 banks | `--banks 48 --zipf 1 --free-choice 1` | 3.0M | 8.8 |
+
+By the generator's shares, 14%, 87%, 87% and 92% of their pairs cross.
 
 ## Where the bytes went
 
@@ -28,7 +30,7 @@ Bytes an account in the messages' bodies, counted in one process, in a first rou
 | **All** | 13.3 → **12.8** | 38.9 → **31.0** | 53.6 → **40.1** | 63.2 → **47.4** |
 | Messages | 648 → 720 | 936 → 973 | 936 → 973 | 25,587 → 15,200 |
 
-We had blamed rosters, classes and labels. With nine banks they were a fifth, and the edges three quarters. The first two rows are the [sampler's](boundary-bound.md), and lower rates there broke ε.
+We had blamed rosters, classes and labels. With nine banks they were about a fifth, and the edges three quarters. The first two rows are the [sampler's](boundary-bound.md), and lower rates there broke ε.
 
 ## What each change gained by itself
 
@@ -48,11 +50,28 @@ It costs two round trips, so a bank offers it only if three banks pay its averag
 **Short lists by the hub.** A message costs about 80 bytes of TLS, frame, topic and envelope, and each ordered pair of banks sent seven. The hub has all lists, labels and changes, so with over 16 banks it sends each bank its short lists as one.
 That one is long enough to be guessed. Long lists stay with the banks, where they do not load the hub's leader. A pair now sends six messages, the sampler's new one included, and two if it shares nothing.
 
+## On real processes, and larger
+
+One node a site, with shaped links, on eight cores of a machine under a load of 150 to 200. The second round of each; all passed the independent checks of cuts, bytes, conductances and ε. Quality was held only against the planted clusters.
+
+| | Bytes an account on the links | Share of the bound | Merged error | Rand index | Seconds | CPU seconds | At 3 million accounts and k = 2,000 |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Home | 13.7 | 18% | 0.38 | 0.997 | 12 | 52 | 13.9 in bodies |
+| Free | 33.2 | 43% | 0.22 | 0.997 | 19 | 71 | 35.7 on the links |
+| Dense | 41.6 | 55% | 0.27 | 1.000 | 12 | 57 | Not run |
+| 48 banks, `--small`, a third round, before support | 58.9 | 58% | 0.17 | 0.998 | 46 | 291 | 48.8 in bodies |
+
+- The last column is of first rounds, with no independent check.
+- Dense over free is 1.25 on the links, but only because the slower round sent more heartbeats. In bodies it is 1.29, from 1.38.
+- The seconds say little. In one process 48 banks cost 21 CPU seconds and nine cost 17. As 98 JVMs on eight cores they cost four times nine banks', of which the nodes, which compute nothing, take more than half.
+- On 30,000 accounts in one process, 128 banks publish with 4.7 MB in 88,000 messages, and 256 with 10.7 MB in 270,000. With 52 bytes of frame each, that is 72 and 96 kB a bank before any ping. So 256 banks
+  on so small a graph will not fit what the hub leaves of their allowance. Neither was run on real processes here.
+
 ## Measured or priced, and not built
 
 | Option | Finding |
 |---|---|
-| Name to the hub only ghosts with a kept edge | 88 to 98% had one. Telling their bank which would cost a bit each, about what it saves. |
+| Name to the hub only ghosts with a kept edge | Where most pairs cross, 88 to 98% had one, before the sampler used support. Telling their bank which would cost a bit each, about what it saves. |
 | The hub codes labels against the kept edges, with no further trip | A ghost with none still costs 7.4 bits, and all lists would pass through the hub. |
 | The payer sends a hash of each guess | At least 2 bits a ghost and more trips, and it shows the payers' clusters. |
 | Code an edge's target ghost by ghost, within a block | By entropy it saves 0.3 bytes an account, 1.2 on the dense graph and 0.6 with 48 banks. With the true clusters for blocks, 2.1, 4.4 and 1.4. |

@@ -38,6 +38,8 @@ Three banks of 6.9 million IBANs each, of which 3 million are their own; warm, i
 | The table, bytes an account | 26.3 | **10.9** |
 
 The best of each adds up to 350 ns a name, or 54 ns a pair at full size's proportions, and the middle to 65. So the aim of 50 is missed narrowly.
+In a first round of one full-size bank with no mirrors, the first step took 14 ns a pair and left 1.9 GB live, and the table 17, with no last labels to read. Alignment ran beside the build, and was not timed apart.
+
 The label table alone, on one thread, in ns an own account:
 
 | | Read and deal | Read back | Sort | Pack | Last labels | Labels, SHA-256 | Bytes |
