@@ -229,7 +229,7 @@ class ThreeNodesASiteTest {
     try (LocalCluster cluster = LocalCluster.at(folder(), Lifetime.DETACHED)) {
       assertFalse(cluster.nodes().stream().anyMatch(cluster::isRunning));
     }
-    refuse("need a new folder", "up", folder(), "--banks", "bank0");
+    refuse("'admit' and 'leave'", "up", folder(), "--banks", "bank0");
 
     succeed("up", folder());
     assertContains(succeed("status", folder(), "--check"), "10 of 10 nodes");

@@ -290,6 +290,13 @@ public final class LocalCluster implements AutoCloseable {
     processes.signal(node(node), "CONT");
   }
 
+  /** Freezes a node's engine, if it has one, or lets that go on. The node itself runs. */
+  public void setEnginePaused(String node, boolean paused) {
+    process(node).stream()
+        .flatMap(ProcessHandle::children)
+        .forEach(engine -> Processes.signal(engine, paused ? "STOP" : "CONT"));
+  }
+
   public boolean isRunning(String node) {
     return process(node).isPresent();
   }

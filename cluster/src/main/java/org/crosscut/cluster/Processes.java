@@ -107,6 +107,10 @@ final class Processes {
   void signal(Node node, String signal) {
     ProcessHandle process =
         find(node).orElseThrow(() -> new Failure(node.name() + " is not running."));
+    signal(process, signal);
+  }
+
+  static void signal(ProcessHandle process, String signal) {
     try {
       // The shell's own kill is there even where the program of that name is not.
       new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start().waitFor();

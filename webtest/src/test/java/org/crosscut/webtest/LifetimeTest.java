@@ -21,6 +21,7 @@ import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
+import org.crosscut.protocol.control.Ended;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -112,14 +113,20 @@ class LifetimeTest {
   @Order(4)
   void aSecondRoundConflictsWithOneThatIsRunning() {
     cluster.awaitHealthy(Consortium.PATIENCE);
+    Request keyed = ROUND.withHeader("Idempotency-Key", "first");
+    cluster.setEnginePaused("hub-1", true);
     voters.forEach(cluster::pause);
     long id;
     try {
-      id = hub.expect(202, ROUND).json().path("id").asLong();
+      assertEquals(Ended.UNHEARD, hub.expect(503, keyed).detail());
+      voters.forEach(cluster::resume);
+      id = cluster.client().hub().send(keyed).orFail().json().path("id").asLong();
+      hub.expect(202, keyed);
       hub.expect(409, ROUND);
       assertEquals("running", hub.json("/v1/rounds/" + id).path("state").asString());
     } finally {
       voters.forEach(cluster::resume);
+      cluster.setEnginePaused("hub-1", false);
     }
     cluster.client().awaitRound(id, Reporter.SILENT);
     assertTrue(
