@@ -31,8 +31,10 @@ A bank in a crowd reports only its total and its sessions with the hubs. The com
 | 20 | 18 | 112 | 179 | 3.4% | 6.5 | 1.48, 34% |
 | 48 | 69 | 113 | 294 | 3.4% | 23 | 3.67, 45% |
 
-**128 banks have not run as processes.** The one try failed at the start. Each bank called every other that was not yet up five times a second, and the link process ran out of its 20,000 files; settled, it needs 17,000.
-A bank's failed calls now wait the longer the more there are, which has not been tried at that size. The simulation of the round's control published with 256, once: that takes too long for a test.
+**128 banks have not run as processes.** Two tries failed at the start. In the first, each bank called every other that was not yet up five times a second, and the link process ran out of its 20,000 files; settled, it needs 17,000.
+A bank's failed calls now wait the longer the more there are. In the second, on eight cores that other work shared, the link process still ran out of files, and after 273 s `up` had checked 31 nodes.
+It then ended on a 500, from a lazy field in Javalin that is not thread-safe, and that a node's first two requests had met at once. Neither is fixed. My guess for the files is calls that were given up, and that the starved process had yet to close.
+The simulation of the round's control published with 256, once: that takes too long for a test.
 
 **Idle CPU** does not depend on the banks, but is not almost none. It goes into some 200 wake-ups a second of 35 polling threads, at about 0.15 ms each. Slowing four of them (an only voter's log, the voter's step between rounds, the currency and the
 folder's origin) took a node from 3.4% to 3.0%, and the sum over its threads in another ten seconds from 44 to 29 ms a second. The rest needs events in place of polls.
