@@ -104,6 +104,12 @@ I had guessed 15 ns an entry for the merge, and it took 62. No loop of it has ov
 These are all ranks together, by forced collections every 0.3 to 2.5 s, which may miss a peak. At full size the heap grew to its limit, whether that was 30 GiB or 34.
 On a voter it would then crowd out the rows' pages, so the limit should be set.
 
+## A crash that looked like bad packing
+
+Once warm, the solver met heavy edges whose ends were in no list, and the vectorized columns were the obvious suspect. But the search had returned exactly −1, which no
+lopsided row can cause, and a stress test then failed on plain arrays, with whole edges of zeros. They came from `list.addAll(IntList.of(a, b, c))`: Temurin 25.0.3 appears to copy
+from the small array wrongly once it has removed its allocation. Forbidding that removal cures it. So do three plain `add`s: the tests had crashed in three runs of four, and then in none of six.
+
 ## Not done
 
 - **A wrong k.** With 2,500 clusters sought among 2,000, 20 million accounts took 475 CPU seconds for about 105, and sent 2.6 GB for 0.22, most of it in the sketch. At full size each voter would log 10 GB.

@@ -1,7 +1,6 @@
 package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -107,8 +106,8 @@ public final class FlowSearch implements AutoCloseable {
       IntArrayList sightings = new IntArrayList();
       for (int known = 0; known < memory.rings().size(); known++) {
         for (long hash : memory.rings().get(known).hashes()) {
-          for (int place : places.getOrDefault(hash, List.of()))
-            sightings.addAll(IntList.of(place, known));
+          for (int place : places.getOrDefault(hash, List.of())) sightings.add(place);
+          sightings.add(known);
         }
       }
       return RingOverlaps.count(

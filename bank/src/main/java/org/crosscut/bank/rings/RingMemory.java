@@ -88,7 +88,8 @@ public record RingMemory(long round, int[] forgotten, List<Members> rings) {
     for (int place = 0; place < rings.size(); place++) {
       for (long hash : rings.get(place).hashes) {
         if (groupOfHash.containsKey(hash)) {
-          pairs.addAll(IntArrayList.of(groupOfHash.get(hash), place));
+          pairs.add(groupOfHash.get(hash));
+          pairs.add(place);
         }
       }
     }

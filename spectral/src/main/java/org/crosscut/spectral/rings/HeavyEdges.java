@@ -85,7 +85,9 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
           degrees.add(degree(row, v));
         }
         if (graph.precedes(v, u)) {
-          triples.addAll(IntList.of(graph.globalId(v), graph.globalId(u), found[i + 2]));
+          triples.add(graph.globalId(v));
+          triples.add(graph.globalId(u));
+          triples.add(found[i + 2]);
         }
       }
     }
