@@ -10,6 +10,7 @@
  *   <li>{@code multilevel}: the default method, which runs those on aggregates of accounts. It has
  *       its objective in {@code search}, its fallback in {@code sketch} and its numbers in {@code
  *       tuning}.
+ *   <li>{@code pass}: the loops over packed rows that these share.
  *   <li>{@code refine}: moves single vertices, at the hub and at the banks.
  *   <li>{@code rings} and {@code lasting}: ring candidates, and ids that last between rounds.
  * </ul>
