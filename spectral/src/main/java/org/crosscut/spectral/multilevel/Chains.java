@@ -1,6 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Optional;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
@@ -45,8 +44,9 @@ record Chains(Graph graph, int[] links, int[] neighbour, int[] onward, Partition
                 if (rows.start()[i + 1] == e + 2
                     && Math.min(weight[e], weight[e + 1])
                         > tuning.pathShare() * (weight[e] + weight[e + 1])) {
-                  list.addAll(
-                      IntList.of(rows.vertices()[i], rows.target()[e], rows.target()[e + 1]));
+                  list.add(rows.vertices()[i]);
+                  list.add(rows.target()[e]);
+                  list.add(rows.target()[e + 1]);
                 }
               }
             });
