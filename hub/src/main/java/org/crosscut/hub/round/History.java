@@ -135,7 +135,7 @@ final class History {
       return 0;
     }
     List<Long> byBank = previous.clusters().get(id).accountsByBank();
-    // A bank that has left moves the places after it, and its accounts have left the graph.
+    // Banks that have left come last. Their accounts have left the graph, as any account may.
     return IntStream.range(0, byBank.size())
         .filter(b -> b >= banks || Arrays.binarySearch(witnesses, b) >= 0)
         .mapToLong(byBank::get)

@@ -3,6 +3,7 @@ package org.crosscut.protocol.outcome;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosscut.base.Room;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.LogScale;
@@ -122,6 +123,14 @@ public final class ClusterTable extends AbstractList<Cluster> {
   /** Of all clusters and islands. */
   double volume() {
     return (size() == 0 ? 0 : volume[largest]) + volumeOfOthers;
+  }
+
+  /** With its banks in the places that they have now, and those that have left after all others. */
+  ClusterTable among(List<String> banksThen, List<String> banksNow) {
+    List<String> all = Stream.concat(banksNow.stream(), banksThen.stream()).distinct().toList();
+    int[] place = banksThen.stream().mapToInt(all::indexOf).toArray();
+    int[] moved = Arrays.stream(bank).map(then -> place[then]).toArray();
+    return new ClusterTable(all.size(), start, moved, accounts, volume, cut);
   }
 
   int banks() {

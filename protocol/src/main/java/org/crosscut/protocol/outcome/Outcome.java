@@ -56,14 +56,17 @@ public record Outcome(
     this(round, k, clusters, candidates, lineage, trails, unlisted, FlowTable.NONE);
   }
 
-  /** With its rings and flows {@linkplain Spread#accountsAmong as a later round} compares them. */
+  /**
+   * With its clusters, rings and flows {@linkplain Spread#accountsAmong as a later round} compares
+   * them.
+   */
   public Outcome among(List<String> banksThen, List<String> banksNow) {
     if (banksThen.equals(banksNow)) return this;
     Function<Spread, List<Long>> moved = group -> group.accountsAmong(banksThen, banksNow);
     return new Outcome(
         round,
         k,
-        clusters,
+        clusters.among(banksThen, banksNow),
         candidates.stream().map(one -> one.spread(moved.apply(one))).toList(),
         lineage,
         trails,

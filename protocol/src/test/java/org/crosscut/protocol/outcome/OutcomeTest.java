@@ -37,6 +37,14 @@ class OutcomeTest {
   }
 
   @Test
+  void clustersAreComparedByTheirBanksNamesAfterOneHasLeftAndAnotherJoined() {
+    Outcome then =
+        new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of(), List.of());
+    Outcome now = then.among(List.of("left", "stays"), List.of("stays", "new"));
+    assertEquals(List.of(1L, 0L, 5L), now.clusters().getFirst().accountsByBank());
+  }
+
+  @Test
   void anOutcomeCutShortIsRefused() {
     byte[] bytes =
         new Outcome(
