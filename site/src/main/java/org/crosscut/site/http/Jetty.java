@@ -24,6 +24,9 @@ final class Jetty {
   private Jetty() {}
 
   static void configure(JavalinConfig config, Node node, Bodies bodies) {
+    FirstRequest first = new FirstRequest();
+    bodies.getTail().setHandler(first);
+    config.routes.before(_ -> first.pass());
     config.jetty.modifyServer(server -> server.setHandler(bodies));
     config.jetty.addConnector((server, http) -> connector(node, server, http));
     config.jetty.modifyServer(server -> server.setErrorHandler(Jetty::refuse));
