@@ -44,7 +44,7 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <junit.version>6.1.3</junit.version>
-    <test.jvm>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0 -Xmx4g</test.jvm>
+    <test.jvm>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0 -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges -Xmx4g</test.jvm>
   </properties>
 
   <dependencyManagement>

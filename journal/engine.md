@@ -52,13 +52,15 @@ The cipher and digest packages now have their own low thresholds.
 
 The JDK's ahead-of-time cache can serve a node now that it has no incubator module. It took one start from 5.6 to 4.4 CPU seconds, for 60 MB and 7 s of recording, so it is not used.
 
-### A fault in it
+### Two faults in it
 
 55 of 67 rounds of one test died in the solver, all but the first few, on edges whose ends and weight were zero. The code copied a list of three numbers into a longer one.
 It passed with that method kept from the optimizing compiler, with escape analysis off, and with only the removal of small arrays off. It still failed without vector loops, without AVX-512, and without
 `ReduceAllocationMerges`, which was our first suspect. So Temurin 25.0.3 reads zeros from an array that it has optimized away.
 
-Zeros elsewhere might not crash anything. So every JVM of the product and its tests now has `-XX:EliminateAllocationArraySizeLimit=0`. One `NullPointerException` on a local variable that had just been used, seen once in `RowFile`, may be the same fault; that is unproved.
+Zeros elsewhere might not crash anything. So every JVM of the product and its tests now has `-XX:EliminateAllocationArraySizeLimit=0`.
+
+Twice, in thousands of rounds, `RowFile` found a local variable null that it had just used. It held one of two new buffers. That fits the open JDK-8385993, so `ReduceAllocationMerges` is off too. We could not reproduce it, so that cure is unproved.
 
 ### A cold engine
 
