@@ -164,7 +164,6 @@ class RivalDraftsTest {
     "6, 100, 8, 0.02, 12, 23",
     "4, 200, 6, 0.05, 8, 7",
     "4, 200, 6, 0.05, 8, 26",
-    
     "3, 60, 8, 0.05, 5, 33"
   })
   void withKTooHighTheHubTakesAPartitionThatKeepsEveryBound(

@@ -39,7 +39,8 @@ class OutcomeTest {
   @Test
   void clustersAreComparedByTheirBanksNamesAfterOneHasLeftAndAnotherJoined() {
     Outcome then =
-        new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of(), List.of());
+        new Outcome(
+            1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of(), List.of());
     Outcome now = then.among(List.of("left", "stays"), List.of("stays", "new"));
     assertEquals(List.of(1L, 0L, 5L), now.clusters().getFirst().accountsByBank());
   }

@@ -31,6 +31,9 @@ class VectorBoxingTest {
                 "--add-modules=jdk.incubator.vector",
                 "-Xbatch",
                 "-XX:-UseTypeProfile",
+                "-XX:FreqInlineSize=100",
+                "-XX:InlineSmallCode=1000",
+                "-XX:EliminateAllocationArraySizeLimit=0",
                 "--class-path",
                 System.getProperty("java.class.path"),
                 VectorBoxingTest.class.getName())
