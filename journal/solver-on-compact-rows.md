@@ -88,6 +88,9 @@ The same saved samples, refined on the whole graph in place of the banks:
 | 80 large ones, before | 2 | 0 | 0 | 1 | 1 | .875 |
 | Shortly before the last change | 2 | 0 | 0 | 1 | 1 | .879 |
 
+Whole rounds, with the banks' new sampler too, broke in 34 of those small graphs for 32, and 5 against `central` for 3. Of 78 large ones, the same 2 broke.
+The other 72 of the [earlier 150](one-solver.md), which held three more breaks, were not run again.
+
 ## Not done
 
 - Passes could be fused: the tiles' last votes could excuse most accounts from the next ballot, and the contraction could tell refinement who is firm. Components decodes all rows for two edges of each.
