@@ -44,6 +44,8 @@ final class Child implements Pipe.Listener {
   /** The JVM's under {@code ExitOnOutOfMemoryError}. */
   private static final int OUT_OF_MEMORY = 3;
 
+  private static final Duration FROZEN = Duration.ofSeconds(10);
+  private static final int FROZEN_LOOKS = 10;
   private static final int GREETING_MILLIS = 30_000;
   private static final Duration DEATH = Duration.ofSeconds(2);
 
@@ -64,6 +66,10 @@ final class Child implements Pipe.Listener {
   private volatile Condition told = Condition.IDLE;
   private volatile long toldNanos = System.nanoTime();
   private volatile long answeredNanos = System.nanoTime();
+
+  private long frozenAtCpuNanos;
+  private long frozenSinceNanos;
+  private int frozenLooks;
 
   private Child(Process process, long heapBytes, Function<NoRoom, Refusal> tooSmall) {
     this.process = process;
@@ -129,8 +135,22 @@ final class Child implements Pipe.Listener {
         silent
             ? process.info().totalCpuDuration().map(Duration::toNanos).orElse(0L)
             : last.exertions();
+    killIfFrozen(silent ? exertions : -1);
     boolean atWork = silent || last.atWork() || toldNanos - answeredNanos < lateNanos;
     return new Condition(exertions, atWork, last.absentMillis(), last.tight());
+  }
+
+  /** Looks are counted as well as time, since the node may have been stopped too. */
+  private synchronized void killIfFrozen(long cpuNanos) {
+    if (cpuNanos <= 0 || cpuNanos != frozenAtCpuNanos) {
+      frozenAtCpuNanos = cpuNanos;
+      frozenSinceNanos = System.nanoTime();
+      frozenLooks = 0;
+    } else if (++frozenLooks >= FROZEN_LOOKS
+        && System.nanoTime() - frozenSinceNanos > FROZEN.toNanos()) {
+      LOG.warn("the engine has not run for {} s", FROZEN.toSeconds());
+      process.destroyForcibly();
+    }
   }
 
   private void attend() {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -25,10 +26,12 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Method;
 import org.crosscut.base.NoRoom;
+import org.crosscut.base.Periodic;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.Weighting;
 import org.crosscut.bsp.Wires;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +112,15 @@ class EngineTest {
     var halt = node.staged.thenApply(_ -> "the attempt has ended");
     assertThrows(Unavailable.class, () -> run("hang", halt));
     assertFalse(ProcessHandle.of(Long.parseLong(node.staged.join())).isPresent());
+  }
+
+  @Test
+  void aFrozenEngineIsKilled() throws IOException {
+    try (Aside<byte[]> rank = new Aside<>("rank", () -> run("hang"));
+        Periodic _ = Threads.repeat("leader", Duration.ofMillis(250), engine::condition)) {
+      new ProcessBuilder("sh", "-c", "kill -STOP " + node.staged.join()).start();
+      assertThrows(Unavailable.class, rank::await);
+    }
   }
 
   private byte[] run(String script) {
