@@ -26,6 +26,9 @@ A number never changes within one history. But a node may not have heard of an o
 may give the same key the same position in both histories. So the dictionary keeps a running digest, and a batch names the prefix that numbered it. A ledger with another prefix refuses it, and the node logs it again spelled out.
 Prefixes end at powers of two below a page, so that small tests take this path too.
 
+Shorter entries brought an old flaw to light. In `GrowthTest` a checkpoint now fell due by size at the very last entry. It kept the inputs of the merge that followed, three times the ledger, until the next write.
+Such a checkpoint now waits for the merge unless entries are still coming.
+
 What is left at a follower is merging segments (28%), applying (42%) and the log. The leader also parses, looks up and hashes, for 1.4 µs.
 
 ## `run`

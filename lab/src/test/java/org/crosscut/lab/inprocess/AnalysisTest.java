@@ -166,7 +166,9 @@ class AnalysisTest {
         round(3, K)
             .after(outcome(second), bank -> bank == 2 ? null : second)
             .attempt(new Switchboard(), _ -> 3);
-    assertEquals(trailOf(second, 1, "collector").next(rankOf(second, 1, "collector"), 0, 0), trailOf(third, 1, "collector"));
+    assertEquals(
+        trailOf(second, 1, "collector").next(rankOf(second, 1, "collector"), 0, 0),
+        trailOf(third, 1, "collector"));
 
     Result hubLost =
         round(4, K).after(outcome(first), _ -> third).attempt(new Switchboard(), _ -> 1);

@@ -17,6 +17,8 @@ final class Compactor {
   /** A failed checkpoint restarts the voter, which must then get some work done. */
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
 
+  private static final Duration FLOWING = Duration.ofMillis(100);
+
   private final LogConfig config;
   private final Machine machine;
   private final Checkpoints checkpoints;
@@ -24,6 +26,7 @@ final class Compactor {
   private final AtomicBoolean requested = new AtomicBoolean();
   private long earliestNanos = System.nanoTime();
   private boolean latestIsLost;
+  private boolean wasLong;
 
   Compactor(LogConfig config, Machine machine, Checkpoints checkpoints, CheckpointCopy copy) {
     this.config = config;
@@ -48,6 +51,7 @@ final class Compactor {
     latestIsLost = false;
     if (!replaces && !isDue(applier)) return;
     requested.set(false);
+    wasLong = false;
     earliestNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
     applier.checkpointInto(checkpoints);
     earliestNanos = System.nanoTime();
@@ -72,7 +76,17 @@ final class Compactor {
     long patienceNanos =
         config.checkpointIdle().toNanos() * (backlogBytes < SMALL_BACKLOG_BYTES ? 6 : 1);
     boolean idle = applier.idleNanos() > patienceNanos && !machine.busy();
-    return (idle || requested.get() || backlogBytes >= dueBytes()) && config.hasRoomForControl(0);
+    return (idle || requested.get() || isDueBySize(applier)) && config.hasRoomForControl(0);
+  }
+
+  /**
+   * No checkpoint replaces one at the log's last entry. So unless entries keep coming, it waits for
+   * a busy machine, whose old files it would keep on the disk.
+   */
+  private boolean isDueBySize(Applier applier) {
+    boolean flowing = wasLong && applier.idleNanos() < FLOWING.toNanos();
+    wasLong = applier.backlogBytes() >= dueBytes();
+    return wasLong && (flowing || applier.backlogBytes() / 2 >= dueBytes() || !machine.busy());
   }
 
   /**
