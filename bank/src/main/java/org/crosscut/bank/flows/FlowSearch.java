@@ -106,8 +106,10 @@ public final class FlowSearch implements AutoCloseable {
       IntArrayList sightings = new IntArrayList();
       for (int known = 0; known < memory.rings().size(); known++) {
         for (long hash : memory.rings().get(known).hashes()) {
-          for (int place : places.getOrDefault(hash, List.of())) sightings.add(place);
-          sightings.add(known);
+          for (int place : places.getOrDefault(hash, List.of())) {
+            sightings.add(place);
+            sightings.add(known);
+          }
         }
       }
       return RingOverlaps.count(
