@@ -34,6 +34,8 @@ class LastCopyTest {
         node.machine.deleteDuringNextCheckpoint.set(checkpoints);
         node.log().requestCheckpoint();
       }
+      // A request that was left over may have covered the whole log, and then none is due.
+      site.append(site.nodes.getFirst(), 1, 100);
       for (Node node : site.nodes) {
         await("they are deleted", () -> node.machine.deleteDuringNextCheckpoint.get() == null);
       }
