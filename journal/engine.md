@@ -84,4 +84,22 @@ blocking compilation, then took 17.0 to 20.3 s on a noisier host, where less inl
 
 What would end this cost is compiling once for all nine banks, by one engine that a temporary cluster's nodes share. That was not built, since `run` would then stop being a small copy of a deployment.
 
+## On a quiet machine
+
+Release 0.4 and the streamed round, alternately, on 32 cores. The host was short of CPU in the first pair, and in 0.4's second run. Each run was `run` on the stand-in, and then `bench round --nights 1 --seed 5309`.
+
+| | 0.4 | Streamed, with engines |
+|---|---|---|
+| `run`, s | 62.5, 50.8, 42.2 | 45.3, 38.0, 37.7 |
+| Its start; load; round, in the last run | 12.7; 17.1; 5.3 | 6.7; 9.5; 17.9 |
+| Start, CPU s | 388, 407, 336 | 126, 116, 117 |
+| Load, s; CPU s | 23.7, 18.9, 17.6; 525, 450, 425 | 24.8, 23.3, 22.7; 575, 596, 561 |
+| First round, s; CPU s | 9.8, 6.6, 6.2; 167, 129, 129 | 8.4, 7.5, 7.4; 140, 131, 129 |
+| Later round, s; CPU s | 7.5, 5.9, 5.2; 120, 105, 91 | 7.3, 6.4, 6.5; 119, 105, 103 |
+| Peak GiB | 14.6, 14.5, 14.4 | 13.0, 13.0, 13.1 |
+
+So at this size streaming has saved no time and little memory, against aims of 20 CPU seconds and a third. In the quietest pair a later round is a quarter slower.
+In a fourth round on a crowded machine the banks' engines took 54 CPU seconds, their nodes 25 and the hub 16. The nodes' part had no peak: many small calls, and a leader's loop that wakes for each.
+Nine bank nodes held 7.4 GiB after a load, and their engines 4.5.
+
 **Tests.** `EngineTest` on a real child, `OutgrownRoundTest`, `AdviceTest`, `StalledRoundsTest` and `RoomTest`. `OutgrownRoundTest` needed a larger k, since the old one now fits its 144 MiB.
