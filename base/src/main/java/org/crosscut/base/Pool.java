@@ -1,6 +1,7 @@
 package org.crosscut.base;
 
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,5 +32,10 @@ public final class Pool<T> {
           task.accept(piece);
           return piece;
         });
+  }
+
+  /** All that were made, once none is in use. */
+  public List<T> all() {
+    return List.copyOf(idle);
   }
 }

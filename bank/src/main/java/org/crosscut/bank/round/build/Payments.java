@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
@@ -35,7 +36,7 @@ final class Payments implements AutoCloseable {
   private final ShareSource source;
   private final List<RowFile> files = new ArrayList<>();
   private final List<List<Batch>> byShard = new ArrayList<>();
-  private final Spares<RowBatch> spares = new Spares<>(RowBatch::new);
+  private final Pool<RowBatch> spares = new Pool<>(RowBatch::new);
   private long[] live;
   private long pairs;
 
@@ -52,7 +53,7 @@ final class Payments implements AutoCloseable {
       files.add(new RowFile());
     }
     boolean hasStrangers = source.order().length < source.accounts();
-    Spares<Reader> readers = new Spares<>(() -> new Reader(hasStrangers, payees));
+    Pool<Reader> readers = new Pool<>(() -> new Reader(hasStrangers, payees));
     byShard.addAll(
         Parallel.map(
             shards.length,

@@ -8,9 +8,9 @@ import java.util.stream.Stream;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.build.RowBatch;
 import org.crosscut.bank.round.build.RowFile;
-import org.crosscut.bank.round.build.Spares;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
@@ -39,7 +39,7 @@ final class OpenRows implements RowSource, AutoCloseable {
   private final Pairs pairs;
   private final RowFile file = new RowFile();
   private final List<Batch> batches = new ArrayList<>();
-  private final Spares<RowBatch> spares = new Spares<>(RowBatch::new);
+  private final Pool<RowBatch> spares = new Pool<>(RowBatch::new);
 
   // Of this rank's tiles. A ghost is never open, but may be another bank's processor.
   final long[] open;
@@ -57,7 +57,7 @@ final class OpenRows implements RowSource, AutoCloseable {
   void find(int[] label) {
     List<List<Batch>> byTile =
         new ArrayList<>(Collections.nCopies(pairs.tiles().count(), List.of()));
-    Spares<Sieve> sieves = new Spares<>(Sieve::new);
+    Pool<Sieve> sieves = new Pool<>(Sieve::new);
     pairs.pass(tile -> {
       byTile.set(tile.index(), sieves.lend(one -> one.sift(tile, label)));
     });

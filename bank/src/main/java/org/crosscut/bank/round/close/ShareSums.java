@@ -4,7 +4,7 @@ import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.stream.IntStream;
-import org.crosscut.bank.round.build.Spares;
+import org.crosscut.base.Pool;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.graph.EdgeList;
@@ -39,7 +39,7 @@ final class ShareSums {
     this.tallyOfVertex = tallyOfVertex;
     this.sums = new double[2 * limit];
     tallyOfVertex.keySet().forEach(vertex -> label[vertex] |= WATCHED);
-    Spares<double[]> scratch = new Spares<>(() -> new double[2 * limit]);
+    Pool<double[]> scratch = new Pool<>(() -> new double[2 * limit]);
     pairs.gather(tile -> scratch.lend(zeros -> sum(tile, label, zeros))).forEach(this::add);
     for (int i = 0; i < sums.length; i += 2) {
       unwatchedVolume += 2 * sums[i] + sums[i + 1];
