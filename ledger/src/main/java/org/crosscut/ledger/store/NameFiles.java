@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A {@link NameTable}'s files, oldest first, and their merges. A search pays for each file, so
  * neighbours of like size are joined. Large merges have a thread of their own, since they take a
  * minute, in which small files would pile up.
+ *
+ * <p>A file counts as no smaller than any newer one. So none is stranded between larger ones, in
+ * whatever order merges end, and once none is due the number of files is logarithmic.
  */
 final class NameFiles implements AutoCloseable {
   private static final int LEAST_INPUTS = 4;
@@ -27,8 +31,17 @@ final class NameFiles implements AutoCloseable {
 
   private static final long LARGEST_SMALL_MERGE = 40;
 
+  /** Beyond this the writer merges for itself. Twice what merges leave if they get any CPU. */
+  private static final int MOST_UNFINISHED_FILES = 48;
+
   /** The inputs are neighbours. */
-  private record Merge(List<NameFile> inputs, long most, BitSet forgotten, boolean hasOldest) {}
+  private record Merge(List<NameFile> inputs, long most, BitSet forgotten, boolean hasOldest) {
+    /** Of equals the widest is best, and then the oldest, which leaves no small file behind it. */
+    boolean isWorseThan(long otherMost, int otherInputs) {
+      long excess = most * otherInputs - otherMost * inputs.size();
+      return excess > 0 || (excess == 0 && inputs.size() < otherInputs);
+    }
+  }
 
   private final Scratch scratch;
   private final long unit;
@@ -37,6 +50,7 @@ final class NameFiles implements AutoCloseable {
       List.of(
           new Tidier("name-merge-small", () -> tidy(false)),
           new Tidier("name-merge-large", () -> tidy(true)));
+  private final AtomicLong wakes = new AtomicLong();
   private volatile boolean closed;
 
   // Guarded by this.
@@ -65,11 +79,25 @@ final class NameFiles implements AutoCloseable {
 
   void wake() {
     tidiers.forEach(Tidier::wake);
+    wakes.incrementAndGet();
   }
 
   boolean isTidy() {
-    // Each wakes the other before it rests, so the first is asked again.
-    return tidiers.stream().allMatch(Tidier::isIdle) && tidiers.getFirst().isIdle();
+    // One may wake the other, and rest, between the two looks.
+    long before = wakes.get();
+    return tidiers.stream().allMatch(Tidier::isIdle) && wakes.get() == before;
+  }
+
+  /** Merges in the calling thread while far too many files wait, as on a host with no idle core. */
+  void catchUp() throws IOException {
+    while (isFarBehind()) {
+      if (!mergeOnce(false) && !mergeOnce(true)) return;
+    }
+  }
+
+  private synchronized boolean isFarBehind() {
+    long finished = LARGEST_FILE * unit / LEAST_INPUTS;
+    return files.stream().filter(file -> file.records() < finished).count() > MOST_UNFINISHED_FILES;
   }
 
   /** Deletes nothing, since the files may be a last copy. */
@@ -86,44 +114,52 @@ final class NameFiles implements AutoCloseable {
   }
 
   private void tidy(boolean large) throws IOException {
-    for (Merge merge; !closed && (merge = claim(large)) != null; ) {
-      try {
-        replace(merge.inputs, merge.most == 0 ? List.of() : List.of(write(merge)));
-      } finally {
-        synchronized (this) {
-          merge.inputs.forEach(merging::remove);
-        }
+    while (mergeOnce(large)) wake();
+  }
+
+  private boolean mergeOnce(boolean large) throws IOException {
+    Merge merge = closed ? null : claim(large);
+    if (merge == null) return false;
+    try {
+      replace(merge.inputs, merge.most == 0 ? List.of() : List.of(write(merge)));
+      return true;
+    } finally {
+      synchronized (this) {
+        merge.inputs.forEach(merging::remove);
       }
-      wake();
     }
   }
 
   /** The merge that removes a file, or half of one, for the least writing. */
   private synchronized @Nullable Merge claim(boolean large) {
     BitSet gone = forgotten.get();
+    long[] weights = new long[files.size() + 1];
+    weights[files.size()] = unit;
+    for (int at = files.size() - 1; at >= 0; at--) {
+      weights[at] = Math.max(weights[at + 1], files.get(at).layout().needed(gone, at == 0));
+    }
     Merge best = null;
     for (int from = 0; from < files.size(); from++) {
       long most = 0;
       long weight = 0;
-      long largest = 0;
+
       long bytes = 0;
       for (int to = from; to < Math.min(files.size(), from + MOST_INPUTS); to++) {
         NameFile file = files.get(to);
         if (merging.contains(file)) break;
         long needed = file.layout().needed(gone, from == 0);
         most += needed;
-        weight += Math.max(unit, needed);
-        largest = Math.max(largest, Math.max(unit, needed));
+        weight += weights[to];
         bytes += (long) ((double) file.bytes() * needed / Math.max(1, file.records()));
         int count = to + 1 - from;
         boolean pays =
             count == 1
                 ? 2 * needed <= file.records()
-                : count >= LEAST_INPUTS && largest <= LARGEST_SHARE * weight;
+                : count >= LEAST_INPUTS && weights[from] <= LARGEST_SHARE * weight;
         if (pays
             && most <= LARGEST_FILE * unit
             && large == most > LARGEST_SMALL_MERGE * unit
-            && (best == null || most * best.inputs.size() <= best.most * count)
+            && (best == null || best.isWorseThan(most, count))
             && (most == 0 || scratch.hasRoomFor(bytes))) {
           best = new Merge(List.copyOf(files.subList(from, to + 1)), most, gone, from == 0);
         }

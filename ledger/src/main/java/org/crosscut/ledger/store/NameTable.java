@@ -156,6 +156,7 @@ public final class NameTable implements AutoCloseable {
       memtable.clear();
       putsSinceSave = 0;
       files.wake();
+      files.catchUp();
     }
   }
 

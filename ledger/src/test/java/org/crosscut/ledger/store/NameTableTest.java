@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
@@ -98,6 +99,46 @@ class NameTableTest {
       settle(table);
       assertTrue(Disk.list(Disk.list(folder.resolve("scratch")).getFirst()).isEmpty());
     }
+  }
+
+  /** Merges that end out of order leave such files. */
+  @Test
+  void smallFilesBetweenLargeOnesAreMerged() throws IOException {
+    try (NameTable table = new NameTable(scratch(), 4)) {
+      Path checkpoint = Files.createDirectory(folder.resolve("checkpoint"));
+      ByteWriter manifest = new ByteWriter();
+      try (NameTable unmerged = new NameTable(new Scratch(folder.resolve("full"), () -> 0), 999)) {
+        int[] sizes = {400, 4, 40, 4, 40, 4};
+        for (int file = 0, key = 0; file < 6 * sizes.length; file++) {
+          for (int left = sizes[file % sizes.length]; left > 0; left--)
+            put(unmerged, key++, false, 0, new byte[1]);
+          unmerged.checkpoint(Files.createTempDirectory(folder, "saved"), new ByteWriter());
+        }
+        unmerged.checkpoint(checkpoint, manifest);
+      }
+
+      table.restore(checkpoint, new ByteReader(manifest.toArray()));
+      settle(table);
+      assertTrue(files() < 12, files() + " files");
+    }
+  }
+
+  @Test
+  void theWriterMergesIfNoOtherThreadDoes() throws IOException {
+    Thread writer = Thread.currentThread();
+    LongSupplier room = () -> Thread.currentThread().equals(writer) ? Long.MAX_VALUE : 0;
+    int[] keys = IntStream.range(0, 4000).toArray();
+    try (NameTable table = new NameTable(new Scratch(folder.resolve("scratch"), room), 4)) {
+      for (int key : keys) {
+        put(table, key, false, 0, new byte[1]);
+        assertTrue(files() <= 48);
+      }
+      assertEquals(keys.length, find(table, keys).size());
+    }
+  }
+
+  private int files() throws IOException {
+    return Disk.list(Disk.list(folder.resolve("scratch")).getFirst()).size();
   }
 
   @Test
