@@ -154,7 +154,7 @@ final class BatchParser {
 
   private Parsed finish(String key, byte[] csv, Terms terms, long profileAt) {
     Load.Part part = terms.part();
-    if (part != null && part.rows().count() != lines.size()) {
+    if (part != null && !part.isFilledBy(lines.size())) {
       throw new BadBatch(
           "the batch has " + lines.size() + " rows, which do not fill its place in the stream");
     }

@@ -46,7 +46,7 @@ sealed class Decision permits ById, ByContent {
     undecided = new ByteReader(batch.rows());
     Load.Part part = batch.part();
     Load stream = part == null ? null : state.loads.stream(part.id());
-    if (part != null && stream != null) {
+    if (part != null && stream != null && !part.isOfTopic()) {
       long first = part.rows().first();
       trimmed.set(0, batch.count());
       for (Load.Rows gap : stream.missing(part.rows())) {

@@ -74,7 +74,7 @@ final class LedgerState implements AutoCloseable {
     Load.Part part = batch.part();
     Load stream = part == null ? null : loads.stream(part.id());
     Receipt receipt;
-    if (part != null && stream != null && stream.missing(part.rows()).isEmpty()) {
+    if (part != null && stream != null && !part.isOfTopic() && stream.missing(part.rows()).isEmpty()) {
       receipt = replay(batch, stream.position());
     } else {
       Decision decision;
@@ -132,6 +132,7 @@ final class LedgerState implements AutoCloseable {
         && sources.get(batch.sender().source()).position() != batch.sender().profileAt()) {
       throw new Refused(Refusal.of(Refusal.STALE_PROFILE, "the source's profile has just changed"));
     }
+    if (batch.part() != null) loads.requireNext(batch.part());
     if (batch.part() != null && !loads.hasRoomFor(batch.part())) {
       throw new Refused(
           Refusal.of(

@@ -21,6 +21,13 @@ import org.crosscut.base.codec.ByteWriter;
  *     added.
  */
 public record Load(String id, String note, long beganMillis, long position, List<Rows> saved) {
+  /**
+   * Begins the id of a stream that is a partition of a Kafka topic. Not every offset of such a
+   * stream is a row, so a batch cannot be trimmed, and must begin just where the saved ones end.
+   * The stream is never forgotten, since its topic may keep records for ever.
+   */
+  public static final String OF_TOPIC = "kafka-topic-id:";
+
   static final int MAX_ID_CHARS = 64;
   static final int MAX_NOTE_CHARS = 4096;
 
@@ -47,10 +54,23 @@ public record Load(String id, String note, long beganMillis, long position, List
       return new Part(words[0], rows, words.length > 3 ? words[3] : "");
     }
 
+    boolean isOfTopic() {
+      return id.startsWith(OF_TOPIC);
+    }
+
+    boolean isFilledBy(int count) {
+      return isOfTopic() ? rows.count() >= Math.max(1, count) : rows.count() == count;
+    }
+
     @Override
     public String toString() {
       return id + " " + rows.first + " " + rows.last + (note.isEmpty() ? "" : " " + note);
     }
+  }
+
+  /** The offset after the last that is saved. */
+  public long next() {
+    return saved.isEmpty() ? 0 : saved.getLast().last + 1;
   }
 
   /** The parts of a range that are not saved, ascending. */

@@ -83,6 +83,17 @@ final class Loads {
     return !isFull() || (stream != null && weight(stream.with(part.rows(), 0)) <= weight(stream));
   }
 
+  /**
+   * @throws Refused if the part is a topic's, and would overlap the saved offsets or leave a gap
+   */
+  void requireNext(Load.Part part) {
+    Load stream = streams.get(part.id());
+    long next = stream == null ? 0 : stream.next();
+    if (part.isOfTopic() && part.rows().first() != next) {
+      throw new Refused(Refusal.of(Refusal.OFFSET, "this partition goes on at offset " + next));
+    }
+  }
+
   void add(Load.Part part, long position, Stamp stamp) {
     Load empty = new Load(part.id(), part.note(), stamp.dateMillis(), 0, List.of());
     addStream(streams.getOrDefault(part.id(), empty).with(part.rows(), position));
@@ -92,7 +103,7 @@ final class Loads {
   void forgetStreamsUpTo(long position) {
     if (position > forgottenUpTo) {
       forgottenUpTo = position;
-      streams.values().removeIf(stream -> stream.position() <= position);
+      streams.values().removeIf(stream -> stream.position() <= position && !stream.id().startsWith(Load.OF_TOPIC));
       weight = streams.values().stream().mapToLong(Loads::weight).sum();
     }
   }

@@ -78,6 +78,24 @@ class StreamsTest {
   }
 
   @Test
+  void aTopicsBatchSpansAnyOffsetsButOnlyTheNextAndIsNeverForgotten() throws IOException {
+    String stream = Load.OF_TOPIC + "t:0 ";
+    submit("first", Replica.terms("Load", stream + "0 9"), "a,x,a,y,1", "a,x,a,z,1");
+    submit("markers", Replica.terms("Load", stream + "10 5000000000"));
+    bank.passDays(12, 30);
+    bank.passDays(22, 30);
+    bank.restart();
+    for (String wrong : List.of("0 9", "5000000000 5000000001", "5000000002 5000000002")) {
+      Terms terms = Replica.terms("Load", stream + wrong);
+      Refused refused = assertThrows(Refused.class, () -> submit(wrong, terms, "a,x,a,y,1"));
+      assertEquals(Refusal.OFFSET, refused.refusal().cause());
+    }
+    Terms next = Replica.terms("Load", stream + "5000000001 9000000000");
+    assertEquals(1, submit("next", next, "a,x,a,y,1").owned());
+    assertEquals(9_000_000_001L, bank.ledger.holdings().loads().getFirst().next());
+  }
+
+  @Test
   void aReplayFixesNoCurrency() {
     submit("key", part(1, 1), "a,x,a,y,1");
     Terms yen = Replica.terms("Currency", "JPY", "Load", "load 1 1");

@@ -6,9 +6,9 @@ import java.util.Arrays;
 import org.apache.commons.codec.digest.MurmurHash3;
 
 /** One line of CSV, built in an array that is used again. */
-final class RowText {
-  byte[] bytes = new byte[256];
-  int length;
+public final class RowText {
+  public byte[] bytes = new byte[256];
+  public int length;
 
   RowText clear() {
     length = 0;
@@ -16,7 +16,7 @@ final class RowText {
   }
 
   /** Adds a field, and a comma after it. Quotes also keep spaces at its ends. */
-  RowText add(String field) {
+  public RowText add(String field) {
     byte[] text = field.getBytes(UTF_8);
     if (length + 2 * text.length + 3 > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * (length + 2 * text.length + 3));

@@ -1,5 +1,6 @@
 package org.crosscut.ledger.rows;
 
+import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Arrays;
@@ -109,14 +110,27 @@ public final class Layout {
 
   /** A new check of how the rows of one text are split into fields. */
   public RowShape shape(char separator) {
+    return shape(separator, header.size());
+  }
+
+  /** The same, where only the first {@code width} columns are written in the text. */
+  public RowShape shape(char separator, int width) {
     return new RowShape(
         separator,
-        header.size(),
+        width,
         field(Column.AMOUNT),
         new int[] {field(Column.FROM_ACCOUNT), field(Column.TO_ACCOUNT)},
         IntStream.of(field(Column.FROM_BANK), field(Column.TO_BANK))
-            .filter(field -> field != ABSENT)
+            .filter(field -> field != ABSENT && field < width)
             .toArray());
+  }
+
+  /** The statuses, flags and operations in which an empty cell does not pass for a payment. */
+  public Set<String> neededStandings() {
+    return Standing.of(this).stream()
+        .filter(standing -> !standing.mayBeEmpty())
+        .map(standing -> header.get(standing.field))
+        .collect(toSet());
   }
 
   CurrencyColumns currencyColumns() {

@@ -128,6 +128,10 @@ final class Standing {
     return value.strip().toLowerCase(Locale.ROOT);
   }
 
+  boolean mayBeEmpty() {
+    return words.get("") == Says.PAYMENT;
+  }
+
   boolean knows(Row row) {
     return words.containsKey(word(row.bare(field)));
   }
