@@ -40,7 +40,10 @@ import org.bouncycastle.util.IPAddress;
  */
 record Authority(X509Certificate certificate, PrivateKey key) {
   private static final Duration LIFETIME = Duration.ofDays(3650);
-  private static final Duration LAST_STRETCH = Duration.ofDays(365);
+
+  /** Apple's systems refuse a server's certificate that spans more than 825 days. */
+  private static final Duration NODE_LIFETIME = Duration.ofDays(820);
+
   private static final String NAME_PREFIX = "Crosscut site ";
 
   /** A machine whose clock is behind must still accept a certificate made a moment ago. */
@@ -60,14 +63,14 @@ record Authority(X509Certificate certificate, PrivateKey key) {
   Authority extended() throws IOException, GeneralSecurityException {
     boolean madeHere =
         certificate.getSubjectX500Principal().getName().startsWith("CN=" + NAME_PREFIX);
-    boolean due = Validity.end(certificate).isBefore(Instant.now().plus(LAST_STRETCH));
+    boolean due = Validity.end(certificate).isBefore(Instant.now().plus(NODE_LIFETIME));
     return madeHere && due ? selfSigned(name(), certificate.getPublicKey(), key) : this;
   }
 
   private static Authority selfSigned(X500Name name, PublicKey publicKey, PrivateKey key)
       throws IOException, GeneralSecurityException {
     X509v3CertificateBuilder draft =
-        draft(name, name, publicKey)
+        draft(name, name, publicKey, LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new Authority(sign(draft, key), key);
@@ -89,7 +92,7 @@ record Authority(X509Certificate certificate, PrivateKey key) {
     GeneralName[] names = hosts.stream().map(Authority::hostName).toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder draft =
-        draft(name(), commonName(node), nodeKey)
+        draft(name(), commonName(node), nodeKey, NODE_LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -117,14 +120,14 @@ record Authority(X509Certificate certificate, PrivateKey key) {
     return new X500NameBuilder().addRDN(BCStyle.CN, name).build();
   }
 
-  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key)
+  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(126, RANDOM).add(BigInteger.ONE),
             Date.from(now.minus(CLOCK_SKEW)),
-            Date.from(now.plus(LIFETIME)),
+            Date.from(now.plus(lifetime)),
             subject,
             key)
         .addExtension(
