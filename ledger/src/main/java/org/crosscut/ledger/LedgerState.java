@@ -74,7 +74,10 @@ final class LedgerState implements AutoCloseable {
     Load.Part part = batch.part();
     Load stream = part == null ? null : loads.stream(part.id());
     Receipt receipt;
-    if (part != null && stream != null && !part.isOfTopic() && stream.missing(part.rows()).isEmpty()) {
+    if (part != null
+        && stream != null
+        && !part.isOfTopic()
+        && stream.missing(part.rows()).isEmpty()) {
       receipt = replay(batch, stream.position());
     } else {
       Decision decision;

@@ -103,7 +103,10 @@ final class Loads {
   void forgetStreamsUpTo(long position) {
     if (position > forgottenUpTo) {
       forgottenUpTo = position;
-      streams.values().removeIf(stream -> stream.position() <= position && !stream.id().startsWith(Load.OF_TOPIC));
+      streams
+          .values()
+          .removeIf(
+              stream -> stream.position() <= position && !stream.id().startsWith(Load.OF_TOPIC));
       weight = streams.values().stream().mapToLong(Loads::weight).sum();
     }
   }

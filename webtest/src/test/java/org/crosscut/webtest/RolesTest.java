@@ -47,7 +47,7 @@ class RolesTest {
             open.add(call.path());
           }
         }
-        assertEquals(Set.of("/", "/console/{file}", "/v1/openapi.json"), open);
+        assertEquals(Set.of("/", "/console/{file}", "/v1/openapi.json", "/livez", "/readyz"), open);
       }
     }
   }

@@ -1,7 +1,7 @@
 package org.crosscut.ledger.rows;
 
-import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Arrays;
 import java.util.EnumSet;

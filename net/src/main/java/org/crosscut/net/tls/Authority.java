@@ -120,7 +120,8 @@ record Authority(X509Certificate certificate, PrivateKey key) {
     return new X500NameBuilder().addRDN(BCStyle.CN, name).build();
   }
 
-  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(

@@ -29,6 +29,9 @@ public final class StatusRoutes {
     voter.node().troubles().watch("disk", voter.log()::optionalFolderTrouble);
     voter.node().troubles().watch("standby", () -> lostStandby(voter));
     MembersRoute.add(api, voter);
+    // A node that cannot go on exits by itself, and no restart mends a lost quorum.
+    api.get("/livez", Api.NO_TOKEN, request -> request.status(200));
+    api.get("/readyz", Api.NO_TOKEN, request -> request.status(voter.ready() ? 200 : 503));
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));
