@@ -74,8 +74,11 @@ Skipping a number after each loss, as a takeover does, was rejected on paper. A 
 Waiting closes both, with two hubs too, where the simulation had excused the same case. It delays the 202 by a round trip and two log entries, and the round not at all. The price is that a hub which is cut off at its commit cannot end that round until it reaches a bank.
 
 The simulation now loses an only hub, often at its commit, and brings it back empty or from a backup. It found one more way: a round that was refused during the cut, and published from a backup of its middle. Real voters refuse
-a round after 13 s of being down, which the model lacked, so that needs a restore within 13 s of its backup. 1,999 of 2,000 seeds then passed. In seed 1978 an emptied hub opens round 1 again, though both banks had logged it. I take that for
-reports from the banks' deposed leaders, which the model lets through and a gateway drops once it has heard a later term, but I did not trace it. The test runs the first 300.
+a round after 13 s of being down, which the model lacked, so that needs a restore within 13 s of its backup. 1,999 of 2,000 seeds then passed.
+
+In seed 1978 an emptied hub opened round 1 again. One bank had logged it, and that bank's deposed leader, which had not, reported last. I first took it for a fault of the model, since a gateway drops a term once it has heard a later one.
+But an emptied hub may hear only the earlier, and a leader goes on for some seconds after its voters' pledges have run out. A report now says whether they still held, and the hub believes a tenure only from its first such report.
+Reporting only while they hold would have been simpler, but a bank with slow voters would then look unreachable in mid-round. 12,000 seeds pass.
 
 ## What is left
 

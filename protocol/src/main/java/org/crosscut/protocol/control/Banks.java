@@ -42,9 +42,14 @@ final class Banks {
     newest.keySet().removeIf(bank -> !circle.has(bank));
   }
 
+  /**
+   * A leader is believed from its first report that no successor can have outdated. A hub that lost
+   * its log has nothing else to tell it which numbers are taken.
+   */
   void hear(int bank, Report report, long nowMillis) {
-    hearing.heard(bank, report.deafMillis(), nowMillis);
     Report known = newest.get(bank);
+    if (!report.unrivalled() && (known == null || known.tenure() != report.tenure())) return;
+    hearing.heard(bank, report.deafMillis(), nowMillis);
     if (known == null
         || known.tenure() != report.tenure()
         || known.sequence() < report.sequence()) {

@@ -111,6 +111,11 @@ public final class DryRun {
     }
 
     @Override
+    public boolean isUnrivalled() {
+      return true;
+    }
+
+    @Override
     public long sharedVersion() {
       return state.version();
     }

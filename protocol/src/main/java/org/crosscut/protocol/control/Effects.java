@@ -36,6 +36,9 @@ public interface Effects<E, R> {
    */
   long sharedVersion();
 
+  /** Whether no later leader can exist yet, so that the site's log has nothing that this lacks. */
+  boolean isUnrivalled();
+
   /** This node's count of the round's bytes, which it began before it led. */
   Tally tally();
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a bank has.
  *
  * @param sequence orders the reports of one tenure
+ * @param unrivalled as {@link Effects#isUnrivalled}, when it was sent
  * @param fence as the bank has logged it
  * @param hubVersion of the newest directive that the tenure has heard in the epoch
  * @param attempt the newest that the bank has joined
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
     long tenure,
     long sequence,
+    boolean unrivalled,
     Fence fence,
     long hubVersion,
     AttemptId attempt,

@@ -100,6 +100,7 @@ final class Reports {
         new Report(
             tenure,
             ++sequence,
+            effects.isUnrivalled(),
             state.fence(),
             hubVersion,
             state.attempt(),

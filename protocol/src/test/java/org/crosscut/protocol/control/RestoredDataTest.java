@@ -36,7 +36,9 @@ class RestoredDataTest {
 
   @Test
   void anOnlyHubThatLosesItsDataGivesNoNumberTwoResults() {
-    LongStream.range(0, 300)
+    // In 1978, the deposed leaders of both banks report to an emptied hub.
+    LongStream.concat(
+            LongStream.of(1978), LongStream.range(0, Long.getLong("simulation.count", 300)))
         .parallel()
         .forEach(seed -> {
           Simulation world = new Simulation(seed);

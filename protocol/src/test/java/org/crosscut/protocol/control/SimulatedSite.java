@@ -380,6 +380,11 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
+    public boolean isUnrivalled() {
+      return !deposed;
+    }
+
+    @Override
     public long sharedVersion() {
       return seen.version();
     }

@@ -66,6 +66,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
+  public boolean isUnrivalled() {
+    return voter.log().unrivalled();
+  }
+
+  @Override
   public long sharedVersion() {
     return crew.sharedVersion(Node.monotonicMillis());
   }
