@@ -10,12 +10,12 @@ import java.io.UncheckedIOException;
 /** Which release of Crosscut this is. */
 public final class Release {
   /** Such as {@code 0.3.0}. The build copies it from the root pom. */
-  public static final String VERSION = read();
+  public static final String VERSION = read("version.txt");
 
   private Release() {}
 
-  private static String read() {
-    try (InputStream file = requireNonNull(Release.class.getResourceAsStream("version.txt"))) {
+  static String read(String resource) {
+    try (InputStream file = requireNonNull(Release.class.getResourceAsStream(resource))) {
       return new String(file.readAllBytes(), US_ASCII).strip();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

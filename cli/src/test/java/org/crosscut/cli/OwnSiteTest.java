@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Release;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
@@ -201,10 +202,12 @@ class OwnSiteTest {
 
   @Test
   @Order(7)
-  void anotherReleaseIsNamedAtBothEnds() throws IOException {
+  void aReleaseThatIsTooFarIsNamedAtBothEnds() throws IOException {
     Path other = scratch.resolve("other");
     Path base = Files.createDirectories(other.resolve("org/crosscut/base"));
     Files.writeString(base.resolve("version.txt"), "9.9.9");
+    int beyond = Levels.OFFERED.newest() + 1;
+    Files.writeString(base.resolve("levels.txt"), beyond + "-" + (beyond + 1));
 
     sites.start("east-1", "-Xbootclasspath/a:" + other);
 

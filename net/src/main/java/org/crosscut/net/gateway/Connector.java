@@ -145,7 +145,8 @@ final class Connector implements AutoCloseable {
     if (!letRing(socket)) return;
     if (config.link() != null) LinkRequest.limitBuffers(socket);
     Connection connection =
-        credentials.answer(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+        credentials.answer(
+            socket, credentials.consortiumContext(), credentials.onLink(Packet.PROTOCOL));
     int site = credentials.siteOf(connection.peer());
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
@@ -284,7 +285,8 @@ final class Connector implements AutoCloseable {
     if (isLight(route.to()) && !isHub(route.from())) lighten(socket);
     meter.watch(socket, route.to(), session);
     Connection connection =
-        Connection.patientClient(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+        Connection.patientClient(
+            socket, credentials.consortiumContext(), credentials.onLink(Packet.PROTOCOL));
     int answered = credentials.siteOf(connection.peer());
     if (answered != route.to()) {
       throw new SSLPeerUnverifiedException("site " + answered + " answered in its place");

@@ -21,9 +21,9 @@ import org.crosscut.base.Room;
  * </pre>
  *
  * <p>Head and body are apart so that a large body is never copied to put a header before it. The
- * protocol's name and the release are agreed in the handshake (ALPN), which costs no round trip. A
- * listener that is offered others agrees to none, sends its own as by {@code writeUTF}, and hangs
- * up. Both ends then know who the other is and what it runs, and throw {@link OtherRelease}.
+ * caller's {@link Greeting} is in the handshake (ALPN), which costs no round trip. A listener that
+ * it does not fit agrees to no protocol, sends its own as by {@code writeUTF}, and hangs up. Both
+ * ends then know who the other is and what it runs, and throw {@link OtherRelease}.
  */
 public final class Connection implements AutoCloseable {
   /** Above any entry of the log. Only a round's data is larger, and a node can do without that. */
@@ -45,7 +45,7 @@ public final class Connection implements AutoCloseable {
   private final DataOutputStream out;
 
   private Connection(
-      RawSocket socket, SSLContext context, String protocol, boolean client, int timeoutMillis)
+      RawSocket socket, SSLContext context, Greeting ours, boolean client, int timeoutMillis)
       throws IOException {
     this.socket = socket;
     SSLSocket tls =
@@ -54,7 +54,6 @@ public final class Connection implements AutoCloseable {
                 .getSocketFactory()
                 .createSocket(
                     socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
-    String ours = OtherRelease.qualify(protocol);
     AtomicReference<String> offered = new AtomicReference<>("");
     configure(tls, client, ours, offered);
     socket.setSoTimeout(timeoutMillis);
@@ -68,26 +67,28 @@ public final class Connection implements AutoCloseable {
     peer = (X509Certificate) tls.getSession().getPeerCertificates()[0];
     in = new DataInputStream(tls.getInputStream());
     out = new DataOutputStream(new BufferedOutputStream(tls.getOutputStream(), TLS_RECORD_BYTES));
-    if (!ours.equals(tls.getApplicationProtocol())) {
+    if (tls.getApplicationProtocol().isEmpty()) {
       if (client) throw new OtherRelease(peer, ours, in.readUTF());
-      tellOurs(ours);
+      tellOurs(ours.name());
       throw new OtherRelease(peer, ours, String.valueOf(offered.get()));
     }
     socket.setSoTimeout(0);
   }
 
   private static void configure(
-      SSLSocket tls, boolean client, String protocol, AtomicReference<String> offered) {
+      SSLSocket tls, boolean client, Greeting ours, AtomicReference<String> offered) {
     tls.setUseClientMode(client);
     SSLParameters parameters =
         new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
     parameters.setNamedGroups(new String[] {"x25519"});
-    parameters.setApplicationProtocols(new String[] {protocol});
+    parameters.setApplicationProtocols(new String[] {ours.name()});
     parameters.setNeedClientAuth(true);
     tls.setSSLParameters(parameters);
     tls.setHandshakeApplicationProtocolSelector((_, theirs) -> {
       offered.set(theirs.getFirst());
-      return theirs.contains(protocol) ? protocol : "";
+      return Greeting.parse(theirs.getFirst()).filter(ours::fits).isPresent()
+          ? theirs.getFirst()
+          : "";
     });
   }
 
@@ -101,21 +102,21 @@ public final class Connection implements AutoCloseable {
   }
 
   /** Shakes hands on a socket that this node dialled. The caller checks {@link #peer}. */
-  public static Connection client(RawSocket socket, SSLContext context, String protocol)
+  public static Connection client(RawSocket socket, SSLContext context, Greeting ours)
       throws IOException {
-    return new Connection(socket, context, protocol, true, HANDSHAKE_TIMEOUT_MILLIS);
+    return new Connection(socket, context, ours, true, HANDSHAKE_TIMEOUT_MILLIS);
   }
 
   /** As {@link #client}, but waits for the other end until the socket is closed. */
-  public static Connection patientClient(RawSocket socket, SSLContext context, String protocol)
+  public static Connection patientClient(RawSocket socket, SSLContext context, Greeting ours)
       throws IOException {
-    return new Connection(socket, context, protocol, true, 0);
+    return new Connection(socket, context, ours, true, 0);
   }
 
   /** Shakes hands on a socket that this node accepted. */
-  public static Connection server(RawSocket socket, SSLContext context, String protocol)
+  public static Connection server(RawSocket socket, SSLContext context, Greeting ours)
       throws IOException {
-    return new Connection(socket, context, protocol, false, HANDSHAKE_TIMEOUT_MILLIS);
+    return new Connection(socket, context, ours, false, HANDSHAKE_TIMEOUT_MILLIS);
   }
 
   /** The other end's certificate, which the context's trust has accepted. */

@@ -28,6 +28,7 @@ import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509TrustManager;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.socket.Connection;
+import org.crosscut.net.socket.Greeting;
 import org.crosscut.net.socket.OtherRelease;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.tls.Handshakes.Cause;
@@ -167,8 +168,13 @@ public final class Credentials {
   }
 
   /** The protocol as a site's nodes speak it: only with those that number the banks alike. */
-  public String inSite(String protocol) {
-    return OtherRelease.onTerms(protocol, banks);
+  public Greeting inSite(String protocol) {
+    return Greeting.inSite(protocol, banks, handshakes.level());
+  }
+
+  /** The protocol as sites speak it with each other. */
+  public Greeting onLink(String protocol) {
+    return Greeting.onLink(protocol, handshakes.level());
   }
 
   /**
@@ -255,7 +261,7 @@ public final class Credentials {
   }
 
   /** As {@link Connection#server}, and notes a caller that runs another release. */
-  public Connection answer(RawSocket socket, SSLContext context, String protocol)
+  public Connection answer(RawSocket socket, SSLContext context, Greeting protocol)
       throws IOException {
     try {
       return Connection.server(socket, context, protocol);

@@ -26,6 +26,17 @@ public final class Handshakes {
 
   private final Map<Refusal, Long> refusedAtNanos = new ConcurrentHashMap<>();
 
+  private volatile int level;
+
+  /** Sets the site's level, which later handshakes name; 0 if it is not known. */
+  public void greetAt(int logged) {
+    level = logged;
+  }
+
+  int level() {
+    return level;
+  }
+
   void refuse(Cause cause, int site, String node, String detail) {
     forgetOld();
     refusedAtNanos.put(new Refusal(cause, site, node, detail), System.nanoTime());

@@ -148,7 +148,7 @@ class RpcTest {
       CompletableFuture<RpcHead> first = new CompletableFuture<>();
       AtomicInteger connections = new AtomicInteger();
       SSLContext context = network.credentials(0, 1).siteContext();
-      String protocol = network.credentials(0, 1).inSite(RpcHead.PROTOCOL);
+      var protocol = network.credentials(0, 1).inSite(RpcHead.PROTOCOL);
       busy.start(
           Threads.POOL,
           socket -> {

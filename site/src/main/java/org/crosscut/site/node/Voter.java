@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.crosscut.base.Levels;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
@@ -31,6 +32,8 @@ import org.crosscut.protocol.control.Tally;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.level.Raiser;
+import org.crosscut.site.level.SiteLevel;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +55,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Node node;
   private final Role<S, E, R> role;
   private final Policies policies;
+  private final SiteLevel level;
+  private final Raiser raiser;
   private final ReplicatedLog log;
   private final FileStore files;
   private final Gateway gateway;
@@ -83,7 +88,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     helm = new Helm<>(this, node, gateway);
     porterage = new Porterage(node, gateway, tally);
-    log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
+    level = new SiteLevel(role, Levels.OFFERED, node.credentials().handshakes()::greetAt);
+    log =
+        node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), level, node.rpc()));
+    raiser = Raiser.start(node, log, level);
     log.watch(Path.of(config.data()), FolderUse.SYNCED);
     log.watch(folder, FolderUse.SYNCED, FolderUse.REMADE);
     log.watch(node.gatewayConfig().spool(), FolderUse.REMADE);
@@ -118,6 +126,15 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   public Policies policies() {
     return policies;
+  }
+
+  /** What every writer of a newer format or message asks first. */
+  public SiteLevel level() {
+    return level;
+  }
+
+  public Raiser raiser() {
+    return raiser;
   }
 
   public ReplicatedLog log() {

@@ -12,6 +12,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.level.Raiser;
 import org.crosscut.site.node.Allegiance.Verdict;
 import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Slowness;
@@ -60,6 +61,7 @@ public final class Worker {
         .handle(
             Orders.METHOD,
             (leader, body) -> Json.write(obey(leader, Json.read(body, Orders.class))));
+    Raiser.answer(node.rpc());
     node.repeat("connections", UPKEEP, this::connect);
     if (!node.config().self().voter()) {
       node.repeat("greeting", UPKEEP, this::greetIfForgotten);

@@ -1,0 +1,107 @@
+package org.crosscut.site.level;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.crosscut.base.Levels;
+import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.net.rpc.Rpc;
+import org.crosscut.protocol.Json;
+import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.node.Node;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * At the log's leader, raises the site's level to the newest that all of its nodes offer. It waits
+ * for one that is down, which could otherwise not come back as it is. An empty {@code site.levels}
+ * call returns the callee's {@link Levels}, as JSON.
+ */
+public final class Raiser {
+  private static final Logger LOG = LoggerFactory.getLogger(Raiser.class);
+  private static final String METHOD = "site.levels";
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final long ASK_AGAIN_MILLIS = 1000;
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
+
+  private final Node node;
+  private final ReplicatedLog log;
+  private final SiteLevel level;
+  private volatile List<String> awaited = List.of();
+  private long dueMillis = Node.monotonicMillis();
+
+  private Raiser(Node node, ReplicatedLog log, SiteLevel level) {
+    this.node = node;
+    this.log = log;
+    this.level = level;
+  }
+
+  /** Has a voter or a worker say what it offers. */
+  public static void answer(Rpc rpc) {
+    rpc.handle(METHOD, (_, _) -> Json.write(Levels.OFFERED));
+  }
+
+  public static Raiser start(Node node, ReplicatedLog log, SiteLevel level) {
+    Raiser raiser = new Raiser(node, log, level);
+    node.repeat("level", PAUSE, raiser::step);
+    node.troubles().watch("version", level::trouble);
+    return raiser;
+  }
+
+  /** At the leader: the nodes that are silent or offer less than it does, until the level is up. */
+  public List<String> awaited() {
+    return awaited;
+  }
+
+  private void step() {
+    // Not isLeader, which is false for as long as the level is below those on offer.
+    if (level.logged() >= Levels.OFFERED.newest()
+        || !log.leader().equals(Optional.of(node.config().name()))) {
+      awaited = List.of();
+    } else if (isCurrent() && Node.monotonicMillis() >= dueMillis) {
+      int common = newestOfAll();
+      dueMillis = Node.monotonicMillis() + ASK_AGAIN_MILLIS;
+      if (common > level.logged() && !level.isHeld()) raise(common);
+    }
+  }
+
+  /**
+   * A new leader may have yet to apply a hold, and a void rise would still turn older nodes away.
+   */
+  private boolean isCurrent() {
+    return log.isLeader() || level.trouble().isPresent();
+  }
+
+  private int newestOfAll() {
+    Map<String, CompletableFuture<Integer>> offers = new TreeMap<>();
+    node.members().stream()
+        .map(Member::name)
+        .filter(name -> !name.equals(node.config().name()) && !node.credentials().isRetired(name))
+        .forEach(name -> offers.put(name, newestOf(name)));
+    int own = Levels.OFFERED.newest();
+    offers.values().removeIf(offer -> offer.join() >= own);
+    awaited = List.copyOf(offers.keySet());
+    int common = offers.values().stream().mapToInt(CompletableFuture::join).min().orElse(own);
+    return Math.max(common, Levels.OFFERED.oldest());
+  }
+
+  private CompletableFuture<Integer> newestOf(String name) {
+    return node.rpc()
+        .call(name, METHOD, new byte[0], CALL_LIMIT)
+        .thenApply(reply -> Json.read(reply, Levels.class).newest())
+        .exceptionally(_ -> 0);
+  }
+
+  private void raise(int to) {
+    try {
+      log.appendControl(SiteLevel.raising(to)).join();
+      LOG.info("the site is at level {}", level.current());
+    } catch (CompletionException e) {
+      LOG.info("level {} is not yet logged: {}", to, e.toString());
+    }
+  }
+}
