@@ -5,40 +5,57 @@ import java.util.List;
 import java.util.Objects;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Dictionary;
+import org.crosscut.ledger.store.Extent;
 
 /**
- * The accounts that a bank knew at a cut, numbered from 0 in order of first appearance: its own,
- * and those at other banks that its customers have paid. Not all of them are vertices. Any thread
- * may read while ingest goes on, until the ledger is restored or closed.
+ * The accounts that a bank knew at a cut, by number: its own, and those at other banks that its
+ * customers have paid. Not all of them are vertices, and not every number {@link #has} one. Any
+ * thread may read while ingest goes on, until the ledger is restored or closed.
  */
 public final class Accounts {
   /** A record is the bank's number in one byte, then the name. */
   private static final int BANK_BYTES = 1;
 
   private final Dictionary dictionary;
-  private final int size;
+  private final Extent extent;
 
-  Accounts(Dictionary dictionary, int size) {
+  Accounts(Dictionary dictionary, Extent extent) {
     this.dictionary = dictionary;
-    this.size = size;
+    this.extent = extent;
   }
 
+  /** All numbers are below this. */
   public int size() {
-    return size;
+    return extent.size();
+  }
+
+  /** False for a number whose account has left, and that no other has taken. */
+  public boolean has(int id) {
+    return extent.has(id);
+  }
+
+  Extent extent() {
+    return extent;
+  }
+
+  private byte[] record(int id) {
+    if (!has(id)) throw new IndexOutOfBoundsException("no account has the number " + id);
+    return dictionary.get(id);
   }
 
   public int bank(int id) {
-    return Byte.toUnsignedInt(dictionary.get(Objects.checkIndex(id, size))[0]);
+    return Byte.toUnsignedInt(record(id)[0]);
   }
 
   /** A name is the account's id at its bank, in UTF-8, and so the same at every bank. */
   public byte[] name(int id) {
-    byte[] record = dictionary.get(Objects.checkIndex(id, size));
+    byte[] record = record(id);
     return Arrays.copyOfRange(record, BANK_BYTES, record.length);
   }
 
   byte[] page(int page) {
-    return NamePage.encode(dictionary.image(Objects.checkIndex(page, NamePage.count(size)), size));
+    return NamePage.encode(
+        dictionary.image(Objects.checkIndex(page, NamePage.count(size())), extent));
   }
 
   /** The bank of each account, in an unsigned byte. */
@@ -59,7 +76,7 @@ public final class Accounts {
       ranges[at++] = records.size();
       ranges[at++] = records.writeByte(bank).writeRaw(name, 0, name.length).size();
     }
-    return dictionary.find(records.toArray(), ranges, names.size(), size);
+    return dictionary.find(records.toArray(), ranges, names.size(), extent);
   }
 
   /** The account's number, or -1. */

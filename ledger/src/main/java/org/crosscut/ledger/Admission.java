@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Terms.Unchecked;
 import org.crosscut.ledger.Ways.Use;
+import org.crosscut.ledger.store.Extent;
 
 /**
  * Decides whether a row whose name is unknown is therefore new. It may not be: its name may have
@@ -82,9 +83,16 @@ final class Admission {
 
   /** Where only the lack of a date makes them a doubt, the row's accounts may settle it. */
   private void refuseIfAmong(List<Use> uses, Transfer row) {
-    int[] numbers = {row.find(row.payerAt, state.books), row.find(row.payeeAt, state.books)};
+    Extent known = state.books.accounts().extent();
+    int payer = row.find(row.payerAt, state.books);
+    int payee = row.find(row.payeeAt, state.books);
     for (Use use : uses) {
-      if (isSurelyOf(row.day, use) || (use.mayHave(numbers[0]) && use.mayHave(numbers[1]))) {
+      boolean mayBeAmong =
+          payer >= 0
+              && payee >= 0
+              && use.mayHave(known.arrival(payer))
+              && use.mayHave(known.arrival(payee));
+      if (mayBeAmong || isSurelyOf(row.day, use)) {
         throw namedOtherwise(row, use);
       }
     }

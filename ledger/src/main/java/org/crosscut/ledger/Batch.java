@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Batch  = keyDigest:u8{12} bodyDigest:u64 currency:string Sender way:string part:string
  *          file:string banks:varint count:varint known:Prefix rows:bytes
- * Prefix = size:varint digest:u64
+ * Prefix = cursor:varint digest:u64
  * Sender = source:string profileAt:varint disjointFrom:Sources changedOver:u8 correct:u8
  *          unchecked:u8                                         0 refuses, 1 adds, 2 skips
  * rows   = Transfer{count}
@@ -116,6 +116,6 @@ record Batch(
     out.writeString(part == null ? "" : part.toString());
     out.writeString(file == null ? "" : file.toString());
     out.writeVarInt(banks).writeVarInt(count);
-    return out.writeVarInt(known.size()).writeLong(known.digest()).writeBytes(rows).toArray();
+    return out.writeVarInt(known.cursor()).writeLong(known.digest()).writeBytes(rows).toArray();
   }
 }

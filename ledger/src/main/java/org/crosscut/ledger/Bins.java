@@ -53,6 +53,10 @@ public final class Bins {
       return day != UNDATED;
     }
 
+    boolean isFolded() {
+      return foldedInto != NOT_FOLDED;
+    }
+
     /** The bin that its sums are kept in. */
     private int keeper() {
       return foldedInto == NOT_FOLDED ? number : foldedInto;

@@ -3,9 +3,11 @@ package org.crosscut.ledger;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * part of a checkpoint:
  *
  * <pre>
- * Books = Roster Ages Bins Window Store Dictionary count:varint Cut{count}
+ * Books = Roster Ages Bins Window Store Dictionary AccountsInUse count:varint Cut{count}
  * </pre>
  */
 public final class Books implements AutoCloseable {
@@ -60,6 +62,7 @@ public final class Books implements AutoCloseable {
   private final Bins bins = new Bins();
   private final Window window = new Window(ages, bins);
   private final Dictionary dictionary;
+  private final AccountsInUse inUse;
   private final PairStore pairs;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private final Decimal negative = new Decimal();
@@ -71,6 +74,7 @@ public final class Books implements AutoCloseable {
     dictionary =
         new Dictionary(
             scratch, (int) Math.min(RECENT_IDS_A_ROW * (long) memtableRows, affordableIds));
+    inUse = new AccountsInUse(scratch);
     pairs = new PairStore(scratch, memtableRows);
   }
 
@@ -130,7 +134,7 @@ public final class Books implements AutoCloseable {
 
   /** The same, with -1 for an unknown account. Any thread may ask. */
   public int[] find(byte[] records, int[] ranges, int count) {
-    return dictionary.find(records, ranges, count, dictionary.size());
+    return dictionary.find(records, ranges, count, dictionary.extent());
   }
 
   /** As {@link Dictionary#findMost}. */
@@ -154,7 +158,42 @@ public final class Books implements AutoCloseable {
 
   /** Those known by now. Any thread may ask. */
   public Accounts accounts() {
-    return new Accounts(dictionary, dictionary.size());
+    return new Accounts(dictionary, dictionary.extent());
+  }
+
+  /** How many of those numbers have an account. Any thread may ask. */
+  int accountCount() {
+    return dictionary.records();
+  }
+
+  /**
+   * Where to mark each account that the bin's rows or names refer to, or a sweep will take it. Ask
+   * anew for each entry.
+   */
+  public BitSet accountsOf(int bin) {
+    return inUse.of(bins.get(bin), window.daysAhead(bins.get(bin)));
+  }
+
+  /** Lets go of the accounts of the erased bins, but for those that still have names. */
+  void releaseAccounts(IntPredicate hasNames) {
+    inUse.join(bin -> bins.get(bin).isFolded() && !isErased(bin));
+    inUse.retain(bin -> !isErased(bin) || hasNames.test(bin));
+  }
+
+  /** Whether to log a {@link #sweep} now. Any thread may ask. */
+  boolean wantsSweep(BitSet leftBanks) {
+    return canSweep(leftBanks) && inUse.isReady();
+  }
+
+  /** A cut's accounts must stay as they are for as long as a round may read them. */
+  boolean canSweep(BitSet leftBanks) {
+    return cuts.isEmpty()
+        && (inUse.hasShrunk() || !leftBanks.stream().allMatch(dictionary::withholds));
+  }
+
+  /** Forgets the accounts that nothing refers to, and the ids of all at those banks. */
+  void sweep(BitSet leftBanks) {
+    dictionary.sweep(inUse.collect(), leftBanks);
   }
 
   /** Adds to a pair's sum. {@link #count} is apart, as it can serve many rows at once. */
@@ -294,6 +333,7 @@ public final class Books implements AutoCloseable {
     window.write(manifest);
     pairs.checkpoint(folder, manifest);
     dictionary.checkpoint(folder, manifest);
+    inUse.checkpoint(folder, manifest);
     manifest.writeVarInt(cuts.size());
     cuts.values().forEach(cut -> cut.write(manifest));
   }
@@ -310,6 +350,7 @@ public final class Books implements AutoCloseable {
     window.read(manifest);
     pairs.restore(folder, manifest);
     dictionary.restore(folder, manifest);
+    inUse.restore(folder, manifest);
     for (int left = manifest.readVarInt(); left > 0; left--) {
       Cut cut = Cut.read(manifest, dictionary, pairs);
       cuts.put(cut.round(), cut);
@@ -322,5 +363,6 @@ public final class Books implements AutoCloseable {
   public void close() {
     pairs.close();
     dictionary.close();
+    inUse.close();
   }
 }

@@ -17,7 +17,7 @@ import org.crosscut.ledger.store.Sums;
  *
  * <pre>
  * Cut = round:varint position:varint windowStart:varint firstDay:zigzag newestDay:zigzag
- *       transfers:zigzag amount:Decimal BinMap totals:List accounts:varint
+ *       transfers:zigzag amount:Decimal BinMap totals:List accountsCursor:varint
  * </pre>
  */
 final class Cut implements Snapshot {
@@ -57,7 +57,7 @@ final class Cut implements Snapshot {
             Decimal.readValue(in),
             BinMap.read(in)),
         PeerTotals.read(in),
-        new Accounts(dictionary, in.readVarInt()),
+        new Accounts(dictionary, dictionary.extent().at(in.readVarInt())),
         pairs);
   }
 
@@ -68,7 +68,7 @@ final class Cut implements Snapshot {
         .writeSignedVarLong(transfers());
     Decimal.writeValue(out, amount());
     PeerTotals.write(totals, view.bins().write(out));
-    out.writeVarInt(accounts.size());
+    out.writeVarInt(accounts.extent().cursor());
   }
 
   long round() {

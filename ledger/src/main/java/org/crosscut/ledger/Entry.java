@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -10,8 +11,8 @@ import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
- * One entry of a bank's log, version 4. Its first byte is the length of the format's name, which is
- * below 64 as the ledger's entries must be.
+ * One entry of a bank's log, version 4, or 5 if it has a sweep. Its first byte is the length of the
+ * format's name, which is below 64 as the ledger's entries must be.
  *
  * <pre>
  * Entry  = Envelope(Stamp Record*)
@@ -19,6 +20,7 @@ import org.crosscut.base.codec.UnsupportedFormat;
  *        | 2:u8 name:string profile:string disjointFrom:Sources    a source's profile
  *        | 3:u8 code:string                                        the cluster's currency
  *        | 4:u8 names:varint                                       the horizon's limit
+ *        | 5:u8 leftBanks:bytes                                    a sweep; a bit for each bank
  * Sources = count:varint name:string{count}
  * </pre>
  *
@@ -28,14 +30,16 @@ import org.crosscut.base.codec.UnsupportedFormat;
 record Entry(Stamp stamp, List<Entry.Change> changes) {
   private static final String FORMAT = "crosscut.transfers";
   private static final int VERSION = 4;
+  private static final int VERSION_OF_SWEEPS = 5;
 
   static final int BATCH = 1;
   private static final int SOURCE = 2;
   private static final int CURRENCY = 3;
   private static final int LIMIT = 4;
+  private static final int SWEEP = 5;
 
   /** One record. */
-  sealed interface Change permits Batch, Source, Currency, Limit {
+  sealed interface Change permits Batch, Source, Currency, Limit, Sweep {
     /** With its tag. */
     byte[] encode();
   }
@@ -64,10 +68,22 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
     }
   }
 
+  /**
+   * Has the ledger forget the ids that it no longer needs. It has no effect while a cut is held.
+   */
+  record Sweep(BitSet leftBanks) implements Change {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().writeByte(SWEEP).writeBytes(leftBanks.toByteArray()).toArray();
+    }
+  }
+
   static byte[] encode(Stamp stamp, List<byte[]> encodedChanges) {
     List<byte[]> parts = new ArrayList<>(encodedChanges);
     parts.addFirst(stamp.write(new ByteWriter()).toArray());
-    return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
+    boolean sweeps = encodedChanges.stream().anyMatch(change -> change[0] == SWEEP);
+    return Envelope.seal(
+        FORMAT, sweeps ? VERSION_OF_SWEEPS : VERSION, parts.toArray(byte[][]::new));
   }
 
   /** The log has checked the bytes, so an entry of another kind is from a later release. */
@@ -75,11 +91,12 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
     if (bytes[0] != FORMAT.length() || !new ByteReader(bytes).readString().equals(FORMAT)) {
       throw UnsupportedFormat.newer("it is of a kind that this release does not know");
     }
-    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), VERSION, VERSION);
+    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), VERSION, VERSION_OF_SWEEPS);
   }
 
   static Entry decode(byte[] bytes) {
-    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+    int version = Math.clamp(Envelope.version(bytes), VERSION, VERSION_OF_SWEEPS);
+    ByteReader in = Envelope.read(FORMAT, version, bytes);
     Stamp stamp = Stamp.read(in);
     List<Change> changes = new ArrayList<>();
     while (in.remaining() > 0) {
@@ -90,6 +107,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
             case SOURCE -> new Source(in.readString(), in.readString(), readSources(in));
             case CURRENCY -> new Currency(in.readString());
             case LIMIT -> new Limit(in.readVarLong());
+            case SWEEP -> new Sweep(BitSet.valueOf(in.readBytes()));
             default ->
                 throw UnsupportedFormat.newer("an entry of " + FORMAT + " has the tag " + tag);
           });

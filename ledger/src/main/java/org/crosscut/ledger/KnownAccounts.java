@@ -9,7 +9,8 @@ import org.crosscut.ledger.store.Prefix;
 /**
  * Puts numbers in place of the ids that this node's ledger already knows, before a batch is logged.
  * So one request thread looks each up, and not the apply thread of every voter, and the entry is a
- * third as long. A number never changes, and the batch names the {@link Prefix} that gave them.
+ * third as long. The batch names the {@link Prefix} that gave the numbers, so that no ledger takes
+ * them after a sweep or in another history.
  */
 final class KnownAccounts {
   private KnownAccounts() {}

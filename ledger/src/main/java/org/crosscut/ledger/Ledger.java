@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -101,6 +103,19 @@ public final class Ledger implements AutoCloseable {
    */
   public void seat(List<String> banks, Set<Integer> left) {
     members = new Members(banks, configured.self(), left);
+  }
+
+  /**
+   * An entry by which every voter forgets the ids that no saved row needs, and those of the banks
+   * that have left; or none, if there is no call for it now. It never waits.
+   */
+  public Optional<byte[]> sweepEntry() {
+    BitSet left = new BitSet();
+    members.left().forEach(left::set);
+    left.clear(configured.self());
+    return state.books.wantsSweep(left)
+        ? Optional.of(Entry.encode(stamp(), List.of(new Entry.Sweep(left).encode())))
+        : Optional.empty();
   }
 
   Members members() {
@@ -234,7 +249,7 @@ public final class Ledger implements AutoCloseable {
 
   /** How many accounts it knows, at this bank and others. */
   public int accounts() {
-    return state.books.accounts().size();
+    return state.books.accountCount();
   }
 
   /**

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -61,8 +62,16 @@ final class LedgerState implements AutoCloseable {
       case Entry.Source source -> sources.set(source, position);
       case Entry.Currency adopted -> adoptCurrency(adopted.code());
       case Entry.Limit limit -> names.limit(limit.names());
+      case Entry.Sweep sweep -> sweep(sweep.leftBanks());
     }
     return Verdict.done(position);
+  }
+
+  private void sweep(BitSet leftBanks) {
+    if (books.canSweep(leftBanks)) {
+      ways.sweep(books.accounts().extent());
+      books.sweep(leftBanks);
+    }
   }
 
   /** Saves the batch, unless its key is known or it is refused. */
@@ -192,6 +201,7 @@ final class LedgerState implements AutoCloseable {
   void cut(long round, long position, Stamp stamp, int windowDays, Clocks clocks) {
     books.cut(round, position, stamp, windowDays, clocks, peers.totals());
     names.forgetErased(stamp);
+    books.releaseAccounts(names::hasShelf);
     ways.forget(bin -> books.isErased(bin) && books.lastPosition(bin) <= names.agedUpTo());
     long aged = books.ages().olderThan(KeyTable.KEPT_MILLIS);
     loads.forgetStreamsUpTo(Math.min(aged, books.erasedBefore() - 1));

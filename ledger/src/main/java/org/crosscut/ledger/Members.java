@@ -20,7 +20,7 @@ import org.crosscut.base.codec.FormatException;
  * <p>That is the configured list, which ties a checkpoint to its bank. Later changes are in the
  * log's state for rounds.
  *
- * @param left the banks that are members no more. Their ids are still in the dictionary.
+ * @param left the banks that are members no more.
  */
 record Members(List<String> names, int self, Set<Integer> left) {
   static final int MAX_BANKS = 256;

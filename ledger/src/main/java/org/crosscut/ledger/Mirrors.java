@@ -1,8 +1,8 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.store.ByteHash;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Sums;
+import org.crosscut.ledger.store.Tombstone;
 
 /**
  * The keys of one shard's mirrors, and a cursor over them by paying bank and payee.
@@ -32,7 +32,7 @@ final class Mirrors {
   }
 
   static int tag(byte[] id, int from, int to) {
-    int hash = (int) ByteHash.of(0, id, from, to);
+    int hash = Tombstone.hash(id, from, to);
     return hash == Books.UNKNOWN_PAYER ? ~hash : hash;
   }
 

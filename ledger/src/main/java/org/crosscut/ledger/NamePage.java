@@ -48,7 +48,10 @@ public final class NamePage {
     return Math.ceilDiv(accounts, ACCOUNTS);
   }
 
-  /** A name is the account's id at its bank, in UTF-8, and so the same at every bank. */
+  /**
+   * A name is the account's id at its bank, in UTF-8, and so the same at every bank. Places whose
+   * accounts have left are passed over.
+   */
   public void forEach(Visitor visitor) {
     image.forEach((place, record, from, to) ->
         visitor.visit(place, Byte.toUnsignedInt(record[from]), record, from + 1, to));

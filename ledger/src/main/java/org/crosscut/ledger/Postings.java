@@ -3,12 +3,14 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.Extent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,17 +41,20 @@ final class Postings {
     final int bin;
     final Decimal sum = new Decimal();
     long rows;
-    int lowest = Integer.MAX_VALUE;
-    int highest;
+    final BitSet accounts;
+    long lowest = Long.MAX_VALUE;
+    long highest;
 
-    Day(int day, int bin) {
+    Day(int day, int bin, BitSet accounts) {
       this.day = day;
       this.bin = bin;
+      this.accounts = accounts;
     }
   }
 
   private final LedgerState state;
   private final Books books;
+  private final Extent order;
   private final Batch batch;
   private final long position;
   private final Stamp stamp;
@@ -65,6 +70,7 @@ final class Postings {
     this.position = position;
     this.stamp = stamp;
     books = state.books;
+    order = books.accounts().extent();
     state.peers.extendTo(batch.banks());
     peers = state.peers.new Changes();
   }
@@ -84,9 +90,14 @@ final class Postings {
 
   private Day day(int day) {
     if (lastDay == null || lastDay.day != day) {
-      lastDay = days.computeIfAbsent(day, _ -> new Day(day, books.bin(position, stamp, day)));
+      lastDay = days.computeIfAbsent(day, this::open);
     }
     return lastDay;
+  }
+
+  private Day open(int day) {
+    int bin = books.bin(position, stamp, day);
+    return new Day(day, bin, books.accountsOf(bin));
   }
 
   /** Adds so many copies of each row of the batch, once {@code amend} has seen it. */
@@ -117,6 +128,8 @@ final class Postings {
         if (row.role.knowsPayee() && payee < 0) payee = numbers[next++];
         amend.accept(row);
         Day day = day(row.day);
+        if (row.role.knowsPayer()) day.accounts.set(payer);
+        if (row.role.knowsPayee()) day.accounts.set(payee);
         for (int left = copies[row.index]; left > 0; left--) {
           add(row, day, payer, payee);
         }
@@ -130,8 +143,10 @@ final class Postings {
     if (row.role == Role.OWNED) {
       day.rows++;
       day.sum.add(amount);
-      day.lowest = Math.min(day.lowest, Math.min(payer, payee));
-      day.highest = Math.max(day.highest, Math.max(payer, payee));
+      long one = order.arrival(payer);
+      long other = order.arrival(payee);
+      day.lowest = Math.min(day.lowest, Math.min(one, other));
+      day.highest = Math.max(day.highest, Math.max(one, other));
     }
     if (row.role.isOutside()) {
       state.ways.addOutside();

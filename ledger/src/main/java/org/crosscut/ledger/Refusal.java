@@ -31,7 +31,9 @@ public record Refusal(
   /** The batch was read by a profile that has since been replaced. No sender hears of this. */
   static final String STALE_PROFILE = "stale_profile";
 
-  /** Its accounts were numbered by a ledger with another history. Nor does one hear of this. */
+  /**
+   * Its accounts were numbered before a sweep, or in another history. Nor does one hear of this.
+   */
   static final String OTHER_NUMBERS = "other_numbers";
 
   static Refusal of(String cause, String detail) {

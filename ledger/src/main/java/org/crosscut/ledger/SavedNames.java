@@ -85,6 +85,10 @@ final class SavedNames implements AutoCloseable {
     return byNumber.get(number);
   }
 
+  boolean hasShelf(int bin) {
+    return byBin.containsKey(bin);
+  }
+
   /** The shelf for a name of that bin's that is being recorded. */
   Shelf shelfOf(int bin, long position, Stamp stamp) {
     Shelf shelf = byBin.get(bin);

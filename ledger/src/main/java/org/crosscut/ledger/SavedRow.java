@@ -6,6 +6,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.Tombstone;
 
 /**
  * What a bank keeps under an id: enough to know the row again, and to take it back. Its day is its
@@ -105,7 +106,19 @@ record SavedRow(
     }
 
     boolean is(End other) {
-      return bank == other.bank && Arrays.equals(id, other.id);
+      if (bank != other.bank) return false;
+      return isWithheld() || other.isWithheld()
+          ? tag() == other.tag()
+          : Arrays.equals(id, other.id);
+    }
+
+    /** Of an account at a bank that has left, only the tag is known. */
+    private boolean isWithheld() {
+      return Tombstone.isRest(id, 0, id.length);
+    }
+
+    int tag() {
+      return Books.payerTag(id, 0, id.length);
     }
   }
 
@@ -131,7 +144,7 @@ record SavedRow(
           payment,
           day,
           role.knowsPayer() ? payer : new End(0, payer.id),
-          role.knowsPayer() ? End.tagged(0, Books.payerTag(payee.id, 0, payee.id.length)) : payee,
+          role.knowsPayer() ? End.tagged(0, payee.tag()) : payee,
           amount,
           written);
     }

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.store.Extent;
 
 /**
  * For each booking day, the {@link Way}s and sources by which its owned rows were named. In a
@@ -23,12 +24,22 @@ final class Ways {
   /**
    * The rows that one source has saved in one way for one day.
    *
-   * @param lowest of the numbers of their accounts, and {@code highest} likewise
+   * @param lowest of the {@linkplain Extent#arrival arrivals} of their accounts, and {@code
+   *     highest} likewise
    */
-  record Use(int day, Way way, String source, long rows, int lowest, int highest, int lastBin) {
-    /** Accounts are numbered as they first appear, so this tells apart unrelated sources. */
-    boolean mayHave(int account) {
-      return account >= lowest && account <= highest;
+  record Use(int day, Way way, String source, long rows, long lowest, long highest, int lastBin) {
+    /** This tells apart unrelated sources. */
+    boolean mayHave(long arrival) {
+      return arrival >= lowest && arrival <= highest;
+    }
+
+    /** After a sweep, an arrival is a number. Those from either side of the last one are mixed. */
+    private Use swept(Extent before) {
+      long low = before.number(lowest);
+      long high = before.number(highest);
+      boolean mixed = high - low != highest - lowest;
+      return new Use(
+          day, way, source, rows, mixed ? 0 : low, mixed ? before.size() - 1L : high, lastBin);
     }
 
     private Use plus(Use more) {
@@ -99,12 +110,16 @@ final class Ways {
     byDay.values().removeIf(List::isEmpty);
   }
 
+  void sweep(Extent before) {
+    byDay.values().forEach(uses -> uses.replaceAll(use -> use.swept(before)));
+  }
+
   void write(ByteWriter out) {
     List<Use> uses = all();
     out.writeVarInt(uses.size());
     for (Use use : uses) {
       out.writeSignedVarLong(use.day).writeString(use.way.name()).writeString(use.source);
-      out.writeVarLong(use.rows).writeVarInt(use.lowest).writeVarInt(use.highest);
+      out.writeVarLong(use.rows).writeVarLong(use.lowest).writeVarLong(use.highest);
       out.writeVarInt(use.lastBin);
     }
     Entry.writeSources(out, feeds).writeBoolean(hasOutside);
@@ -119,8 +134,8 @@ final class Ways {
               new Way(in.readString()),
               in.readString(),
               in.readVarLong(),
-              in.readVarInt(),
-              in.readVarInt(),
+              in.readVarLong(),
+              in.readVarLong(),
               in.readVarInt()));
     }
     feeds.addAll(Entry.readSources(in));

@@ -186,9 +186,13 @@ final class Window {
 
   /** Whether a dated bin has been kept for a whole window, from its day if that was yet to come. */
   private boolean hasSurelyStayed(Bin bin, int days) {
+    return epochOf(bin).last() <= ages.olderThan((days + daysAhead(bin)) * DAY_MILLIS);
+  }
+
+  /** How long before their booking day the bin's rows were logged. */
+  long daysAhead(Bin bin) {
     Epoch epoch = epochOf(bin);
-    long ahead = Math.max(0, bin.day - day(Math.max(epoch.lastMillis(), epoch.datedMillis())));
-    return epoch.last() <= ages.olderThan((days + ahead) * DAY_MILLIS);
+    return Math.max(0, bin.day - day(Math.max(epoch.lastMillis(), epoch.datedMillis())));
   }
 
   /** They leave in the log's order. Returns the first position that stays. */

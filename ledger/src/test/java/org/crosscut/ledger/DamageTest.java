@@ -68,7 +68,7 @@ class DamageTest {
         Disk.write(file, whole);
         Scratch.verify(file);
       }
-      assertEquals(Set.of("names", "manifest", "ids", "segment"), kinds);
+      assertEquals(Set.of("names", "manifest", "ids", "numbers", "segment"), kinds);
       bank.ledger.restore(checkpoint);
       assertWhole(bank);
     }

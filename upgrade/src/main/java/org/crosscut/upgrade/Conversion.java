@@ -77,6 +77,9 @@ final class Conversion {
         }
       }
     });
+    // Voters have dropped different sums that cancel, so the sums cannot say who is in use.
+    if (!bins.isEmpty())
+      books.accountsOf(bins.lastEntry().getValue()).set(0, books.accounts().size());
     old.keys.forEach(key ->
         carryover.key(
             HexFormat.of().parseHex(key.digest()),

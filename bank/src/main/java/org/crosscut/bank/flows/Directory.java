@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +22,7 @@ final class Directory {
 
   private final Voters voters;
   private final int bank;
-  private final byte[] bankNumbers;
+  private final short[] holders;
   private final int[] places;
   private final int[] tags;
   private final IntSet watched = new IntOpenHashSet();
@@ -30,7 +31,8 @@ final class Directory {
   Directory(RoundSpec spec, int bank, FlowBrief brief, Voters voters) {
     this.voters = voters;
     this.bank = bank;
-    this.bankNumbers = new byte[brief.accounts()];
+    this.holders = new short[brief.accounts()];
+    Arrays.fill(holders, (short) -1);
     this.tags = new int[brief.accounts()];
     this.places = IntStream.range(0, BANK_NUMBERS).map(spec::placeOf).toArray();
     Parallel.forEach(NamePage.count(size()), this::read);
@@ -42,7 +44,7 @@ final class Directory {
     int first = page * NamePage.ACCOUNTS;
     new NamePage(voters.namePage(page))
         .forEach((place, number, name, from, to) -> {
-          bankNumbers[first + place] = (byte) number;
+          holders[first + place] = (short) placeOf(number);
           tags[first + place] = Books.payerTag(name, from, to);
         });
   }
@@ -78,7 +80,7 @@ final class Directory {
 
   /** Its bank's place in the round, or -1 if it has none. */
   int bankOf(int account) {
-    return placeOf(Byte.toUnsignedInt(bankNumbers[account]));
+    return holders[account];
   }
 
   int placeOf(int bankNumber) {

@@ -34,6 +34,11 @@ record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake) {
             "ledger_names",
             "The names of rows that the ledger knows.",
             () -> Optional.of(ledger.nameCount()));
+    api.metrics()
+        .gauge(
+            "ledger_accounts",
+            "The accounts that the ledger knows, at this bank and others.",
+            () -> Optional.of(ledger.accounts()));
   }
 
   private Ledger current() {

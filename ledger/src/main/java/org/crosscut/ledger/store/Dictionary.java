@@ -1,25 +1,27 @@
 package org.crosscut.ledger.store;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers byte strings 0, 1, 2... in order of arrival. The records are in {@link Page}s and are
- * found by a {@link HashIndex}. Both are mapped files, but for the last page and the newest hashes.
+ * Numbers byte strings in order of arrival, first with the numbers that a {@link #sweep} has freed.
+ * The records are in {@link Page}s and are found by a {@link HashIndex}. Both are mapped files, but
+ * for the last page and the newest hashes.
  *
- * <p>One thread adds. Another that has been handed a size may read the records below it meanwhile,
- * with no lock. Once it is closed, reading throws {@link Aborted}. In a checkpoint:
+ * <p>One thread adds. Another that has been handed an {@link Extent} may read its records
+ * meanwhile, with no lock. Once it is closed, reading throws {@link Aborted}. In a checkpoint:
  *
  * <pre>
- * Dictionary = seed:u64 count:varint pageFileName:string{count} Prefixes HashIndex
+ * Dictionary = seed:u64 end:varint freeFileName:string withheld:bytes cursor:varint records:varint
+ *              Pages Prefixes indexedUpTo:varint HashIndex
  * </pre>
  *
  * <p>Methods that take many records find record i in {@code source}, from {@code ranges[2 * i]} to
@@ -40,10 +42,8 @@ public final class Dictionary implements AutoCloseable {
   private final Readers readers = new Readers();
   private final HashIndex index;
   private final Prefixes prefixes = new Prefixes();
-  private final Tidier saver = Tidier.urgent("ledger-ids-save", this::saveFull);
-
-  @SuppressWarnings("MustBeClosedChecker") // close() does.
-  private final Arena pageMappings = Arena.ofShared();
+  private final Tidier saver = Tidier.urgent("ledger-ids-save", this::tidy);
+  private final Pages pages;
 
   /** Held while a page or a table is written. */
   private final Object saving = new Object();
@@ -51,10 +51,13 @@ public final class Dictionary implements AutoCloseable {
   /** Numbers do not depend on the hash, so each voter may keep its own from clients. */
   private long seed = ThreadLocalRandom.current().nextLong();
 
-  /** Replaced whole, under this object's lock. */
-  private volatile Page[] pages = new Page[0];
+  private NumberSet free;
 
-  private volatile int size;
+  /** The cursor at which the newest table of hashes began. */
+  private int indexedUpTo;
+
+  private volatile Extent extent = new Extent(Holes.NONE, 0);
+  private volatile int records;
   private volatile boolean closed;
 
   /** The hashes of about {@code recentRecords} stay in the heap, at 16 bytes each. */
@@ -62,44 +65,134 @@ public final class Dictionary implements AutoCloseable {
     this.scratch = scratch;
     this.recentRecords = recentRecords;
     index = new HashIndex(scratch, readers);
+    pages = new Pages(scratch, readers, saver::wake);
+    free = new NumberSet(scratch, new BitSet());
   }
 
-  public int size() {
-    return size;
+  public Extent extent() {
+    return extent;
   }
 
-  /** Each record's number, which is the next one if it is new. */
+  /** How many numbers are taken. */
+  public int records() {
+    return records;
+  }
+
+  /** Each record's number, which is the next free one if it is new. */
   public int[] intern(byte[] source, int[] ranges, int count) {
     long[] hashes = new long[count];
-    int[] numbers = find(source, ranges, hashes, size);
-    HashTable newest = index.newest();
-    int known = size;
-    int next = known;
+    Extent known = extent;
+    int[] numbers = find(source, ranges, hashes, known);
+    Adding adding = new Adding(known, source);
     try {
       for (int i = 0; i < count; i++) {
-        if (numbers[i] < 0) {
-          int from = ranges[2 * i];
-          int to = ranges[2 * i + 1];
-          numbers[i] =
-              newest.find(hashes[i], added -> added >= known && is(added, source, from, to));
-          if (numbers[i] < 0) {
-            openPage(next).add(source, from, to);
-            newest.add(hashes[i], next);
-            numbers[i] = next++;
-            prefixes.add(next, source, from, to);
-          }
-        }
+        if (numbers[i] < 0) numbers[i] = adding.number(hashes[i], ranges[2 * i], ranges[2 * i + 1]);
       }
     } finally {
-      size = next;
+      adding.publish();
     }
     afterAdding(known, count);
     return numbers;
   }
 
-  /** Each record's number among the first {@code limit}, or -1. */
-  public int[] find(byte[] source, int[] ranges, int count, int limit) {
-    return find(source, ranges, new long[count], limit);
+  /** One batch's new records. Their pages stay in the heap until it is published. */
+  private final class Adding {
+    private final Extent known;
+    private final byte[] source;
+    private final HashTable newest = index.newest();
+    private int cursor;
+    private int taken = records;
+    private @Nullable OpenPage page;
+
+    Adding(Extent known, byte[] source) {
+      this.known = known;
+      this.source = source;
+      cursor = known.cursor();
+    }
+
+    int number(long hash, int from, int to) {
+      int found = newest.find(hash, added -> !known.has(added) && is(added, from, to));
+      if (found >= 0) return found;
+      int number = known.holes.next(cursor);
+      pageFor(number).put(Lookup.place(number), source, from, to, known.holes);
+      if (!known.holes.withholds(source[from])) newest.add(hash, number);
+      cursor = number + 1;
+      taken++;
+      prefixes.add(cursor, source, from, to);
+      return number;
+    }
+
+    private boolean is(int number, int from, int to) {
+      Page its = pages.all()[number >>> Page.RECORD_BITS];
+      long cell = its.cell(Lookup.place(number));
+      return its.is(cell, its.stemWord(cell, 0), source, from, to);
+    }
+
+    private OpenPage pageFor(int number) {
+      if (number == MOST_RECORDS) {
+        throw new IllegalStateException("a bank can know at most " + MOST_RECORDS + " accounts");
+      }
+      int at = number >>> Page.RECORD_BITS;
+      if (page == null || at != (cursor - 1) >>> Page.RECORD_BITS) {
+        page = read(() -> pages.open(at, known));
+      }
+      return page;
+    }
+
+    void publish() {
+      extent = known.at(cursor);
+      records = taken;
+    }
+  }
+
+  /**
+   * Frees every number that is not in use. Records that begin with one of the {@code withheld}
+   * bytes become {@link Tombstone}s, as do all later ones, and are never found again. It takes
+   * effect at once, and the files follow in the background. No earlier extent or prefix holds
+   * afterwards.
+   */
+  public void sweep(BitSet inUse, BitSet withheld) {
+    Extent before = extent;
+    BitSet unused = new BitSet();
+    unused.set(0, before.size());
+    unused.andNot(inUse);
+    BitSet allWithheld = (BitSet) withheld.clone();
+    allWithheld.or(before.holes.withheld());
+    BitSet changed = pagesWithAny(unused, before);
+    if (!allWithheld.equals(before.holes.withheld())) changed.set(0, pages.all().length);
+    Holes holes = new Holes(before.size(), unused, allWithheld);
+    synchronized (saving) {
+      extent = new Extent(holes, 0);
+      records = before.size() - unused.cardinality();
+      prefixes.sweep(unused);
+      pages.sweep(holes, changed);
+      index.sweep(holes, !changed.isEmpty());
+    }
+    indexedUpTo = 0;
+    free.delete();
+    free = new NumberSet(scratch, unused);
+    saver.wake();
+  }
+
+  private static BitSet pagesWithAny(BitSet numbers, Extent among) {
+    BitSet found = new BitSet();
+    for (int at = numbers.nextSetBit(0); at >= 0; at = numbers.nextSetBit(at + 1)) {
+      if (among.has(at)) {
+        found.set(at >>> Page.RECORD_BITS);
+        at |= Page.RECORDS - 1;
+      }
+    }
+    return found;
+  }
+
+  /** Whether records with this first byte are tombstones. Any thread may ask. */
+  public boolean withholds(int first) {
+    return extent.holes.withholds((byte) first);
+  }
+
+  /** Each record's number within the extent, or -1. */
+  public int[] find(byte[] source, int[] ranges, int count, Extent among) {
+    return find(source, ranges, new long[count], among);
   }
 
   /** The same on the calling thread alone, but a few known records get -1 too. */
@@ -108,7 +201,7 @@ public final class Dictionary implements AutoCloseable {
     int[] numbers = new int[count];
     hash(source, ranges, 0, count, hashes);
     return read(() -> {
-      new Lookup(index.runs(), pages, among.size(), source, ranges)
+      new Lookup(index.runs(), pages.all(), extent.at(among.cursor()), source, ranges)
           .findMost(hashes, 0, count, numbers);
       return numbers;
     });
@@ -119,34 +212,34 @@ public final class Dictionary implements AutoCloseable {
     return prefixes.longest();
   }
 
-  /** Whether it begins as the dictionary did that gave this prefix. */
+  /** Whether it has been as the dictionary was that gave this prefix, with no sweep since. */
   public boolean has(Prefix prefix) {
     return prefixes.has(prefix);
   }
 
   /** A copy of a record. */
   public byte[] get(int number) {
-    return read(() -> pages[number >>> Page.RECORD_BITS].get(Lookup.place(number)));
+    return read(() -> pages.all()[number >>> Page.RECORD_BITS].get(Lookup.place(number)));
   }
 
-  /** One page's records among the first {@code limit}. */
-  public PageImage image(int page, int limit) {
-    return read(() -> pages[page].image(Math.min(Page.RECORDS, limit - page * Page.RECORDS)));
+  /** One page's records within the extent. */
+  public PageImage image(int page, Extent among) {
+    return read(() -> pages.image(page, among));
   }
 
   /** Whether nothing is being written. */
   public boolean isTidy() {
-    return saver.isIdle() && index.isTidy();
+    return pages.isTidy() && saver.isIdle() && index.isTidy();
   }
 
   public void checkpoint(Path folder, ByteWriter manifest) throws IOException {
     synchronized (saving) {
       saveFull();
-      manifest.writeLong(seed).writeVarInt(pages.length);
-      for (Page page : pages) {
-        manifest.writeString(Scratch.share(page.save(scratch), folder));
-      }
+      free.checkpoint(folder, manifest.writeLong(seed).writeVarInt(extent.holes.end()));
+      manifest.writeBytes(extent.holes.withheld().toByteArray());
+      pages.checkpoint(folder, manifest.writeVarInt(extent.cursor()).writeVarInt(records));
       prefixes.write(manifest);
+      manifest.writeVarInt(indexedUpTo);
       index.checkpoint(folder, manifest);
     }
   }
@@ -154,37 +247,31 @@ public final class Dictionary implements AutoCloseable {
   /** Fills a new dictionary from a checkpoint. Of the records it reads only the newest. */
   public void restore(Path folder, ByteReader manifest) throws IOException {
     seed = manifest.readLong();
-    Page[] saved = new Page[manifest.readVarInt()];
-    int records = 0;
-    for (int page = 0; page < saved.length; page++) {
-      Path path = scratch.adopt(folder, manifest.readString());
-      boolean last = page == saved.length - 1;
-      saved[page] = last ? takeUp(path) : new PageFile(path, pageMappings);
-      records += saved[page].size();
-    }
-    pages = saved;
-    size = records;
+    int end = manifest.readVarInt();
+    free = new NumberSet(scratch, folder, manifest);
+    Holes holes = new Holes(end, free.read(), BitSet.valueOf(manifest.readBytes()));
+    extent = new Extent(holes, manifest.readVarInt());
+    records = manifest.readVarInt();
+    pages.restore(folder, manifest, holes);
     prefixes.read(manifest);
-    int indexed = index.restore(folder, manifest);
-    HashTable newest = index.newest();
-    for (int page = indexed >>> Page.RECORD_BITS; page < saved.length; page++) {
-      int first = page * Page.RECORDS;
-      saved[page]
-          .image(saved[page].size())
-          .forEach((at, bytes, from, to) -> {
-            if (first + at >= indexed) {
-              newest.add(ByteHash.of(seed, bytes, from, to), first + at);
-            }
-          });
+    indexedUpTo = manifest.readVarInt();
+    index.restore(folder, manifest, holes);
+    for (int next = holes.next(indexedUpTo); next < extent.cursor(); ) {
+      indexAgain(next >>> Page.RECORD_BITS);
+      next = holes.next((next | (Page.RECORDS - 1)) + 1);
     }
   }
 
-  /** The last page's file may be replaced, so it is not left mapped. */
-  private static OpenPage takeUp(Path path) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      PageFile file = new PageFile(path, arena);
-      return OpenPage.of(file.image(file.size()), path);
-    }
+  private void indexAgain(int page) {
+    Extent indexed = extent.at(indexedUpTo);
+    HashTable newest = index.newest();
+    image(page, extent)
+        .forEach((place, bytes, from, to) -> {
+          int number = page * Page.RECORDS + place;
+          if (!indexed.has(number) && !indexed.holes.withholds(bytes[from])) {
+            newest.add(ByteHash.of(seed, bytes, from, to), number);
+          }
+        });
   }
 
   /** Deletes nothing, since the files may be a last copy. */
@@ -192,14 +279,15 @@ public final class Dictionary implements AutoCloseable {
   public void close() {
     if (!closed) {
       closed = true;
+      pages.stop();
       readers.await();
       saver.close();
       index.close();
-      pageMappings.close();
+      pages.close();
     }
   }
 
-  private int[] find(byte[] source, int[] ranges, long[] hashes, int limit) {
+  private int[] find(byte[] source, int[] ranges, long[] hashes, Extent among) {
     int[] numbers = new int[hashes.length];
     Parallel.forRange(
         hashes.length,
@@ -207,7 +295,8 @@ public final class Dictionary implements AutoCloseable {
         (from, to) -> {
           hash(source, ranges, from, to, hashes);
           read(() -> {
-            new Lookup(index.runs(), pages, limit, source, ranges).find(hashes, from, to, numbers);
+            new Lookup(index.runs(), pages.all(), among, source, ranges)
+                .find(hashes, from, to, numbers);
             return numbers;
           });
         });
@@ -229,49 +318,32 @@ public final class Dictionary implements AutoCloseable {
     });
   }
 
-  /** For a record of the present batch, which is still in the heap. */
-  private boolean is(int number, byte[] source, int from, int to) {
-    Page page = pages[number >>> Page.RECORD_BITS];
-    long cell = page.cell(Lookup.place(number));
-    return page.is(cell, page.stemWord(cell, 0), source, from, to);
-  }
-
-  private OpenPage openPage(int number) {
-    if (number == MOST_RECORDS) {
-      throw new IllegalStateException("a bank can know at most " + MOST_RECORDS + " accounts");
-    }
-    if (number >>> Page.RECORD_BITS == pages.length) {
-      setPage(pages.length, new OpenPage());
-    }
-    return (OpenPage) pages[number >>> Page.RECORD_BITS];
-  }
-
-  private synchronized void setPage(int at, Page page) {
-    Page[] changed = Arrays.copyOf(pages, Math.max(pages.length, at + 1));
-    changed[at] = page;
-    pages = changed;
-  }
-
   /** A table ends before another such batch could make it double. */
-  private void afterAdding(int sizeBefore, int batchRecords) {
+  private void afterAdding(Extent before, int batchRecords) {
     int recent = index.newest().size();
     long waiting =
         recent + Math.min(recent / 4, batchRecords) > recentRecords ? index.startTable() : 0;
+    if (waiting > 0) indexedUpTo = extent.cursor();
     if (waiting > MAX_WAITING_TABLES) {
       Tidier.attempt("save account ids", this::saveFull);
-    } else if (waiting > 0 || size >>> Page.RECORD_BITS != sizeBefore >>> Page.RECORD_BITS) {
+    } else if (waiting > 0 || fullPages(extent) != fullPages(before)) {
       saver.wake();
     }
+  }
+
+  private static int fullPages(Extent of) {
+    return of.cursor() >>> Page.RECORD_BITS;
+  }
+
+  private void tidy() throws IOException {
+    pages.deleteRetired(saving);
+    saveFull();
   }
 
   /** What cannot be saved stays in the heap, for the next time. */
   private void saveFull() throws IOException {
     synchronized (saving) {
-      for (int at = 0, full = size >>> Page.RECORD_BITS; at < full; at++) {
-        if (pages[at] instanceof OpenPage page) {
-          setPage(at, new PageFile(page.save(scratch), pageMappings));
-        }
-      }
+      pages.saveBefore(fullPages(extent));
       index.saveFullTables();
     }
   }

@@ -9,13 +9,14 @@ import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dictionary's {@link HashRun}s, oldest first: a few files, each at least four times as large as
  * all after it, and then tables in the heap. A checkpoint holds only the files:
  *
  * <pre>
- * HashIndex = count:varint fileName:string{count}
+ * HashIndex = unswept:varint count:varint fileName:string{count}
  * </pre>
  */
 final class HashIndex implements AutoCloseable {
@@ -31,6 +32,12 @@ final class HashIndex implements AutoCloseable {
 
   /** Replaced whole, under this object's lock. A file is deleted only after it has left. */
   private volatile HashRun[] runs = {newest};
+
+  // Guarded by this.
+  private Holes holes = Holes.NONE;
+
+  /** So many of the first runs are from before the last sweep, and have entries for its holes. */
+  private int unswept;
 
   HashIndex(Scratch scratch, Readers readers) {
     this.readers = readers;
@@ -55,6 +62,17 @@ final class HashIndex implements AutoCloseable {
     return runs.length - files().size() - 1L;
   }
 
+  /**
+   * Begins a new table. An entry whose number is filled again before a merge gets to it may stay
+   * until the number is next freed, and only costs a comparison.
+   */
+  synchronized void sweep(Holes left, boolean freesAny) {
+    if (newest.size() > 0) startTable();
+    holes = left;
+    if (freesAny || unswept > 0) unswept = runs.length - 1;
+    merger.wake();
+  }
+
   /** For one thread at a time. */
   void saveFullTables() throws IOException {
     while (!closed) {
@@ -75,21 +93,23 @@ final class HashIndex implements AutoCloseable {
   }
 
   synchronized void checkpoint(Path folder, ByteWriter manifest) throws IOException {
-    manifest.writeVarInt(files().size());
+    manifest.writeVarInt(unswept).writeVarInt(files().size());
     for (HashFile file : files()) {
       manifest.writeString(Scratch.share(file.path(), folder));
     }
   }
 
-  /** Fills a new index from a checkpoint, and says how many of the first records it then has. */
-  synchronized int restore(Path folder, ByteReader manifest) throws IOException {
+  /** Fills a new index from a checkpoint. */
+  synchronized void restore(Path folder, ByteReader manifest, Holes swept) throws IOException {
+    holes = swept;
+    unswept = manifest.readVarInt();
     for (int left = manifest.readVarInt(); left > 0; left--) {
       HashRun[] more = Arrays.copyOf(runs, runs.length + 1);
       more[runs.length - 1] = HashFile.open(scratch.adopt(folder, manifest.readString()));
       more[runs.length] = newest;
       runs = more;
     }
-    return files().stream().mapToInt(HashFile::size).sum();
+    if (unswept > 0) merger.wake();
   }
 
   @Override
@@ -107,23 +127,63 @@ final class HashIndex implements AutoCloseable {
   }
 
   private void merge() throws IOException {
-    List<HashFile> files = files();
+    List<HashFile> files;
+    int old;
+    Holes left;
+    synchronized (this) {
+      files = files();
+      old = unswept;
+      left = holes;
+    }
+    if (old > files.size()) return;
+    merge(files.subList(0, old), left);
+    merge(lopsided(files.subList(old, files.size())), null);
+  }
+
+  private static List<HashFile> lopsided(List<HashFile> files) {
     int first = files.size();
     long newer = 0;
     for (int i = files.size() - 1; i >= 0; i--) {
       first = files.get(i).size() < SIZE_RATIO * newer ? i : first;
       newer += files.get(i).size();
     }
-    List<HashFile> inputs = files.subList(first, files.size());
+    return files.subList(first, files.size());
+  }
+
+  private void merge(List<HashFile> inputs, @Nullable Holes without) throws IOException {
     if (!inputs.isEmpty()
         && scratch.hasRoomFor(inputs.stream().mapToLong(HashFile::fileBytes).sum())) {
-      int size = inputs.stream().mapToInt(HashFile::size).sum();
-      replace(inputs, scratch.checked(() -> HashFile.write(size, merged(inputs), scratch)));
+      HashFile output = scratch.checked(() -> write(inputs, without));
+      synchronized (this) {
+        replace(inputs, output);
+        if (without == holes) unswept = 0;
+      }
       readers.await();
       for (HashFile input : inputs) {
         input.delete();
       }
     }
+  }
+
+  private HashFile write(List<HashFile> inputs, @Nullable Holes without) throws IOException {
+    if (without == null) {
+      return HashFile.write(
+          inputs.stream().mapToInt(HashFile::size).sum(), merged(inputs), scratch);
+    }
+    int size = 0;
+    for (LongSupplier all = kept(inputs, without); all.getAsLong() != Long.MAX_VALUE; ) size++;
+    return HashFile.write(size, kept(inputs, without), scratch);
+  }
+
+  private LongSupplier kept(List<HashFile> inputs, Holes without) {
+    LongSupplier all = merged(inputs);
+    return () -> {
+      long entry;
+      do {
+        entry = all.getAsLong();
+      } while (entry != Long.MAX_VALUE && without.wasFree(HashRun.numberIf(entry, entry)));
+      return entry;
+    };
   }
 
   private LongSupplier merged(List<HashFile> inputs) {
@@ -146,6 +206,7 @@ final class HashIndex implements AutoCloseable {
 
   private synchronized void replace(List<? extends HashRun> inputs, HashFile output) {
     List<HashRun> all = new ArrayList<>(List.of(runs));
+    if (all.indexOf(inputs.getFirst()) < unswept) unswept -= inputs.size() - 1;
     all.set(all.indexOf(inputs.getFirst()), output);
     all.removeAll(inputs);
     runs = all.toArray(HashRun[]::new);

@@ -3,7 +3,7 @@ package org.crosscut.ledger.store;
 import java.util.function.IntPredicate;
 
 /**
- * From a hash to the records that may have it, for a range of a dictionary's numbers.
+ * From a hash to the records that may have it, among those that came in one stretch of time.
  *
  * <pre>
  * Entry = hash:33 numberPlusOne:31              bits; 0 is no entry

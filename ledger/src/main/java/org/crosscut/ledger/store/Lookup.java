@@ -3,7 +3,7 @@ package org.crosscut.ledger.store;
 import java.util.Arrays;
 
 /**
- * One thread's search for records among the first {@code limit} of a dictionary.
+ * One thread's search for records within an extent of a dictionary.
  *
  * <p>A look-up is two or three cache misses, each waiting for the one before. So it goes in
  * <em>stages</em>: taking each step for all of a stage's records before the next lets the processor
@@ -16,7 +16,7 @@ final class Lookup {
 
   private final HashRun[] runs;
   private final Page[] pages;
-  private final int limit;
+  private final Extent extent;
   private final byte[] source;
   private final int[] ranges;
 
@@ -24,10 +24,10 @@ final class Lookup {
   @SuppressWarnings("UnusedVariable")
   private static long prefetched;
 
-  Lookup(HashRun[] runs, Page[] pages, int limit, byte[] source, int[] ranges) {
+  Lookup(HashRun[] runs, Page[] pages, Extent extent, byte[] source, int[] ranges) {
     this.runs = runs;
     this.pages = pages;
-    this.limit = limit;
+    this.extent = extent;
     this.source = source;
     this.ranges = ranges;
   }
@@ -49,6 +49,9 @@ final class Lookup {
     for (int first = from; first < to; first += STAGE) {
       int end = Math.min(to, first + STAGE);
       touched += guess(hashes, first, end, numbers, open);
+      for (int i = first; i < end; i++) {
+        if (!mayBe(numbers[i], ranges[2 * i])) numbers[i] = -1;
+      }
       for (int i = first; i < end; i++) {
         cells[i - first] = numbers[i] < 0 ? 0 : pageOf(numbers[i]).cell(place(numbers[i]));
       }
@@ -76,7 +79,7 @@ final class Lookup {
       for (int i = 0; i < asked; i++) {
         int record = open[i];
         int number = run.guess(hashes[record]);
-        numbers[record] = number < limit ? number : -1;
+        numbers[record] = number;
         open[left] = record;
         left += number >>> 31;
       }
@@ -98,9 +101,14 @@ final class Lookup {
   private int search(long hash, int from, int to) {
     int found = -1;
     for (int run = 0; run < runs.length && found < 0; run++) {
-      found = runs[run].find(hash, number -> number < limit && is(number, from, to));
+      found = runs[run].find(hash, number -> mayBe(number, from) && is(number, from, to));
     }
     return found;
+  }
+
+  /** Hashes and pages may still have what a sweep has taken. */
+  private boolean mayBe(int number, int from) {
+    return extent.has(number) && !extent.holes.withholds(source[from]);
   }
 
   private boolean is(int number, int from, int to) {

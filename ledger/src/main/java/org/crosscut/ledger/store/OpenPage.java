@@ -20,18 +20,28 @@ final class OpenPage implements Page {
 
   private int size;
   private @Nullable Path file;
-  private int savedSize;
+  private boolean isSaved;
 
-  /** Takes up a page that was saved before it was full. */
-  static OpenPage of(PageImage saved, Path file) {
+  /** A copy with no trace of the image's holes, nor of what is withheld. */
+  static OpenPage of(PageImage image, Holes holes) {
     OpenPage page = new OpenPage();
-    saved.forEach((_, record, from, to) -> page.add(record, from, to));
-    page.file = file;
-    page.savedSize = page.size;
+    page.size = image.cells().length;
+    Arrays.fill(page.cells, 0, page.size, HOLE);
+    image.forEach((place, record, from, to) -> page.put(place, record, from, to, holes));
     return page;
   }
 
-  void add(byte[] source, int from, int to) {
+  /** Fills a hole, or the place after the last. */
+  void put(int place, byte[] source, int from, int to, Holes holes) {
+    if (from < to && holes.withholds(source[from])) {
+      byte[] stone = Tombstone.of(source, from, to);
+      put(place, stone, 0, stone.length);
+    } else {
+      put(place, source, from, to);
+    }
+  }
+
+  private void put(int place, byte[] source, int from, int to) {
     if (to <= from || to - from > MOST_RECORD_BYTES) {
       throw new IllegalArgumentException(
           "a record has 1 to " + MOST_RECORD_BYTES + " bytes, got " + (to - from));
@@ -43,7 +53,9 @@ final class OpenPage implements Page {
         stemEnd--) {
       digits |= (long) (source[stemEnd - 1] - '0') << DIGIT_BITS * (to - stemEnd);
     }
-    cells[size++] = (long) stem(source, from, stemEnd, to - from) << STEM_SHIFT | digits;
+    cells[place] = (long) stem(source, from, stemEnd, to - from) << STEM_SHIFT | digits;
+    size = Math.max(size, place + 1);
+    isSaved = false;
   }
 
   private int stem(byte[] source, int from, int to, int recordLength) {
@@ -89,6 +101,7 @@ final class OpenPage implements Page {
 
   @Override
   public byte[] get(int place) {
+    if (cells[place] == HOLE) return new byte[0];
     return PageImage.record(stems, (int) (cells[place] >>> STEM_SHIFT), cells[place]);
   }
 
@@ -101,17 +114,25 @@ final class OpenPage implements Page {
   @Override
   public Path save(Scratch scratch) throws IOException {
     Path before = file;
-    if (before != null && savedSize == size) {
+    if (before != null && isSaved) {
       return before;
     }
     PageImage all =
         new PageImage(Arrays.copyOf(cells, size), Arrays.copyOf(stems, stemsEnd + Long.BYTES));
     Path written = PageFile.write(all, scratch);
     file = written;
-    savedSize = size;
+    isSaved = true;
     if (before != null) {
       Files.deleteIfExists(before);
     }
     return written;
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void delete() throws IOException {
+    if (file != null) Files.deleteIfExists(file);
   }
 }

@@ -14,8 +14,7 @@ import org.crosscut.base.codec.Packed;
  * Stem = length:u8 recordLength:u8 byte{length}
  * </pre>
  *
- * <p>Eight more bytes follow the last stem. A record's first byte is always in its stem. No record
- * is empty, so a stem whose {@code recordLength} is 0 is free to mark a hole.
+ * <p>Eight more bytes follow the last stem. A record's first byte is always in its stem.
  */
 sealed interface Page permits OpenPage, PageFile {
   int RECORD_BITS = 16;
@@ -24,6 +23,9 @@ sealed interface Page permits OpenPage, PageFile {
   int DIGIT_BITS = 4;
   int STEM_SHIFT = MOST_DIGITS * DIGIT_BITS;
   int STEM_HEAD = 2;
+
+  /** The cell of a number with no record. No digit has these bits. */
+  long HOLE = (1L << STEM_SHIFT) - 1;
 
   /** So that the stems of a full page lie within the 24 bits that a cell has for them. */
   int MOST_RECORD_BYTES = (1 << Long.SIZE - STEM_SHIFT - RECORD_BITS) - STEM_HEAD;
@@ -36,7 +38,7 @@ sealed interface Page permits OpenPage, PageFile {
   /** Eight bytes of the cell's stem, from its head on, the first lowest. Not checked either. */
   long stemWord(long cell, int offset);
 
-  /** A copy of a record, checked for damage. */
+  /** A copy of a record, checked for damage. A hole has no bytes. */
   byte[] get(int place);
 
   /** The first records, checked for damage. Another thread may be adding more. */
@@ -45,6 +47,12 @@ sealed interface Page permits OpenPage, PageFile {
   /** A file that holds all the records so far. */
   Path save(Scratch scratch) throws IOException;
 
+  /** Keeps the file. It must not be read afterwards. */
+  void close();
+
+  /** Closes it too. */
+  void delete() throws IOException;
+
   /**
    * Whether the cell's record is this one. Damage can make it say no, but hardly yes.
    *
@@ -52,7 +60,7 @@ sealed interface Page permits OpenPage, PageFile {
    */
   default boolean is(long cell, long head, byte[] source, int from, int to) {
     int stemEnd = from + ((int) head & 0xff);
-    if (((int) head >>> Byte.SIZE & 0xff) != to - from || stemEnd > to) {
+    if (((int) head >>> Byte.SIZE & 0xff) != to - from || stemEnd > to || cell == HOLE) {
       return false;
     }
     long difference = 0;

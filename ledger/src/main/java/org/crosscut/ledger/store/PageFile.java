@@ -7,6 +7,7 @@ import static org.crosscut.ledger.store.BlockFile.LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.crosscut.base.codec.FormatException;
@@ -30,13 +31,19 @@ final class PageFile implements Page {
   private static final int PIECE_BYTES = 256;
 
   private final Path file;
+  private final Arena arena;
   private final BlockFile blocks;
   private final MemorySegment bytes;
   private final int stemsStart;
   private final int stemsEnd;
 
   /** Reads only the file's footer. */
-  PageFile(Path file, Arena arena) throws IOException {
+  static PageFile open(Path file) throws IOException {
+    return MappedFile.open(arena -> new PageFile(file, arena));
+  }
+
+  private PageFile(Path file, Arena arena) throws IOException {
+    this.arena = arena;
     this.file = file;
     blocks = BlockFile.open(FORMAT, VERSION, file, arena);
     bytes = blocks.unchecked(0, 3);
@@ -75,6 +82,7 @@ final class PageFile implements Page {
   public byte[] get(int place) {
     int at = place * Long.BYTES;
     long cell = (long) Packed.LONGS.get(checked(at, at + Long.BYTES), at % PIECE_BYTES);
+    if (cell == HOLE) return new byte[0];
     int start = stemStart(cell);
     // The length is not yet checked, but it lies in the first of the pieces.
     byte[] pieces =
@@ -90,6 +98,17 @@ final class PageFile implements Page {
   @Override
   public Path save(Scratch scratch) {
     return file;
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  @Override
+  public void delete() throws IOException {
+    close();
+    Files.deleteIfExists(file);
   }
 
   private int stemStart(long cell) {

@@ -7,11 +7,12 @@ import org.crosscut.base.codec.Packed;
 public record PageImage(long[] cells, byte[] stems) {
   public static final int RECORDS = Page.RECORDS;
 
-  /** Visits the records in order. */
+  /** Visits the records in order, and passes over holes. */
   public void forEach(Visitor visitor) {
     byte[] record = new byte[Page.MOST_RECORD_BYTES + Long.BYTES];
     for (int place = 0; place < cells.length; place++) {
       long cell = cells[place];
+      if (cell == Page.HOLE) continue;
       visitor.visit(place, record, 0, copy(stems, (int) (cell >>> Page.STEM_SHIFT), cell, record));
     }
   }

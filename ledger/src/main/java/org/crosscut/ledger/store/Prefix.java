@@ -1,6 +1,9 @@
 package org.crosscut.ledger.store;
 
-/** The first records of a {@link Dictionary}. Two that have this prefix number them alike. */
-public record Prefix(int size, long digest) {
+/**
+ * A {@link Dictionary} as it was at one {@linkplain Extent#cursor cursor} since its last sweep. Two
+ * that have this prefix number those records alike.
+ */
+public record Prefix(int cursor, long digest) {
   public static final Prefix EMPTY = new Prefix(0, 0);
 }

@@ -1,56 +1,63 @@
 package org.crosscut.ledger.store;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
 /**
- * Digests of a dictionary's first records, at each power of two and then at each full page. They
- * are the same wherever the same records were added in the same order. In a checkpoint:
+ * Digests of a dictionary's history: at its last sweep, and then whenever the records added since
+ * come to a power of two or to whole pages. They are the same wherever the same records were added
+ * and swept in the same order. In a checkpoint:
  *
  * <pre>
- * Prefixes = running:u64 digests:longs
+ * Prefixes = running:u64 added:varint count:varint (cursor:varint digest:u64){count}
  * </pre>
  */
 final class Prefixes {
-  private long running;
-  private volatile long[] digests = {};
+  private long running = 1;
+  private int added;
+  private volatile Prefix[] marks = {new Prefix(0, running)};
 
-  /** Takes the record that brings the dictionary to this size. */
-  void add(int size, byte[] source, int from, int to) {
+  /** Takes the record that brings the dictionary to this cursor. */
+  void add(int cursor, byte[] source, int from, int to) {
     running = ByteHash.of(running, source, from, to);
-    if (size == sizeAt(digests.length)) {
-      long[] more = Arrays.copyOf(digests, digests.length + 1);
-      more[digests.length] = running;
-      digests = more;
+    if (Integer.bitCount(++added) == 1 || added % Page.RECORDS == 0) {
+      Prefix[] more = Arrays.copyOf(marks, marks.length + 1);
+      more[marks.length] = new Prefix(cursor, running);
+      marks = more;
     }
+  }
+
+  /** No earlier prefix holds any more, since its numbers may go to other records. */
+  void sweep(BitSet free) {
+    running = Hashing.mix(running, 1);
+    for (long word : free.toLongArray()) running = Hashing.mix(running, word);
+    added = 0;
+    marks = new Prefix[] {new Prefix(0, running)};
   }
 
   /** Any thread may ask. */
   Prefix longest() {
-    long[] all = digests;
-    return all.length == 0 ? Prefix.EMPTY : new Prefix(sizeAt(all.length - 1), all[all.length - 1]);
+    Prefix[] all = marks;
+    return all[all.length - 1];
   }
 
   boolean has(Prefix prefix) {
-    if (prefix.size() == 0) return true;
-    int at =
-        prefix.size() < Page.RECORDS
-            ? Integer.numberOfTrailingZeros(prefix.size())
-            : Page.RECORD_BITS - 1 + prefix.size() / Page.RECORDS;
-    return at < digests.length && digests[at] == prefix.digest();
-  }
-
-  private static int sizeAt(int at) {
-    return at < Page.RECORD_BITS ? 1 << at : (at - Page.RECORD_BITS + 1) * Page.RECORDS;
+    return prefix.equals(Prefix.EMPTY) || Arrays.asList(marks).lastIndexOf(prefix) >= 0;
   }
 
   void write(ByteWriter out) {
-    out.writeLong(running).writeLongs(digests);
+    out.writeLong(running).writeVarInt(added).writeVarInt(marks.length);
+    for (Prefix mark : marks) out.writeVarInt(mark.cursor()).writeLong(mark.digest());
   }
 
   void read(ByteReader in) {
     running = in.readLong();
-    digests = in.readLongs();
+    added = in.readVarInt();
+    Prefix[] saved = new Prefix[in.readVarInt()];
+    Arrays.setAll(saved, _ -> new Prefix(in.readVarInt(), in.readLong()));
+    marks = saved;
   }
 }

@@ -114,7 +114,8 @@ public final class Scratch {
    */
   public static void verify(Path file) throws IOException {
     switch (extension(file)) {
-      case Segment.EXTENSION, PageFile.EXTENSION, HashFile.EXTENSION -> BlockFile.verify(file);
+      case Segment.EXTENSION, PageFile.EXTENSION, HashFile.EXTENSION, NumberSet.EXTENSION ->
+          BlockFile.verify(file);
       case NameFile.EXTENSION -> NameFile.verify(file);
       default -> Envelope.check("the file", Files.readAllBytes(file));
     }
@@ -122,7 +123,12 @@ public final class Scratch {
 
   /** Whether every read of this file goes through {@link #checked}, or else fails a restore. */
   public static boolean isCheckedAsRead(Path file) {
-    return Set.of(Segment.EXTENSION, PageFile.EXTENSION, HashFile.EXTENSION, NameFile.EXTENSION)
+    return Set.of(
+            Segment.EXTENSION,
+            PageFile.EXTENSION,
+            HashFile.EXTENSION,
+            NameFile.EXTENSION,
+            NumberSet.EXTENSION)
         .contains(extension(file));
   }
 

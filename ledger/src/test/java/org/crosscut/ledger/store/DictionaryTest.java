@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,51 @@ class DictionaryTest {
     assertHolds(List.copyOf(expected.keySet()));
     restore();
     assertHolds(List.copyOf(expected.keySet()));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2})
+  void sweptNumbersAreGivenOutAgainWhateverTheFilesHaveCaughtUpWith(int seed) throws IOException {
+    Random random = new Random(seed);
+    Map<String, Integer> live = new LinkedHashMap<>();
+    int most = 0;
+    try (Dictionary twin = new Dictionary(new Scratch(folder.resolve("twin")), 1 << 20)) {
+      for (int night = 0; night < 14; night++) {
+        for (int batches = night == 0 ? 30 : 4; batches > 0; batches--) {
+          List<String> batch = Stream.generate(() -> record(random)).limit(8000).toList();
+          int[] numbers = intern(batch);
+          assertArrayEquals(numbers, twin.intern(bytes(batch), ranges(batch), batch.size()));
+          for (int i = 0; i < numbers.length; i++) {
+            assertEquals(numbers[i], live.merge(batch.get(i), numbers[i], (known, _) -> known));
+          }
+          if (random.nextInt(6) == 0) restoreAtOnce();
+        }
+        most = Math.max(most, live.size());
+        // One page loses too few to be filled again.
+        int calm = random.nextInt(3);
+        live.values()
+            .removeIf(number -> random.nextInt(number / Page.RECORDS == calm ? 50 : 4) == 0);
+        BitSet inUse = new BitSet();
+        live.values().forEach(inUse::set);
+        dictionary.sweep(inUse, new BitSet());
+        twin.sweep(inUse, new BitSet());
+        if (random.nextBoolean()) restoreAtOnce();
+        assertEquals(live.size(), dictionary.records());
+      }
+    }
+    Map<String, Integer> paged = new LinkedHashMap<>();
+    for (int page = 0; page * Page.RECORDS < dictionary.extent().size(); page++) {
+      int first = page * Page.RECORDS;
+      dictionary
+          .image(page, dictionary.extent())
+          .forEach((at, bytes, from, to) ->
+              paged.put(new String(bytes, from, to - from, ISO_8859_1), first + at));
+    }
+    assertEquals(live, paged);
+    assertTrue(dictionary.extent().size() <= most * 8L / 7);
+
+    dictionary.sweep(new BitSet(), new BitSet());
+    assertTrue(Disk.bytesUnder(restore()) < 9L * dictionary.extent().size(), "only holes are left");
   }
 
   @Test
@@ -143,7 +189,7 @@ class DictionaryTest {
   }
 
   private void assertHolds(List<String> records) {
-    assertEquals(records.size(), dictionary.size());
+    assertEquals(records.size(), dictionary.extent().size());
     int half = records.size() / 2;
     assertArrayEquals(
         IntStream.range(0, records.size()).map(id -> id < half ? id : -1).toArray(),
@@ -155,7 +201,7 @@ class DictionaryTest {
     List<String> paged = new ArrayList<>();
     for (int page = 0; paged.size() < records.size(); page++) {
       dictionary
-          .image(page, records.size())
+          .image(page, dictionary.extent())
           .forEach(
               (_, bytes, from, to) -> paged.add(new String(bytes, from, to - from, ISO_8859_1)));
     }
@@ -164,6 +210,10 @@ class DictionaryTest {
 
   private Path restore() throws IOException {
     while (!dictionary.isTidy()) LockSupport.parkNanos(1_000_000);
+    return restoreAtOnce();
+  }
+
+  private Path restoreAtOnce() throws IOException {
     Path checkpoint = Files.createTempDirectory(folder, "checkpoint");
     ByteWriter manifest = new ByteWriter();
     dictionary.checkpoint(checkpoint, manifest);
@@ -178,7 +228,8 @@ class DictionaryTest {
   }
 
   private int[] find(List<String> records, int limit) {
-    return dictionary.find(bytes(records), ranges(records), records.size(), limit);
+    return dictionary.find(
+        bytes(records), ranges(records), records.size(), dictionary.extent().at(limit));
   }
 
   private static List<String> numbered(int from, int to) {

@@ -65,6 +65,7 @@ public final class Directory {
     this.courier = courier;
     this.voters = voters;
     this.holder = new short[accounts];
+    Arrays.fill(holder, (short) -1);
     this.hash = new long[accounts];
     this.check = new int[accounts];
     this.placeOfNumber = IntStream.range(0, 1 << Byte.SIZE).map(spec::placeOf).toArray();
