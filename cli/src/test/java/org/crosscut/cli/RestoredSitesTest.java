@@ -205,18 +205,19 @@ class RestoredSitesTest {
   void aHubRestoredInMidRoundDoesNotCallThatRoundRefused(boolean overruled) throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
       LocalCluster cluster = temporary.cluster();
-      cluster.up(ClusterSpec.of(List.of("bank1"), 1).forSmallGraphs(), Reporter.SILENT);
+      cluster.up(ClusterSpec.of(List.of("bank1", "bank2"), 1).forSmallGraphs(), Reporter.SILENT);
       Path dir = cluster.folder().path();
       post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
+      // One bank logs the round's number, and the other keeps it from ending.
+      cluster.pause("bank2-1");
       cluster.client().hub().send(Request.postJson("/v1/rounds", RoundRequest.of(2))).orFail();
-      cluster.pause("bank1-1");
       cluster.pause("hub-1");
       copy(cluster.data("hub-1"), scratch.resolve("backup"));
-      cluster.resume("bank1-1");
+      cluster.resume("bank2-1");
       cluster.resume("hub-1");
       cluster.client().awaitRound(1, Reporter.SILENT);
 
-      cluster.kill("hub-1", "bank1-1");
+      cluster.kill("hub-1", "bank1-1", "bank2-1");
       Folders.delete(cluster.data("hub-1"));
       copy(scratch.resolve("backup"), cluster.data("hub-1"));
       if (overruled) succeed("overrule", dir, "hub", "--accept-loss");
@@ -224,6 +225,7 @@ class RestoredSitesTest {
       String unknown = overruled ? "has no record" : "only the banks can tell";
       assertTrue(Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains(unknown)));
       cluster.launch("bank1-1");
+      cluster.launch("bank2-1");
       assertTrue(
           Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains("\"published\"")));
     }

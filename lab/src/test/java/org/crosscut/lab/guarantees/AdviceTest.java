@@ -26,14 +26,24 @@ class AdviceTest {
   private static final Pattern ADVICE =
       Pattern.compile("bank1 needs (\\d+) more workers? with (\\d+) MiB of heap, or (\\d+) MiB");
 
-  private static final int BATCHES = 100;
 
-  /** Of those, how many have the longest ids. */
+  /** Of every hundred batches, how many have the longest ids. */
   private static final int LONG_BATCHES = 15;
+
+  /** The rank stops long before its peak: three times the room that it outgrew is too little. */
+  @Test
+  void theFirstAdviceIsEnoughForABankThatIsFarShort() {
+    try (Scene scene = paidBank(200)) {
+      Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
+      assertTrue(Integer.parseInt(advice.group(3)) > 3 * 128, advice.group());
+      restart(scene.cluster(), advice.group(3));
+      assertPublishes(scene, advice.group());
+    }
+  }
 
   @Test
   void theHeapThatTheFirstRefusalAdvisesIsEnoughAndThreeQuartersOfItAreNot() {
-    try (Scene scene = paidBank()) {
+    try (Scene scene = paidBank(100)) {
       Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
       LocalCluster cluster = scene.cluster();
       restart(cluster, Integer.toString(Integer.parseInt(advice.group(3)) * 3 / 4));
@@ -46,16 +56,16 @@ class AdviceTest {
         same.addWorkers("bank1", Integer.parseInt(advice.group(1)), Reporter.SILENT);
         same.awaitHealthy(PATIENCE);
       }
-      for (int round = 0; round < 2; round++) assertPublishes(scene, advice.group());
+      for (int round = 0; round < 4; round++) assertPublishes(scene, advice.group());
       List<String> team = scene.leaderOf("bank1").team();
       assertTrue(!team.isEmpty() && !team.contains(VOTER), "the workers did not suffice: " + team);
     }
   }
 
-  private static Scene paidBank() {
+  private static Scene paidBank(int batches) {
     Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xmx1500m");
     scene.ingest(Scene.payments(1000, 2), 0);
-    for (int batch = 0; batch < BATCHES; batch++) {
+    for (int batch = 0; batch < batches; batch++) {
       scene.client().site("bank0").send(payouts(batch)).orFail();
     }
     restart(scene.cluster(), "128");
@@ -92,7 +102,7 @@ class AdviceTest {
 
   private static Request payouts(int batch) {
     StringBuilder csv = new StringBuilder("from_bank,from_account,to_bank,to_account,amount\n");
-    String stem = "x".repeat(batch < LONG_BATCHES ? 120 : 1);
+    String stem = "x".repeat(batch % 100 < LONG_BATCHES ? 120 : 1);
     for (int row = 0; row < ROWS; row++) {
       csv.append("bank0,payer").append(row % 20).append(",bank1,").append(stem);
       csv.append(batch * ROWS + row).append(",5\n");

@@ -22,6 +22,7 @@ class SmallCommunityTest {
   private static final int VERTICES = 80_000;
   private static final int MEMBERS = 80;
   private static final int SPACING = VERTICES / MEMBERS;
+  private static final int THIRDS = 3;
   private static final int DECOY_SPACING = 797;
 
   enum Fault {
@@ -58,9 +59,13 @@ class SmallCommunityTest {
     assertTrue(truth > Planted.LIMIT + 0.02 && truth < 0.6, "the planted error is " + truth);
     Measurement measurement = planted.measure();
     assertEquals(truth, measurement.error(), 0.02);
-    long blamed =
-        Arrays.stream(planted.raised(measurement)).filter(SmallCommunityTest::isMember).count();
-    assertTrue(blamed > MEMBERS / 2, blamed + " members were blamed");
+    int[] blamed = new int[THIRDS];
+    for (int vertex : planted.raised(measurement)) {
+      blamed[vertex * THIRDS / VERTICES] += isMember(vertex) ? 1 : 0;
+    }
+    assertTrue(
+        Arrays.stream(blamed).allMatch(count -> count > MEMBERS / 2 / THIRDS),
+        Arrays.toString(blamed) + " members were blamed");
   }
 
   private static boolean isMember(int vertex) {
