@@ -51,60 +51,18 @@ public final class Shards {
     return 2L * (account / COUNT) + (incoming ? 1 : 0);
   }
 
-  /** Hears of a shard's pairs, in ascending order of payer. The payees' order is the voter's. */
-  public interface PairVisitor {
-    /** Of one with a positive sum. */
-    void paid(int payer, int payee, float weight);
-
-    /** Of any other, with its payments less its reversals, unless that is zero. */
-    default void cancelled(int payee, long count) {}
-  }
-
-  public static void forEachPair(Shard shard, Weighting weighting, PairVisitor visitor) {
-    Totals totals = new Totals(shard.sums());
-    for (int size; (size = totals.next()) > 0; ) {
-      show(shard, totals, size, weighting, visitor);
-    }
-  }
-
-  private static void show(
-      Shard shard, Totals totals, int size, Weighting weighting, PairVisitor visitor) {
-    for (int i = 0; i < size; i++) {
-      long key = totals.key(i);
-      Decimal amount = totals.amount(i);
-      if (amount.signum() > 0) {
-        float weight = weighting.of(amount.doubleValue(), totals.count(i));
-        visitor.paid(shard.account(Run.major(key)), Run.minor(key), weight);
-      } else if (totals.count(i) != 0) {
-        visitor.cancelled(Run.minor(key), totals.count(i));
-      }
-    }
-  }
-
   /** The shard's pairs with a positive sum, from payer to payee, in ascending order of both. */
   public static EdgeList decode(Shard shard, Weighting weighting) {
     EdgeList edges = new EdgeList();
     Map<Long, Float> weights = new TreeMap<>();
-    forEachPair(
-        shard, weighting, (payer, payee, weight) -> weights.put(Run.key(payer, payee), weight));
+    new ShardReader()
+        .forEachPair(shard, weighting, pairs -> {
+          for (int i = 0; i < pairs.size(); i++) {
+            weights.put(Run.key(pairs.from()[i], pairs.to()[i]), pairs.weight()[i]);
+          }
+        });
     weights.forEach((key, weight) -> edges.add(Run.major(key), Run.minor(key), weight));
     return edges.trimmed();
-  }
-
-  /** Hears of a bank that, by its mirrors, pays an account. */
-  public interface MirrorVisitor {
-    void visit(int payerBank, int payee);
-  }
-
-  /** Visits a shard's payees with each bank whose mirrors to them have a positive sum. */
-  public static void decodeMirrors(Shard shard, MirrorVisitor visitor) {
-    Decimal sum = new Decimal();
-    for (Mirrors mirrors = new Mirrors(shard.sums()); mirrors.next(); ) {
-      mirrors.addAll(sum.set(0, 0));
-      if (sum.signum() > 0) {
-        visitor.visit(mirrors.bank(), shard.account(mirrors.line()));
-      }
-    }
   }
 
   /**

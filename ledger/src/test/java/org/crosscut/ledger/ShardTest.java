@@ -80,11 +80,13 @@ class ShardTest {
 
   private static Map<Long, Long> cents(Shard shard) {
     Map<Long, Long> read = new TreeMap<>();
-    Shards.forEachPair(
-        shard,
-        Weighting.AMOUNT,
-        (payer, payee, weight) ->
-            read.merge(Shards.key(payer, payee), Math.round(100.0 * weight), Long::sum));
+    new ShardReader()
+        .forEachPair(shard, Weighting.AMOUNT, pairs -> {
+          for (int i = 0; i < pairs.size(); i++) {
+            long key = Shards.key(pairs.from()[i], pairs.to()[i]);
+            read.merge(key, Math.round(100.0 * pairs.weight()[i]), Long::sum);
+          }
+        });
     return read;
   }
 

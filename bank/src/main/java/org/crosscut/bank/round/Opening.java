@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import org.crosscut.base.Pool;
 import java.util.List;
 import java.util.Objects;
 import org.crosscut.bank.round.build.BuiltShare;
@@ -13,7 +14,7 @@ import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
-import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.ShardReader;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ final class Opening implements AutoCloseable {
 
   /** Lets the directory go once the vertices are numbered. */
   private final class Cut implements ShareSource, BuiltShare.Listener {
+    private final Pool<ShardReader> readers = new Pool<>(ShardReader::new);
     private @Nullable Directory directory;
 
     Cut(Directory directory) {
@@ -117,8 +119,8 @@ final class Opening implements AutoCloseable {
     }
 
     @Override
-    public void read(int shard, Shards.PairVisitor visitor) {
-      Shards.forEachPair(voters.shard(shard), spec.weights(), visitor);
+    public void read(int shard, ShardReader.PairVisitor visitor) {
+      readers.use(reader -> reader.forEachPair(voters.shard(shard), spec.weights(), visitor));
     }
 
     @Override

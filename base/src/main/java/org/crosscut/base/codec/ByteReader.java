@@ -53,11 +53,27 @@ public final class ByteReader {
   /** Lengths vary at random, so a number of up to eight bytes is read with no branch on them. */
   public long readVarLong() {
     long word = remaining() < Long.BYTES ? MORE_BITS : (long) Packed.LONGS.get(bytes, position);
-    long lastBytes = ~word & MORE_BITS;
-    if (lastBytes == 0) {
+    int length = varLength(word);
+    if (length > Long.BYTES) {
       return readVarLongByBytes();
     }
-    position += (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
+    position += length;
+    return varValue(word);
+  }
+
+  /** The bytes of the varint with which a word begins, or 9 if it has more than the word. */
+  public static int varLength(long word) {
+    return (Long.numberOfTrailingZeros(~word & MORE_BITS) >>> 3) + 1;
+  }
+
+  /** A number that was written with its sign. */
+  public static long signed(long zigzag) {
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** The varint with which a word begins, if it ends there too. */
+  public static long varValue(long word) {
+    long lastBytes = ~word & MORE_BITS;
     long digits = word & (lastBytes ^ (lastBytes - 1));
     digits = (digits & 0x007f007f007f007fL) | (digits & 0x7f007f007f007f00L) >>> 1;
     digits = (digits & 0x00003fff00003fffL) | (digits & 0x3fff00003fff0000L) >>> 2;
@@ -85,8 +101,7 @@ public final class ByteReader {
   }
 
   public long readSignedVarLong() {
-    long zigzag = readVarLong();
-    return (zigzag >>> 1) ^ -(zigzag & 1);
+    return signed(readVarLong());
   }
 
   public byte[] readRaw(int length) {

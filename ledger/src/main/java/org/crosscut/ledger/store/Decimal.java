@@ -21,8 +21,8 @@ public final class Decimal {
   public static final int MAX_SCALE = 34;
 
   private static final int SCALE_BITS = 0x3f;
-  private static final int WIDE_BIT = 0x40;
-  private static final int FLAG_BIT = 0x80;
+  static final int WIDE_BIT = 0x40;
+  static final int FLAG_BIT = 0x80;
   private static final long[] TENS = LongStream.iterate(1, ten -> ten * 10).limit(19).toArray();
 
   private long units;
@@ -85,9 +85,18 @@ public final class Decimal {
 
   /** The nearest double. Voters may hold one sum at different scales, and must agree on this. */
   public double doubleValue() {
-    boolean exactOperands =
-        wide == null && scale >= 0 && scale < TENS.length && Math.abs((double) units) < 0x1p53;
-    return exactOperands ? (double) units / TENS[scale] : toBigDecimal().doubleValue();
+    return wide == null ? doubleValue(units, scale) : wide.doubleValue();
+  }
+
+  static double doubleValue(long units, int scale) {
+    boolean exactOperands = scale >= 0 && scale < TENS.length && Math.abs((double) units) < 0x1p53;
+    return exactOperands
+        ? (double) units / TENS[scale]
+        : BigDecimal.valueOf(units, scale).doubleValue();
+  }
+
+  static int scaleOf(int head) {
+    return (head & SCALE_BITS) + MIN_SCALE;
   }
 
   public void write(ByteWriter out, boolean flag) {
@@ -102,7 +111,7 @@ public final class Decimal {
   /** Takes the next number from {@code in} and returns its flag. */
   public boolean read(ByteReader in) {
     int head = in.readByte();
-    int newScale = (head & SCALE_BITS) + MIN_SCALE;
+    int newScale = scaleOf(head);
     if ((head & WIDE_BIT) == 0) {
       set(in.readSignedVarLong(), newScale);
     } else {

@@ -1,5 +1,6 @@
 package org.crosscut.ledger.store;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
@@ -24,6 +25,7 @@ public final class Run {
   /** Ample, since an amount has under a hundred digits. */
   private static final int LONGEST_SUM_BYTES = 256;
 
+  private static final int LONGEST_SHORT_SUM_BYTES = 5 * Long.BYTES;
   private static final int BYTES_AFTER_A_JUMP = 1 << 15;
 
   private Run() {}
@@ -120,8 +122,10 @@ public final class Run {
 
     private final BinMap map;
     private final @Nullable RunPieces pieces;
+    private byte[] held;
     private ByteReader in;
     private int bin;
+    private final long[] ignored = new long[1];
 
     /** The place in the run of the first byte that is held. */
     private int base;
@@ -141,6 +145,7 @@ public final class Run {
     }
 
     private Reader(byte[] head, @Nullable RunPieces pieces, BinMap map) {
+      this.held = head;
       this.in = new ByteReader(head);
       this.pieces = pieces;
       this.map = map;
@@ -154,6 +159,7 @@ public final class Run {
       if (pieces != null) jump(pieces, pieces.marks().before(least));
       while (next()) {
         if (key >= least) return true;
+        var _ = readShortSums(least, ignored, ignored, ignored, 0, 0);
       }
       return false;
     }
@@ -171,7 +177,8 @@ public final class Run {
 
     private void fetch(RunPieces run, int from, int bytes) {
       int to = from + Math.min(bytes, run.length() - from);
-      in = new ByteReader(from == to ? new byte[0] : run.fetch().bytes(from, to));
+      held = from == to ? new byte[0] : run.fetch().bytes(from, to);
+      in = new ByteReader(held);
       base = from;
       limit = 0;
     }
@@ -189,6 +196,61 @@ public final class Run {
       int safe = end == pieces.length() ? end : end - LONGEST_SUM_BYTES;
       limit = (int) Math.min(safe, pieces.marks().pass(position, key, bin)) - base;
       return true;
+    }
+
+    /**
+     * Passes the following sums on for as long as their keys are below {@code end}, their fields
+     * fit a word each, and there is room. That costs a third of what {@link #next} does, which must
+     * be called afterwards.
+     */
+    void giveShortSums(long end, Totals into) {
+      into.size = readShortSums(end, into.keys, into.units, into.notes, into.size, 1);
+    }
+
+    /** Each sum moves the place in the arrays on by {@code stride}, and the last is returned. */
+    private int readShortSums(long end, long[] keys, long[] units, long[] notes, int size, int stride) {
+      byte[] bytes = held;
+      Hoist.arrays(bytes, keys, units, notes);
+      int done = in.position();
+      long lastKey = key;
+      for (int stop = Math.min(limit, bytes.length - LONGEST_SHORT_SUM_BYTES);
+          done < stop && size < keys.length; ) {
+        long word = (long) Packed.LONGS.get(bytes, done);
+        long nextKey = lastKey + (ByteReader.varValue(word) >>> 1);
+        int at = done + ByteReader.varLength(word);
+        if (nextKey >= end || at - done > Long.BYTES) break;
+        int binChange = 0;
+        if ((word & 1) != 0) {
+          word = (long) Packed.LONGS.get(bytes, at);
+          binChange = (int) ByteReader.signed(ByteReader.varValue(word));
+          at += ByteReader.varLength(word);
+        }
+        int head = bytes[at++];
+        word = (long) Packed.LONGS.get(bytes, at);
+        if ((head & Decimal.WIDE_BIT) != 0 || ByteReader.varLength(word) > Long.BYTES) break;
+        long value = ByteReader.signed(ByteReader.varValue(word));
+        long itsTally = Long.signum(value);
+        at += ByteReader.varLength(word);
+        if ((head & Decimal.FLAG_BIT) != 0) {
+          word = (long) Packed.LONGS.get(bytes, at);
+          if (ByteReader.varLength(word) > Long.BYTES) break;
+          itsTally = ByteReader.signed(ByteReader.varValue(word));
+          at += ByteReader.varLength(word);
+        }
+        if (binChange != 0) {
+          bin += binChange;
+          number = map.numberOf(bin);
+        }
+        keys[size] = nextKey;
+        units[size] = value;
+        notes[size] = Totals.note(itsTally, Decimal.scaleOf(head));
+        size += number == BinMap.LEFT_OUT ? 0 : stride;
+        lastKey = nextKey;
+        done = at;
+      }
+      in.skip(done - in.position());
+      key = lastKey;
+      return size;
     }
 
     boolean next() {

@@ -110,6 +110,7 @@ public final class Sums {
   private static long drain(Run.Reader reader, long end, Totals into) {
     do {
       into.add(reader.key, reader.amount, reader.tally);
+      reader.giveShortSums(end, into);
       if (!reader.next()) return FINISHED;
     } while (reader.key < end);
     return reader.key;

@@ -3,137 +3,154 @@ package org.crosscut.ledger.store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
-import org.crosscut.base.Counts;
+import org.crosscut.base.Hoist;
 
 /**
- * The totals of {@link Sums}, some majors at a time. They are in order of major, and in no order
- * within one. Each run is read straight on and a small table finds the repeats, so unlike a merge
- * this costs no more for many runs than for one.
+ * The totals of {@link Sums}, a range of majors at a time and in no order within it. Each run is
+ * read straight on and a small table finds the repeats, so unlike a merge this costs no more for
+ * many runs than for one. A repeat is added to the first of its key, and is left with zeros.
  */
 public final class Totals {
-  private static final int MAJORS = 128;
-  private static final int SLOTS_A_KEY = 4;
-  private static final int FIRST_CAPACITY = 1 << 12;
+  /** The range follows the keys' density, so that about this many sums are held. */
+  private static final int USUAL_SUMS = 1 << 12;
+
+  private static final int FIRST_MAJORS = 1 << 7;
+  private static final int MOST_MAJORS = 1 << 13;
 
   /** In place of a scale, for an amount whose units outgrow a long. */
   private static final byte WIDE = Byte.MIN_VALUE;
 
-  private final Sums sums;
+  private final long keyMask;
   private final Decimal amount = new Decimal();
+  private final Decimal part = new Decimal();
   private final Int2ObjectMap<Decimal> wide = new Int2ObjectOpenHashMap<>();
-  private final int[] next = new int[MAJORS];
 
-  // By place, in the order in which the keys were met.
-  private long[] keys = {};
-  private long[] units = {};
-  private long[] tallies = {};
-  private byte[] scales = {};
+  // By place. A wide amount's units are its sign.
+  long[] keys = {};
+  long[] units = {};
+  long[] notes = {};
+  int size;
 
-  /** The places in order of major. */
-  private int[] order = {};
-
-  /** Open addressing. A slot has a place plus {@link #base}, and is free if it has less. */
+  /** Open addressing. A slot has a place plus one, or zero. */
   private int[] slots = {};
 
-  private int base = 1;
-  private int size;
+  private int majors = FIRST_MAJORS;
 
-  public Totals(Sums sums) {
-    this.sums = sums;
+  /** Keys that differ only in so many of their lowest bits, up to 32, count as one. */
+  public Totals(int ignoredBits) {
+    this.keyMask = -1L << ignoredBits;
   }
 
-  /** Moves on, and returns how many keys it now has; 0 at the end. */
-  public int next() {
+  /** A sum's tally and scale as one number. */
+  static long note(long tally, int scale) {
+    return tally << Byte.SIZE | scale & 0xff;
+  }
+
+  /** Takes the cursor's next keys, and returns how many places they fill; 0 at its end. */
+  public int next(Sums sums) {
     clear();
-    int first = 0;
     // Another voter may take over, and have dropped keys that cancel.
     while (size == 0 && !sums.isFinished()) {
-      first = Run.major(sums.nextKey());
-      sums.drain(Run.key(first + MAJORS, 0), this);
+      long end = (sums.nextKey() & -Run.key(2, 0)) + Run.key(majors, 0);
+      sums.drain(end < 0 ? Long.MAX_VALUE : end, this);
     }
-    Arrays.fill(next, 0);
-    for (int place = 0; place < size; place++) {
-      next[Run.major(keys[place]) - first]++;
-    }
-    Counts.toStartsInPlace(next);
-    for (int place = 0; place < size; place++) {
-      order[next[Run.major(keys[place]) - first]++] = place;
-    }
+    if (size > USUAL_SUMS) majors = Math.max(2, majors / 2);
+    if (size < USUAL_SUMS / 3) majors = Math.min(MOST_MAJORS, 2 * majors);
+    addRepeats();
     return size;
   }
 
-  public long key(int i) {
-    return keys[order[i]];
+  public long key(int place) {
+    return keys[place];
+  }
+
+  public boolean isPositive(int place) {
+    return units[place] > 0;
+  }
+
+  /** As {@link Decimal#doubleValue}. */
+  public double doubleValue(int place) {
+    int scale = (byte) notes[place];
+    return scale == WIDE ? wide.get(place).doubleValue() : Decimal.doubleValue(units[place], scale);
   }
 
   /** Overwritten by the next call. */
-  public Decimal amount(int i) {
-    return amountAt(order[i]);
+  Decimal amount(int place) {
+    int scale = (byte) notes[place];
+    return scale == WIDE ? wide.get(place) : amount.set(units[place], scale);
   }
 
   /** Payments less reversals. */
-  public long count(int i) {
-    return Tally.net(tallies[order[i]]);
+  public long count(int place) {
+    return Tally.net(notes[place] >> Byte.SIZE);
   }
 
   void clear() {
-    base += size;
     size = 0;
     wide.clear();
   }
 
-  void add(long key, Decimal part, long tally) {
-    if (size == keys.length) grow();
-    int slot = find(key);
-    int place = slots[slot] - base;
-    if (place >= 0) {
-      addAt(place, part, tally);
-      return;
+  void add(long key, Decimal value, long tally) {
+    if (size == keys.length) {
+      keys = Arrays.copyOf(keys, Math.max(USUAL_SUMS, 2 * size));
+      units = Arrays.copyOf(units, keys.length);
+      notes = Arrays.copyOf(notes, keys.length);
     }
-    slots[slot] = base + size;
     keys[size] = key;
-    tallies[size] = tally;
-    store(size++, part);
+    store(size++, value, tally);
   }
 
-  private void addAt(int place, Decimal part, long tally) {
-    Decimal total = amountAt(place);
-    total.add(part);
-    store(place, total);
-    tallies[place] += tally;
-  }
-
-  private int find(long key) {
-    int slot = (int) (key * 0x9e3779b97f4a7c15L >>> Long.numberOfLeadingZeros(slots.length - 1L));
-    while (slots[slot] >= base && keys[slots[slot] - base] != key) {
-      slot = (slot + 1) & (slots.length - 1);
+  private void addRepeats() {
+    // A sparse table is quick, but one payer may have millions of sums.
+    int mask = (Integer.highestOneBit(size | 1) << (size < USUAL_SUMS ? 4 : 2)) - 1;
+    if (slots.length <= mask) slots = new int[mask + 1];
+    int[] table = slots;
+    long[] key = keys;
+    long significant = keyMask;
+    int shift = Long.numberOfLeadingZeros(mask);
+    Arrays.fill(table, 0, mask + 1, 0);
+    Hoist.arrays(table, key);
+    for (int place = 0, end = size; place < end; place++) {
+      int slot = (int) ((key[place] & significant) * 0x9e3779b97f4a7c15L >>> shift);
+      if (table[slot] == 0) table[slot] = place + 1;
+      else probe(place, slot, mask);
     }
-    return slot;
   }
 
-  private Decimal amountAt(int place) {
-    return scales[place] == WIDE ? wide.get(place) : amount.set(units[place], scales[place]);
+  private void probe(int place, int slot, int mask) {
+    for (; slots[slot] != 0; slot = slot + 1 & mask) {
+      if (((keys[slots[slot] - 1] ^ keys[place]) & keyMask) == 0) {
+        move(place, slots[slot] - 1);
+        return;
+      }
+    }
+    slots[slot] = place + 1;
   }
 
-  private void store(int place, Decimal value) {
+  private void move(int repeat, int first) {
+    long sum = units[first] + units[repeat];
+    int scale = (byte) notes[first];
+    long tally = count(first) + count(repeat);
+    boolean overflows = ((sum ^ units[first]) & (sum ^ units[repeat])) < 0;
+    if (scale == (byte) notes[repeat] && scale != WIDE && !overflows) {
+      units[first] = sum;
+      notes[first] = note(tally, scale);
+    } else {
+      part.set(amount(repeat));
+      part.add(amount(first));
+      store(first, part, tally);
+    }
+    units[repeat] = 0;
+    notes[repeat] = 0;
+  }
+
+  private void store(int place, Decimal value, long tally) {
     units[place] = value.units();
-    scales[place] = (byte) value.scale();
+    notes[place] = note(tally, value.scale());
     if (value.isWide()) {
-      scales[place] = WIDE;
+      units[place] = value.signum();
+      notes[place] = note(tally, WIDE);
       wide.computeIfAbsent(place, _ -> new Decimal()).set(value);
-    }
-  }
-
-  private void grow() {
-    int capacity = Math.max(FIRST_CAPACITY, 2 * size);
-    keys = Arrays.copyOf(keys, capacity);
-    units = Arrays.copyOf(units, capacity);
-    tallies = Arrays.copyOf(tallies, capacity);
-    scales = Arrays.copyOf(scales, capacity);
-    order = new int[capacity];
-    slots = new int[SLOTS_A_KEY * capacity];
-    for (int place = 0; place < size; place++) {
-      slots[find(keys[place])] = base + place;
     }
   }
 }

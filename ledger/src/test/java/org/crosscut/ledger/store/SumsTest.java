@@ -25,21 +25,28 @@ class SumsTest {
                   : Run.key(random.nextInt(40) * 25, random.nextInt(99)));
       for (long key : keys.limit(4000).sorted().toArray()) {
         long units = random.nextLong() >> random.nextInt(Long.SIZE);
-        run.add(key, random.nextInt(3), new Decimal().set(units, random.nextInt(-3, 9)), 1);
+        Decimal amount = new Decimal().set(units, random.nextBoolean() ? 2 : random.nextInt(-3, 9));
+        run.add(key, random.nextInt(3), amount, Tally.of(1, random.nextInt(9) / 8 << 22));
       }
       runs.add(run.finish());
     }
     Map<Long, String> expected = new TreeMap<>();
-    for (Sums sums = new Sums(runs, BinMap.NONE); sums.next(); ) {
+    BinMap map = BinMap.of(3, bin -> bin == 1 ? BinMap.LEFT_OUT : 0);
+    for (Sums sums = new Sums(runs, map); sums.next(); ) {
       expected.put(sums.key(), describe(sums.amount(), sums.count()));
     }
-    Totals totals = new Totals(new Sums(runs, BinMap.NONE));
-    int major = 0;
-    for (int size; (size = totals.next()) > 0; ) {
+    Totals totals = new Totals(0);
+    Sums sums = new Sums(runs, map);
+    int lastMajor = -1;
+    for (int size; (size = totals.next(sums)) > 0; ) {
+      int before = lastMajor;
       for (int i = 0; i < size; i++) {
-        assertEquals(expected.remove(totals.key(i)), describe(totals.amount(i), totals.count(i)));
-        assertTrue(Run.major(totals.key(i)) >= major);
-        major = Run.major(totals.key(i));
+        String total = expected.remove(totals.key(i));
+        assertEquals(total == null ? "0 in 0" : total, describe(totals.amount(i), totals.count(i)));
+        assertEquals(totals.amount(i).signum() > 0, totals.isPositive(i));
+        assertEquals(totals.amount(i).toBigDecimal().doubleValue(), totals.doubleValue(i));
+        assertTrue(Run.major(totals.key(i)) > before);
+        lastMajor = Math.max(lastMajor, Run.major(totals.key(i)));
       }
     }
     assertEquals(Map.of(), expected);

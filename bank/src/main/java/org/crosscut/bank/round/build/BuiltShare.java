@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.build;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.base.Progress;
@@ -29,12 +30,18 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
   public static BuiltShare of(
       Team team, ShareSource source, KeptBlocks kept, Listener listener, Progress progress) {
     try (Payments payments = new Payments(team, source)) {
-      // One array is each id's degree, then its label, then its block and at last its vertex.
+      // One array is each id's label, then its block and at last its vertex.
       int[] byId = new int[source.accounts()];
       progress.stage("read");
-      Residue residue = payments.read(byId);
+      Predicate<Payments> keptWillDo = kept.load(byId);
+      byte[] degree = Degrees.classes(payments, payments.read(byId));
       progress.stage("build");
-      Numbering numbering = number(payments, byId, kept, listener);
+      boolean resumes = keptWillDo.test(payments);
+      if (resumes) new Neighbourhoods(payments, degree, byId).resume();
+      else new Neighbourhoods(payments, degree, byId).find();
+      int blocks = Blocks.nameInPlace(source, degree, byId);
+      if (!resumes) listener.foundBlocks(kept.encode(payments, byId));
+      Numbering numbering = new Numbering(source, degree, byId, blocks);
       listener.numbered(
           byId,
           numbering.blockStarts(),
@@ -45,7 +52,7 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
         payments.drain(rows -> add(rows, byId, builder));
         progress.stage("tiles");
         return new BuiltShare(
-            new Share(builder.build(), numbering.blockStarts(), numbering.ghostBank()), residue);
+            new Share(builder.build(), numbering.blockStarts(), numbering.ghostBank()), payments.residue());
       }
     }
   }
@@ -53,17 +60,6 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
   @Override
   public void close() {
     share.pairs().close();
-  }
-
-  private static Numbering number(
-      Payments payments, int[] byId, KeptBlocks kept, Listener listener) {
-    byte[] degree = Degrees.classes(payments, byId);
-    boolean resumes = kept.load(payments, byId);
-    if (resumes) new Neighbourhoods(payments, degree, byId).resume();
-    else new Neighbourhoods(payments, degree, byId).find();
-    int blocks = Blocks.nameInPlace(payments.source(), degree, byId);
-    if (!resumes) listener.foundBlocks(kept.encode(payments, byId));
-    return new Numbering(payments.source(), degree, byId, blocks);
   }
 
   private static void add(RowBatch rows, int[] vertexOfId, PairsBuilder builder) {

@@ -8,7 +8,7 @@ import org.crosscut.base.Parallel;
 final class Degrees {
   private static final VarHandle COUNTS = MethodHandles.arrayElementVarHandle(int[].class);
 
-  private static final int PAIRS_A_SAMPLED_ONE = 8;
+  static final int PAIRS_A_SAMPLED_ONE = 8;
   private static final int FEWEST_SAMPLED = 1 << 19;
   private static final int QUARTER_OCTAVE_BITS = 21;
   private static final int GRAIN = 1 << 16;

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.build;
 
+import java.util.function.Predicate;
 import static org.crosscut.ledger.Snapshot.SHARDS;
 
 import java.util.Arrays;
@@ -40,14 +41,17 @@ public record KeptBlocks(long now, List<String> files, Function<String, byte[]> 
 
   private static final int IDS_A_FILE = 1 << 21;
 
-  /** Reads them by id, and returns whether they will do. Collective. */
-  boolean load(Payments payments, int[] block) {
-    if (files.isEmpty()) return false;
+  /**
+   * Reads them over zeros by id, unless they are too old. Returns the test of whether they still
+   * do, which is collective.
+   */
+  Predicate<Payments> load(int[] block) {
+    if (files.isEmpty()) return _ -> false;
     ByteReader head = open(0);
-    if (now - head.readVarLong() > MOST_ROUNDS) return false;
-    Arrays.fill(block, 0);
+    if (now - head.readVarLong() > MOST_ROUNDS) return _ -> false;
     Parallel.forEach(files.size(), file -> read(file, block));
-    return inside(payments, block) > LEAST_REMAINING * head.readFloat();
+    double least = LEAST_REMAINING * head.readFloat();
+    return payments -> inside(payments, block) > least;
   }
 
   private ByteReader open(int file) {

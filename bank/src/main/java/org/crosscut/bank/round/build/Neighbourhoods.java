@@ -66,12 +66,12 @@ final class Neighbourhoods {
     byte hubs = Degrees.classOf(HUB_IN_MEAN_DEGREES * meanDegree());
     forIds((from, to) -> begin(from, to, hubs));
     List<int[]> lastSweep = new ArrayList<>();
-    for (int step = 0; step < STEPS_BEFORE_MERGING + Payments.THIRDS; step++) {
+    for (int step = 0; step < STEPS_BEFORE_MERGING + Filing.THIRDS; step++) {
       if (step == STEPS_BEFORE_MERGING) {
         int[] sample = payments.ofSample(Fragments.sampledPart(payments.pairs()), this::ends);
         Fragments.mergeInPlace(payments.team(), sample, label);
       }
-      int[] moves = everywhere(payments.ofThird(step % Payments.THIRDS, this::vote));
+      int[] moves = everywhere(payments.ofThird(step % Filing.THIRDS, this::vote));
       move(moves, id -> degree[id] <= hubs);
       if (step >= STEPS_BEFORE_MERGING) lastSweep.add(moves);
     }
@@ -81,10 +81,7 @@ final class Neighbourhoods {
 
   /** Goes on from kept blocks as labels. Only the payers that they lack vote, once. Collective. */
   void resume() {
-    List<int[]> moves = new ArrayList<>();
-    for (int third = 0; third < Payments.THIRDS; third++) {
-      moves.add(everywhere(payments.ofThird(third, this::voteIfNew)));
-    }
+    int[] moves = everywhere(payments.ofNewcomers(this::voteAsNew));
     forIds((from, to) -> {
       for (int id = from; id < to; id++) {
         settled[id] = label[id] != NONE;
@@ -92,7 +89,7 @@ final class Neighbourhoods {
         if (label[id] == NONE && isOwnVertex(id)) label[id] = ABOVE_ALL_BLOCKS | tag(id);
       }
     });
-    moves.forEach(some -> move(some, _ -> true));
+    move(moves, _ -> true);
     join();
   }
 
@@ -148,9 +145,7 @@ final class Neighbourhoods {
   }
 
   /** Ghosts have kept blocks too, but no say. */
-  private int[] voteIfNew(RowBatch rows) {
-    int[] known = rows.ofAccounts(label);
-    rows.select(rows, Indices.where(known.length, row -> known[row] == NONE));
+  private int[] voteAsNew(RowBatch rows) {
     for (int pair = 0; pair < rows.pairs(); pair++) {
       if (!isOwnVertex(rows.target[pair])) rows.target[pair] = rows.account[0];
     }

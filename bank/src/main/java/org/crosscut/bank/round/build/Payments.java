@@ -1,5 +1,7 @@
 package org.crosscut.bank.round.build;
 
+import java.util.function.IntPredicate;
+import org.crosscut.bank.round.build.Filing.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,26 +19,24 @@ import org.crosscut.ledger.Shards;
  * The directed pairs of a rank's shards, summed once and put into temporary files: a row for each
  * payer, between ledger ids. Reading them again costs a tenth of what summing the ledger does.
  *
- * <p>Each payer has a <em>lot</em> between 0 and 1, drawn from its name. Rows are filed by thirds
- * of that range, so a vote of one third, or a sample of the lowest lots, reads only its own.
+ * <p>Rows are filed in {@linkplain Filing bands}, so a vote of a third of the payers, or a sample,
+ * reads only its own.
  */
 final class Payments implements AutoCloseable {
-  static final int THIRDS = 3;
 
-  private static final int BATCH_PAIRS = 3 << 14;
 
   /** Each file is freed as soon as its pairs have gone into the share. */
   private static final int SHARDS_A_FILE = 32;
 
   private static final int[] NOTHING = {};
 
-  private record Batch(int third, RowFile.Stored stored) {}
 
   private final Team team;
   private final ShareSource source;
   private final List<RowFile> files = new ArrayList<>();
   private final List<List<Batch>> byShard = new ArrayList<>();
   private final Pool<RowBatch> spares = new Pool<>(RowBatch::new);
+  private final Residue residue = new Residue();
   private long[] live;
   private long pairs;
 
@@ -46,19 +46,23 @@ final class Payments implements AutoCloseable {
     this.live = Bits.below(source.accounts());
   }
 
-  /** Reads this rank's shards, and notes by id how many payees each payer has. Collective. */
-  Residue read(int[] payees) {
+  /**
+   * Reads this rank's shards, and returns by id how many payees each payer has. Collective.
+   *
+   * @param block by id, the one that it was last in, or zero
+   */
+  int[] read(int[] block) {
+    int[] payees = new int[block.length];
     int[] shards = BuiltShare.shardsOf(team);
     while (files.size() * SHARDS_A_FILE < shards.length) {
       files.add(new RowFile());
     }
-    boolean hasStrangers = source.order().length < source.accounts();
-    Pool<Reader> readers = new Pool<>(() -> new Reader(hasStrangers, payees));
+    Pool<Filing> readers = new Pool<>(() -> new Filing(source, payees, block));
     byShard.addAll(
         Parallel.map(
             shards.length,
             i -> readers.lend(reader -> reader.read(shards[i], files.get(i / SHARDS_A_FILE)))));
-    for (Reader reader : readers.all()) {
+    for (Filing reader : readers.all()) {
       for (int word = 0; word < live.length; word++) {
         live[word] |= reader.seen[word];
       }
@@ -66,10 +70,13 @@ final class Payments implements AutoCloseable {
     live = Collectives.reduce(team, live, (a, b) -> a | b);
     pairs =
         Collectives.sum(
-            team, byShard.stream().flatMap(List::stream).mapToLong(b -> b.stored.pairs()).sum());
-    Residue all = new Residue();
-    readers.all().forEach(reader -> all.add(reader.residue));
-    return all;
+            team, byShard.stream().flatMap(List::stream).mapToLong(b -> b.stored().pairs()).sum());
+    readers.all().forEach(reader -> residue.add(reader.residue));
+    return payees;
+  }
+
+  Residue residue() {
+    return residue;
   }
 
   Team team() {
@@ -92,16 +99,21 @@ final class Payments implements AutoCloseable {
 
   /** What is made of this rank's rows of one third, end to end. The body may use them up. */
   int[] ofThird(int third, Function<RowBatch, int[]> body) {
-    return map(batches(0, byShard.size(), third, third + 1), true, body);
+    return map(batches(0, byShard.size(), band -> Filing.thirdOf(band) == third), true, body);
+  }
+
+  /** The same for the payers that had no block. */
+  int[] ofNewcomers(Function<RowBatch, int[]> body) {
+    return map(batches(0, byShard.size(), Filing::isOfNewcomers), true, body);
   }
 
   /** The same for the rows whose lots are below {@code part}, without their weights. */
   int[] ofSample(double part, Function<RowBatch, int[]> body) {
     return map(
-        batches(0, byShard.size(), 0, (int) Math.ceil(Math.min(1, part) * THIRDS)),
+        batches(0, byShard.size(), band -> Filing.leastLot(band) < part),
         false,
         rows -> {
-          if (part < 1) rows.retain(id -> lot(id) < part);
+          if (Filing.splitsABand(part)) rows.retain(id -> Filing.lot(source.hash(id)) < part);
           return body.apply(rows);
         });
   }
@@ -115,7 +127,7 @@ final class Payments implements AutoCloseable {
   void drain(Consumer<RowBatch> body) {
     for (int first = 0; first < byShard.size(); first += SHARDS_A_FILE) {
       int end = Math.min(byShard.size(), first + SHARDS_A_FILE);
-      var _ = map(batches(first, end, 0, THIRDS), true, makingNothing(body));
+      var _ = map(batches(first, end, _ -> true), true, makingNothing(body));
       files.get(first / SHARDS_A_FILE).close();
     }
   }
@@ -127,10 +139,10 @@ final class Payments implements AutoCloseable {
     };
   }
 
-  private List<RowFile.Stored> batches(int firstShard, int endShard, int firstThird, int endThird) {
+  private List<RowFile.Stored> batches(int firstShard, int endShard, IntPredicate bands) {
     return byShard.subList(firstShard, endShard).stream()
         .flatMap(List::stream)
-        .filter(batch -> batch.third >= firstThird && batch.third < endThird)
+        .filter(batch -> bands.test(batch.band()))
         .map(Batch::stored)
         .toList();
   }
@@ -147,80 +159,9 @@ final class Payments implements AutoCloseable {
                 })));
   }
 
-  private double lot(int id) {
-    return Hashing.unit(Hashing.mix(0, source.hash(id)));
-  }
-
   @Override
   public void close() {
     files.forEach(RowFile::close);
   }
 
-  /** One thread's way from shards to batches. */
-  private final class Reader implements Shards.PairVisitor {
-    private final Residue residue = new Residue();
-    private final long[] seen = Bits.below(source.accounts());
-    private final RowBatch rows = new RowBatch();
-    private final RowBatch ofThird = new RowBatch();
-    private final boolean hasStrangers;
-    private final int[] payees;
-    private final List<Batch> batches = new ArrayList<>();
-    private RowFile file = files.getFirst();
-    private int lastPayer = -1;
-    private int size;
-
-    Reader(boolean hasStrangers, int[] payees) {
-      this.payees = payees;
-      this.hasStrangers = hasStrangers;
-    }
-
-    List<Batch> read(int shard, RowFile into) {
-      file = into;
-      batches.clear();
-      source.read(shard, this);
-      flush();
-      return List.copyOf(batches);
-    }
-
-    @Override
-    public void paid(int payer, int payee, float weight) {
-      if (hasStrangers && source.holder(payee) < 0) return;
-      if (payer != lastPayer) beginRow(payer);
-      if (size == rows.target.length) rows.reserve(0, size + 1024);
-      rows.target[size] = payee;
-      rows.weight[size++] = weight;
-    }
-
-    @Override
-    public void cancelled(int payee, long count) {
-      residue.addCancelled(payee, count);
-    }
-
-    private void beginRow(int payer) {
-      if (size >= BATCH_PAIRS) flush();
-      rows.reserve(rows.rows + 1, 0);
-      rows.account[rows.rows] = payer;
-      rows.start[rows.rows++] = size;
-      lastPayer = payer;
-    }
-
-    private void flush() {
-      rows.start[rows.rows] = size;
-      Bits.addAll(seen, rows.account, rows.rows);
-      Bits.addAll(seen, rows.target, size);
-      residue.addChecksums(rows);
-      byte[] thirds = new byte[rows.rows];
-      for (int row = 0; row < thirds.length; row++) {
-        thirds[row] = (byte) (THIRDS * lot(rows.account[row]));
-        payees[rows.account[row]] = rows.start[row + 1] - rows.start[row];
-      }
-      for (int third = 0; third < THIRDS; third++) {
-        int wanted = third;
-        ofThird.select(rows, Indices.where(thirds.length, row -> thirds[row] == wanted));
-        if (ofThird.rows > 0) batches.add(new Batch(third, file.append(ofThird)));
-      }
-      rows.rows = 0;
-      size = 0;
-    }
-  }
 }

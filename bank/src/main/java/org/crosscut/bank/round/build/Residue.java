@@ -31,23 +31,14 @@ public final class Residue {
     return cancelled.get(id);
   }
 
-  void addChecksums(RowBatch batch) {
-    int[] payee = batch.target;
-    float[] weight = batch.weight;
-    short[] sums = checksums;
-    Hoist.arrays(payee, weight, sums);
-    for (int row = 0; row < batch.rows; row++) {
-      long salt = Hashing.mix(0, batch.account[row]);
-      int ofRow = 0;
-      for (int pair = batch.start[row], end = batch.start[row + 1]; pair < end; pair++) {
-        long paid = (long) payee[pair] << Integer.SIZE | Float.floatToRawIntBits(weight[pair]);
-        long hash = (paid ^ salt) * ODD;
-        hash = (hash ^ hash >>> Integer.SIZE) * ODD;
-        sums[keyOf(payee[pair]) & BUCKETS - 1] += (short) (hash >>> Integer.SIZE + Short.SIZE);
-        ofRow += (int) (hash >>> Integer.SIZE);
-      }
-      sums[keyOf(batch.account[row]) & BUCKETS - 1] += (short) ofRow;
-    }
+  /** A pair's part of the checksums: its payee's in the top 16 bits, and its payer's in the next. */
+  static long hashOf(int payer, int payee, float weight) {
+    long hash = ((long) payee << Integer.SIZE | payer) * ODD;
+    return (hash ^ hash >>> Integer.SIZE ^ Float.floatToRawIntBits(weight)) * ODD;
+  }
+
+  void addChecksum(int id, int part) {
+    checksums[keyOf(id) & BUCKETS - 1] += (short) part;
   }
 
   void addCancelled(int payee, long count) {

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.build;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.crosscut.base.files.Spill;
@@ -48,16 +49,16 @@ public final class RowFile implements AutoCloseable {
     }
   }
 
-  public Stored append(RowBatch batch) {
-    int rows = batch.rows;
-    int pairs = batch.pairs();
+  /** Stores the batch's rows from {@code from} to before {@code to}. */
+  public Stored append(RowBatch batch, int from, int to) {
+    int rows = to - from;
+    int first = batch.start[from];
+    int pairs = batch.start[to] - first;
     ByteBuffer bytes = buffer(bytes(rows, pairs, true));
-    bytes
-        .asIntBuffer()
-        .put(batch.account, 0, rows)
-        .put(batch.start, 0, rows + 1)
-        .put(batch.target, 0, pairs);
-    bytes.asFloatBuffer().put(2 * rows + 1 + pairs, batch.weight, 0, pairs);
+    int[] start = Arrays.copyOfRange(batch.start, from, to + 1);
+    for (int row = 0; row < start.length; row++) start[row] -= first;
+    bytes.asIntBuffer().put(batch.account, from, rows).put(start).put(batch.target, first, pairs);
+    bytes.asFloatBuffer().put(2 * rows + 1 + pairs, batch.weight, first, pairs);
     long offset = file.reserve(bytes.limit());
     for (int at = 0; at < bytes.limit(); at += BUFFER_BYTES) {
       file.write(offset + at, piece(bytes, at));

@@ -1,6 +1,6 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.ShardReader;
 
 /**
  * What a share is built from, the same at every rank. Accounts go by their ids in the ledger.
@@ -23,5 +23,5 @@ public interface ShareSource {
   int[] order();
 
   /** Shows a shard's pairs. Several threads call it, once for each shard. */
-  void read(int shard, Shards.PairVisitor visitor);
+  void read(int shard, ShardReader.PairVisitor visitor);
 }

@@ -199,7 +199,7 @@ final class OpenRows implements RowSource, AutoCloseable {
           size += ofTile.start[rows[end] + 1] - ofTile.start[rows[end]];
         }
         some.select(ofTile, Arrays.copyOfRange(rows, first, end));
-        stored.add(new Batch(Arrays.copyOf(some.account, some.rows), file.append(some)));
+        stored.add(new Batch(Arrays.copyOf(some.account, some.rows), file.append(some, 0, some.rows)));
       }
       return stored;
     }

@@ -1,11 +1,12 @@
 package org.crosscut.bank.round.names;
 
+import org.crosscut.base.Pool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
-import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.ShardReader;
 import org.crosscut.ledger.Snapshot;
 
 /**
@@ -21,7 +22,8 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
   List<int[]> byPeer() {
     int[] placeOfId = new int[accounts];
     for (int place = 0; place < own.length; place++) placeOfId[own[place]] = place;
-    List<int[][]> shards = Parallel.map(Snapshot.SHARDS, this::read);
+    Pool<ShardReader> readers = new Pool<>(ShardReader::new);
+    List<int[][]> shards = Parallel.map(Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard)));
     return Parallel.map(
         banks,
         peer -> {
@@ -43,10 +45,10 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
   }
 
   /** By peer, the ids in one shard. */
-  private int[][] read(int shard) {
+  private int[][] read(ShardReader reader, int shard) {
     IntArrayList[] ids =
         Stream.generate(IntArrayList::new).limit(banks).toArray(IntArrayList[]::new);
-    Shards.decodeMirrors(
+    reader.forEachMirrored(
         voters.mirrors(shard),
         (number, id) -> {
           if (placeOfNumber[number] >= 0) ids[placeOfNumber[number]].add(id);

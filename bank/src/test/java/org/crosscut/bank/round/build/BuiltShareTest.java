@@ -52,15 +52,13 @@ class BuiltShareTest {
     Result built = source.build(2, 1, List.of());
     Map<Pair, Float> expected = new HashMap<>();
     for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
-      source.read(
-          shard,
-          (payer, payee, weight) -> {
-            int u = built.vertexOfId[payer];
-            int v = built.vertexOfId[payee];
-            assertEquals(source.holder(payee) < 0, v < 0);
-            if (v >= 0)
-              expected.merge(new Pair(Math.min(u, v), Math.max(u, v)), weight, Float::sum);
-          });
+      EdgeList pairs = source.shard(shard);
+      for (int i = 0; i < pairs.size(); i++) {
+        int u = built.vertexOfId[pairs.from()[i]];
+        int v = built.vertexOfId[pairs.to()[i]];
+        assertEquals(source.holder(pairs.to()[i]) < 0, v < 0);
+        if (v >= 0) expected.merge(new Pair(Math.min(u, v), Math.max(u, v)), pairs.weight()[i], Float::sum);
+      }
     }
     assertEquals(expected.keySet(), built.pairs.keySet());
     expected.forEach((pair, weight) ->

@@ -12,7 +12,7 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
-import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.ShardReader;
 
 /** The cut of bank 0, as a test has made it up. */
 interface GivenSource extends ShareSource {
@@ -64,11 +64,8 @@ interface GivenSource extends ShareSource {
   }
 
   @Override
-  default void read(int shard, Shards.PairVisitor visitor) {
-    EdgeList pairs = shard(shard);
-    for (int i = 0; i < pairs.size(); i++) {
-      visitor.paid(pairs.from()[i], pairs.to()[i], pairs.weight()[i]);
-    }
+  default void read(int shard, ShardReader.PairVisitor visitor) {
+    visitor.paid(shard(shard).trimmed());
   }
 
   /** {@code earlier} are the files of an earlier result. */
