@@ -19,7 +19,7 @@ final class Processors {
   private static final double NEIGHBOURS_AWAY = 0.75;
 
   /** The same for money. Its best customers may have followed it, and a ring keeps far more. */
-  private static final double MONEY_AWAY = 0.5;
+  static final double MONEY_AWAY = 0.5;
 
   private Processors() {}
 

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.refine;
 
+import java.util.stream.IntStream;
 import static org.crosscut.spectral.refine.ClusterTotals.ACCOUNTS;
 import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
@@ -25,7 +26,7 @@ import org.crosscut.spectral.pass.Tally;
  */
 public final class Refinement {
   /** A vertex with this share of its weight in its own cluster is not looked at again. */
-  private static final double FIRM_SHARE = 0.75;
+  public static final double FIRM_SHARE = 0.75;
 
   private static final int BUSY_IN_MEAN_DEGREES = 4;
 
@@ -90,6 +91,12 @@ public final class Refinement {
   /** Only a vertex with more neighbours than this can be one of the {@link Processors}. */
   public static double busyFrom(double meanNeighbours) {
     return Math.max(Holds.PAYERS_OF_PROCESSOR, BUSY_IN_MEAN_DEGREES * meanNeighbours);
+  }
+
+  /** Whether a firm vertex can be a processor, which takes a cluster with most of the accounts. */
+  public static boolean firmMayBeProcessor(ClusterTotals totals) {
+    double most = totals.allAccounts() * (1 - (1 - FIRM_SHARE) / Processors.MONEY_AWAY);
+    return IntStream.range(0, totals.k()).anyMatch(cluster -> totals.accounts(cluster) > most);
   }
 
   static long[] busy(Graph graph) {

@@ -38,7 +38,7 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   /** More are seldom at their peaks together, unless tiles have reached their limit. */
   private static final int MOST_THREADS_ON_SMALL_TILES = 16;
 
-  private static final long WAITING_AN_ID = 26;
+  private static final long WAITING_AN_ID = 30;
 
   /** By arithmetic, and not measured. */
   private static final long FLOWS_AN_ID = 30;

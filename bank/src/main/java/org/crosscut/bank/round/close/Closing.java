@@ -50,6 +50,8 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
       tellEarlier(earlier, table, activity.isQuiet());
       List<String> audit = post.spec().audit() ? storePseudonyms() : List.of();
       byte[] memory = earlier == null ? new byte[0] : earlier.rings();
+      // The hub is still solving, and the rings will need this.
+      var _ = post.map().idOfVertex();
       LabelIndex.Rings rings = refine(table, activity, nonMembers, RingMemory.decode(memory));
       progress.stage("score at hub");
       List<String> files = table.awaitFiles();

@@ -27,12 +27,6 @@ import org.crosscut.spectral.refine.RowSource;
 final class OpenRows implements RowSource, AutoCloseable {
   private static final int BATCH_PAIRS = 1 << 15;
 
-  // An account's numbers.
-  private static final int INSIDE = 0;
-  private static final int ALL = 1;
-  private static final int PAIRS = 2;
-  private static final int FIELDS = 3;
-
   @SuppressWarnings("ArrayRecordComponent")
   private record Batch(int[] accounts, RowFile.Stored stored) {}
 
@@ -44,20 +38,18 @@ final class OpenRows implements RowSource, AutoCloseable {
   // Of this rank's tiles. A ghost is never open, but may be another bank's processor.
   final long[] open;
   final long[] busy;
-  private final long[] copied;
 
   OpenRows(Pairs pairs) {
     this.pairs = pairs;
     this.open = Bits.below(pairs.vertices());
     this.busy = Bits.below(pairs.vertices());
-    this.copied = Bits.below(pairs.vertices());
   }
 
   /** The pass, for labels by vertex. */
-  void find(int[] label) {
+  void find(int[] label, ClusterTotals totals) {
     List<List<Batch>> byTile =
         new ArrayList<>(Collections.nCopies(pairs.tiles().count(), List.of()));
-    Pool<Sieve> sieves = new Pool<>(Sieve::new);
+    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(Refinement.firmMayBeProcessor(totals)));
     pairs.pass(tile -> {
       byTile.set(tile.index(), sieves.lend(one -> one.sift(tile, label)));
     });
@@ -106,77 +98,80 @@ final class OpenRows implements RowSource, AutoCloseable {
   private final class Sieve {
     private final RowBatch ofTile = new RowBatch();
     private final RowBatch some = new RowBatch();
-    private final float[] inside = new float[Tile.CHUNK];
+    private final float[] pull = new float[Tile.CHUNK];
+    private final int[] chosen = new int[Tile.CHUNK];
+    private final boolean wantsFirmIfBusy;
 
-    /** The weights are the bits of floats. */
-    private int[] sums = new int[0];
+    /** By how much the weight inside its cluster exceeds what would make it firm. */
+    private float[] margin = {};
+
+    /** Its pairs, and then where the next goes, or -1 if its row is not wanted. */
+    private int[] next = {};
+
+    Sieve(boolean wantsFirmIfBusy) {
+      this.wantsFirmIfBusy = wantsFirmIfBusy;
+    }
 
     List<Batch> sift(Tile tile, int[] label) {
-      int length = FIELDS * (tile.to() - tile.from());
-      if (sums.length < length) sums = new int[length];
-      Arrays.fill(sums, 0, length, 0);
+      int vertices = tile.to() - tile.from();
+      if (next.length < vertices) {
+        next = new int[vertices];
+        margin = new float[vertices];
+      }
+      Arrays.fill(next, 0, vertices, 0);
+      Arrays.fill(margin, 0, vertices, 0);
       while (tile.next()) {
-        weighInside(tile, label);
-        add(tile, tile.near);
-        if (tile.isInside()) add(tile, tile.far);
+        if (!tile.isOfGhosts()) weigh(tile.size(), tile.near, tile.far, tile.weight, label, pull);
+        add(tile.size(), tile.near, tile.from());
+        if (tile.isInside()) add(tile.size(), tile.far, tile.from());
       }
       choose(tile.from(), tile.to());
       for (tile.rewind(); ofTile.rows > 0 && tile.next(); ) {
         copy(tile, tile.near, tile.far);
         if (tile.isInside()) copy(tile, tile.far, tile.near);
       }
-      // The long rows of firm accounts are read only once, so they are stored apart.
+      // The long rows of the others are read only once, so they are stored apart.
       return Stream.of(true, false).flatMap(isOpen -> store(isOpen).stream()).toList();
     }
 
-    private void weighInside(Tile tile, int[] label) {
-      int[] near = tile.near;
-      int[] far = tile.far;
-      float[] weight = tile.weight;
-      float[] same = inside;
-      Hoist.arrays(near, far, weight, label);
-      for (int i = 0, size = tile.size(); i < size; i++) {
-        same[i] = ClusterTotals.ifSame(label[near[i]], label[far[i]], weight[i]);
+    private static void weigh(
+        int size, int[] near, int[] far, float[] weight, int[] label, float[] into) {
+      Hoist.arrays(near, far, weight, label, into);
+      for (int i = 0; i < size; i++) {
+        float inside = ClusterTotals.ifSame(label[near[i]], label[far[i]], weight[i]);
+        into[i] = inside - (float) Refinement.FIRM_SHARE * weight[i];
       }
     }
 
-    private void add(Tile tile, int[] end) {
-      int[] into = sums;
-      float[] weight = tile.weight;
-      float[] same = inside;
-      int from = tile.from();
-      Hoist.arrays(into, end, weight, same);
-      for (int i = 0, size = tile.size(); i < size; i++) {
-        int at = FIELDS * (end[i] - from);
-        into[at + INSIDE] = plus(into[at + INSIDE], same[i]);
-        into[at + ALL] = plus(into[at + ALL], weight[i]);
-        into[at + PAIRS]++;
+    private void add(int size, int[] end, int from) {
+      float[] parts = pull;
+      float[] sums = margin;
+      int[] counts = next;
+      Hoist.arrays(end, parts, sums, counts);
+      for (int i = 0; i < size; i++) {
+        int place = end[i] - from;
+        sums[place] += parts[i];
+        counts[place]++;
       }
     }
 
-    private static int plus(int bits, float more) {
-      return Float.floatToRawIntBits(Float.intBitsToFloat(bits) + more);
-    }
-
-    /** Lays out the wanted rows, and leaves where each begins in its sums. */
+    /** Lays out the wanted rows. */
     private void choose(int from, int to) {
-      double busyFrom = Refinement.busyFrom(2.0 * pairs.count() / pairs.vertices());
+      int busyFrom = (int) Refinement.busyFrom(2.0 * pairs.count() / pairs.vertices());
+      boolean areOwn = from < pairs.own();
+      int always = areOwn && !wantsFirmIfBusy ? Integer.MAX_VALUE : busyFrom;
       ofTile.rows = 0;
       for (int v = from; v < to; v++) {
-        int at = FIELDS * (v - from);
-        int length = sums[at + PAIRS];
-        boolean isOpen =
-            v < pairs.own()
-                && !Refinement.isFirm(
-                    Float.intBitsToFloat(sums[at + INSIDE]), Float.intBitsToFloat(sums[at + ALL]));
-        if (isOpen) Bits.add(open, v);
-        if (length > busyFrom) Bits.add(busy, v);
-        if (isOpen || length > busyFrom) {
-          Bits.add(copied, v);
-          sums[at + PAIRS] = ofTile.pairs();
+        int length = next[v - from];
+        boolean isOpen = areOwn && margin[v - from] < 0;
+        next[v - from] = -1;
+        if (isOpen || length > always) {
+          if (isOpen) Bits.add(open, v);
+          if (length > busyFrom) Bits.add(busy, v);
+          next[v - from] = ofTile.pairs();
           ofTile.reserve(ofTile.rows + 1, 0);
           ofTile.account[ofTile.rows++] = v;
-          ofTile.start[ofTile.rows] = sums[at + PAIRS] + length;
+          ofTile.start[ofTile.rows] = next[v - from] + length;
         }
       }
       ofTile.reserve(0, ofTile.pairs());
@@ -184,10 +179,23 @@ final class OpenRows implements RowSource, AutoCloseable {
 
     private void copy(Tile tile, int[] end, int[] other) {
       int from = tile.from();
-      for (int i : Bits.placesOfMembers(copied, end, tile.size())) {
-        int pair = sums[FIELDS * (end[i] - from) + PAIRS]++;
-        ofTile.target[pair] = other[i];
-        ofTile.weight[pair] = tile.weight[i];
+      int[] places = next;
+      int[] entries = chosen;
+      Hoist.arrays(end, other, places, entries);
+      int count = 0;
+      for (int i = 0, size = tile.size(); i < size; i++) {
+        entries[count] = i;
+        count += ~places[end[i] - from] >>> 31;
+      }
+      int[] targets = ofTile.target;
+      float[] weights = ofTile.weight;
+      float[] weight = tile.weight;
+      Hoist.arrays(targets, weights, weight);
+      for (int i = 0; i < count; i++) {
+        int entry = entries[i];
+        int pair = places[end[entry] - from]++;
+        targets[pair] = other[entry];
+        weights[pair] = weight[entry];
       }
     }
 

@@ -31,9 +31,9 @@ final class Refining {
     progress.stage("refine");
     int[] label = assigned.byVertex();
     try (OpenRows rows = new OpenRows(pairs)) {
-      rows.find(label);
       ClusterTotals totals =
           ClusterTotals.decode(Assignment.decodeTotals(post.hearHub(Assignment.TOTALS_TOPIC)));
+      rows.find(label, totals);
       RawRefinement.refineInPlace(
           rows,
           label,

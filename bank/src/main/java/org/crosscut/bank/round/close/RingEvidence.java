@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.close;
 
+import org.crosscut.bank.round.build.Bits;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -62,9 +63,10 @@ final class RingEvidence {
   void search(Voters voters, IntStream payers, Residue residue) {
     int[] seats = IntStream.concat(Arrays.stream(watched), payers).toArray();
     int[] ids = map.idsOf(seats);
+    long[] isWatched = Bits.below(map.ledgerIds());
+    Arrays.stream(ids, 0, watched.length).filter(id -> id >= 0).forEach(id -> Bits.add(isWatched, id));
     Shards.PairTest matters =
-        (payer, payee) ->
-            memberRows.contains(map.seatOfId(payer)) || isWatchedGhost(map.seatOfId(payee));
+        (payer, payee) -> Bits.has(isWatched, payer) || Bits.has(isWatched, payee);
     Search.byShard(
             post.team(),
             IntStream.range(0, ids.length).filter(i -> seats[i] < map.rows()).map(i -> ids[i]),

@@ -47,6 +47,7 @@ public final class RowMap implements AutoCloseable {
 
   private final int[][] paid;
   private final List<byte[]> rosterPages;
+  private int[] idOfVertex = {};
 
   /** {@code ghosts} has each peer's list as ids. */
   RowMap(
@@ -188,7 +189,7 @@ public final class RowMap implements AutoCloseable {
   }
 
   /**
-   * The ledger's id for each of a few seats, or -1 where it lacks the account. It scans all ids.
+   * The ledger's id for each of a few seats, or -1 where it lacks the account.
    */
   public int[] idsOf(int[] seats) {
     return Arrays.stream(nameIdsOf(seats)).map(id -> id < vertexOfId.length ? id : -1).toArray();
@@ -196,20 +197,29 @@ public final class RowMap implements AutoCloseable {
 
   /** The same with the ids of {@link #names}, which has every account. */
   public int[] nameIdsOf(int[] seats) {
-    long[] wanted = new long[vertices() / Long.SIZE + 1];
-    Arrays.stream(seats)
-        .map(this::vertexOf)
-        .filter(v -> v >= 0)
-        .forEach(v -> wanted[v >>> 6] |= 1L << v);
-    int[] ids =
-        Indices.where(
-            seats.length == 0 ? 0 : vertexOfId.length,
-            id ->
-                vertexOfId[id] >= 0 && (wanted[vertexOfId[id] >>> 6] >>> vertexOfId[id] & 1) != 0);
-    Int2IntMap idOfVertex = new Int2IntOpenHashMap(Tables.select(vertexOfId, ids), ids);
+    int[] ids = idOfVertex();
     return Arrays.stream(seats)
-        .map(seat -> vertexOf(seat) < 0 ? idOfLateRow[seat - own] : idOfVertex.get(vertexOf(seat)))
+        .map(seat -> vertexOf(seat) < 0 ? idOfLateRow[seat - own] : ids[vertexOf(seat)])
         .toArray();
+  }
+
+  /** It is made by the first call, which should come after the sampler's peak. */
+  public synchronized int[] idOfVertex() {
+    if (idOfVertex.length < vertices()) {
+      int[] ids = new int[vertices()];
+      Parallel.forRange(vertexOfId.length, GRAIN, (from, to) -> {
+        for (int id = from; id < to; id++) {
+          if (vertexOfId[id] >= 0) ids[vertexOfId[id]] = id;
+        }
+      });
+      idOfVertex = ids;
+    }
+    return idOfVertex;
+  }
+
+  /** The size of the ledger's dictionary. */
+  public int ledgerIds() {
+    return vertexOfId.length;
   }
 
   public NameSource names() {
