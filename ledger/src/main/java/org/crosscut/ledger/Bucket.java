@@ -32,6 +32,14 @@ final class Bucket {
     out.writeVarInt(cluster).writeVarInt(candidate + 1);
   }
 
+  static int readCluster(ByteReader labels) {
+    return labels.readVarInt();
+  }
+
+  static int readCandidate(ByteReader labels) {
+    return labels.readVarInt() - 1;
+  }
+
   /** A bucket's blocks with further accounts at their end. */
   static List<byte[]> with(List<byte[]> blocks, List<Label> added) {
     if (added.isEmpty()) {
@@ -57,8 +65,8 @@ final class Bucket {
     nameFrom = nameReader.position();
     nameReader.skip(length);
     nameTo = nameReader.position();
-    cluster = labelReader.readVarInt();
-    candidate = labelReader.readVarInt() - 1;
+    cluster = readCluster(labelReader);
+    candidate = readCandidate(labelReader);
     return true;
   }
 

@@ -1,5 +1,8 @@
 package org.crosscut.ledger;
 
+import org.jspecify.annotations.Nullable;
+import org.crosscut.base.codec.ByteReader;
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -7,7 +10,7 @@ import java.util.function.IntFunction;
 /** Looks names up in a {@link LabelTable}. In the table's order, it reads each bucket only once. */
 final class BucketCursor {
   private final int buckets;
-  private final IntFunction<Bucket> open;
+  private final IntFunction<List<byte[]>> blocksOf;
   private final IntArrayList nameFrom = new IntArrayList();
   private final IntArrayList nameTo = new IntArrayList();
   private final IntArrayList clusters = new IntArrayList();
@@ -18,9 +21,9 @@ final class BucketCursor {
   /** Where to look first. Two tables mostly list the same names in the same order. */
   private int likely;
 
-  BucketCursor(int buckets, IntFunction<Bucket> open) {
+  BucketCursor(int buckets, IntFunction<List<byte[]>> blocksOf) {
     this.buckets = buckets;
-    this.open = open;
+    this.blocksOf = blocksOf;
   }
 
   /** The cluster of the account whose name is the given range, with that hash, or -1. */
@@ -34,6 +37,14 @@ final class BucketCursor {
       }
     }
     return -1;
+  }
+
+  /** The labels of the hash's bucket, if its {@link NameBlock} is just the given range. */
+  @Nullable ByteReader labelsOf(long hash, byte[] bytes, int from, int to) {
+    List<byte[]> blocks = blocksOf.apply(Names.rangeOf(hash, buckets));
+    byte[] block = blocks.getFirst();
+    boolean isSame = blocks.size() == 2 && Arrays.equals(block, 0, block.length, bytes, from, to);
+    return isSame ? new ByteReader(blocks.getLast()) : null;
   }
 
   /** The ring candidate of the account that {@link #clusterOf} found last. */
@@ -51,7 +62,7 @@ final class BucketCursor {
     nameTo.clear();
     clusters.clear();
     candidates.clear();
-    Bucket accounts = open.apply(bucket);
+    Bucket accounts = new Bucket(blocksOf.apply(bucket));
     names = accounts.names();
     while (accounts.next()) {
       nameFrom.add(accounts.nameFrom());

@@ -20,7 +20,12 @@ record Excerpt(int buckets, int first, int width, List<byte[]> blocks) {
   private static final String FORMAT = "crosscut.excerpt";
 
   /** A megabyte with the longest ids. A voter copies it several times. */
-  private static final int MOST_BUCKETS = 256;
+  private static final int FEWEST_BUCKETS = 256;
+
+  /** Where the first bucket's ids are short, so many more save calls. */
+  private static final int MOST_BUCKETS = 1024;
+
+  private static final int USUAL_BYTES = 1 << 18;
 
   byte[] encode() {
     ByteWriter out = new ByteWriter().writeVarInt(buckets).writeVarInt(first).writeVarInt(width);
@@ -36,7 +41,8 @@ record Excerpt(int buckets, int first, int width, List<byte[]> blocks) {
   static BucketCursor cursor(LabelPart.Excerpts table) {
     Excerpt[] held = {decode(table.get(0, Integer.MAX_VALUE))};
     int buckets = held[0].buckets;
-    int parts = Math.ceilDiv(buckets, MOST_BUCKETS);
+    int fitting = USUAL_BYTES / (held[0].blocks.getFirst().length + 1);
+    int parts = Math.ceilDiv(buckets, Math.clamp(fitting, FEWEST_BUCKETS, MOST_BUCKETS));
     return new BucketCursor(
         buckets,
         bucket -> {
@@ -51,7 +57,7 @@ record Excerpt(int buckets, int first, int width, List<byte[]> blocks) {
     return bucket >= first && bucket < first + blocks.size() / width;
   }
 
-  private Bucket bucket(int bucket) {
-    return new Bucket(blocks.subList((bucket - first) * width, (bucket - first + 1) * width));
+  private List<byte[]> bucket(int bucket) {
+    return blocks.subList((bucket - first) * width, (bucket - first + 1) * width);
   }
 }

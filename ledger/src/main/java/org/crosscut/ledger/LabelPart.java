@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import org.crosscut.base.codec.ByteReader;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.crosscut.ledger.store.BlockFile;
 public final class LabelPart {
   /** A look-up copies, checks and scans one bucket. */
   private static final int ACCOUNTS_A_BUCKET = 32;
+
+  /** The buckets' number seldom changes, so most have the same names from night to night. */
+  private static final int STEPS_A_DOUBLING = 8;
 
   private static final int ACCOUNTS_A_PART = 1 << 17;
 
@@ -34,6 +38,11 @@ public final class LabelPart {
   private final int[] order;
   private final int[] ends;
 
+  /** The buckets' {@link NameBlock}s, end to end. */
+  private final byte[] blocks;
+
+  private final int[] blockEnds;
+
   /** {@code accounts} is the size of the whole table. */
   public LabelPart(int accounts, Names names) {
     this.hashes = new long[names.size()];
@@ -50,6 +59,13 @@ public final class LabelPart {
     for (int place = 0; place < order.length; place++) hashes[place] = asGiven[order[place]];
 
     Arrays.setAll(ends, bucket -> ends[bucket] + (bucket == 0 ? 0 : ends[bucket - 1]));
+    ByteWriter out = new ByteWriter(Long.BYTES * order.length);
+    this.blockEnds = new int[ends.length];
+    for (int bucket = 0, from = 0; bucket < ends.length; from = ends[bucket++]) {
+      NameBlock.write(this.names, from, ends[bucket], out);
+      blockEnds[bucket] = out.size();
+    }
+    this.blocks = out.toArray();
   }
 
   /** How many parts a table of this size has. They are equal ranges of {@link LabelTable#hash}. */
@@ -58,7 +74,9 @@ public final class LabelPart {
   }
 
   static int buckets(int accounts) {
-    return count(accounts) * (accounts / count(accounts) / ACCOUNTS_A_BUCKET + 1);
+    int aPart = accounts / count(accounts) / ACCOUNTS_A_BUCKET + 1;
+    int step = Math.max(1, Integer.highestOneBit(aPart) / STEPS_A_DOUBLING);
+    return count(accounts) * Math.ceilDiv(aPart, step) * step;
   }
 
   /** By place, which of the given names stands there. */
@@ -78,13 +96,7 @@ public final class LabelPart {
 
   /** Most of the part's bytes, and known long before the labels. */
   public byte[] namesFile() {
-    ByteWriter out = new ByteWriter(Long.BYTES * order.length);
-    int[] blockEnds = new int[ends.length];
-    for (int bucket = 0, from = 0; bucket < ends.length; from = ends[bucket++]) {
-      NameBlock.write(names, from, ends[bucket], out);
-      blockEnds[bucket] = out.size();
-    }
-    return file(LabelTable.NAMES_FORMAT, out.toArray(), blockEnds);
+    return file(LabelTable.NAMES_FORMAT, blocks, blockEnds);
   }
 
   /** {@code candidate} has each ring candidate, or {@link LabelTable#NO_CANDIDATE}. */
@@ -111,14 +123,28 @@ public final class LabelPart {
   public int[] clustersIn(Excerpts table, Int2IntMap candidates) {
     BucketCursor cursor = Excerpt.cursor(table);
     int[] clusters = new int[order.length];
-    for (int place = 0; place < order.length; place++) {
-
-      clusters[place] =
-          cursor.clusterOf(hashes[place], names.bytes(), names.from()[place], names.to()[place]);
-      if (clusters[place] >= 0 && cursor.candidate() != LabelTable.NO_CANDIDATE) {
-        candidates.put(place, cursor.candidate());
-      }
+    for (int bucket = 0; bucket < ends.length; bucket++) {
+      lookUp(bucket, cursor, clusters, candidates);
     }
     return clusters;
+  }
+
+  private void lookUp(int bucket, BucketCursor cursor, int[] clusters, Int2IntMap candidates) {
+    int first = bucket == 0 ? 0 : ends[bucket - 1];
+    if (first == ends[bucket]) return;
+    ByteReader same =
+        cursor.labelsOf(hashes[first], blocks, bucket == 0 ? 0 : blockEnds[bucket - 1], blockEnds[bucket]);
+    for (int place = first; place < ends[bucket]; place++) {
+      int candidate;
+      if (same != null) {
+        clusters[place] = Bucket.readCluster(same);
+        candidate = Bucket.readCandidate(same);
+      } else {
+        clusters[place] =
+            cursor.clusterOf(hashes[place], names.bytes(), names.from()[place], names.to()[place]);
+        candidate = clusters[place] < 0 ? LabelTable.NO_CANDIDATE : cursor.candidate();
+      }
+      if (candidate != LabelTable.NO_CANDIDATE) candidates.put(place, candidate);
+    }
   }
 }
