@@ -27,10 +27,15 @@ public enum Weighting {
     throw new IllegalArgumentException("weights must be amount, count or log, got " + name);
   }
 
+  /** As {@code AMOUNT.of}. */
+  public static float ofAmount(double positiveSum) {
+    return (float) (positiveSum < MAX_WEIGHT ? positiveSum : MAX_WEIGHT);
+  }
+
   public float of(double positiveSum, long count) {
     return (float)
         switch (this) {
-          case AMOUNT -> Math.min(positiveSum, MAX_WEIGHT);
+          case AMOUNT -> ofAmount(positiveSum);
           case COUNT -> Math.max(1, count);
           case LOG -> StrictMath.log1p(positiveSum);
         };

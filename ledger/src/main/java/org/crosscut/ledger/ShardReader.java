@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.store.Sums;
+import java.util.function.IntConsumer;
 import java.util.Arrays;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Weighting;
@@ -33,57 +35,61 @@ public final class ShardReader {
   private int[] payer = {};
   private int[] payee = {};
   private float[] weight = {};
+  private double[] amounts = {};
 
   public void forEachPair(Shard shard, Weighting weighting, PairVisitor visitor) {
+    IntConsumer cancel = place -> {
+      long count = byPair.count(place);
+      if (count != 0) visitor.cancelled(Run.minor(byPair.key(place)), count);
+    };
     int held = 0;
-    var sums = shard.sums();
-    for (int size; (size = byPair.next(sums)) > 0; ) {
+    for (Sums sums = shard.sums(); byPair.next(sums) > 0; ) {
       if (held >= USUAL_PAIRS) {
-        visitor.paid(new EdgeList(payer, payee, weight, held));
+        visitor.paid(pairs(shard.number(), held));
         held = 0;
       }
+      int size = byPair.keepPositive(cancel);
+      if (size > amounts.length) amounts = new double[size + size / 8];
       if (held + size > payer.length) {
         payer = Arrays.copyOf(payer, held + size + held / 2);
         payee = Arrays.copyOf(payee, payer.length);
         weight = Arrays.copyOf(weight, payer.length);
       }
-      held = weigh(shard.number(), size, held, weighting, visitor);
+      byPair.copy(payer, payee, held, amounts);
+      weigh(weighting, size, amounts, weight, held);
+      held += size;
     }
-    if (held > 0) visitor.paid(new EdgeList(payer, payee, weight, held));
+    if (held > 0) visitor.paid(pairs(shard.number(), held));
   }
 
-  /** Returns how many pairs are then held. */
-  private int weigh(int shard, int size, int held, Weighting weighting, PairVisitor visitor) {
-    Totals totals = byPair;
-    int[] from = payer;
-    int[] to = payee;
-    float[] weights = weight;
-    Hoist.arrays(from, to, weights, totals, weighting);
-    for (int i = 0; i < size; i++) {
-      long key = totals.key(i);
-      if (totals.isPositive(i)) {
-        weights[held] = weighting.of(totals.doubleValue(i), totals.count(i));
-        from[held] = Run.major(key) * Snapshot.SHARDS + shard;
-        to[held++] = Run.minor(key);
-      } else if (totals.count(i) != 0) {
-        visitor.cancelled(Run.minor(key), totals.count(i));
-      }
+  private void weigh(Weighting weighting, int size, double[] sums, float[] into, int first) {
+    Hoist.arrays(sums, into);
+    if (weighting == Weighting.AMOUNT) {
+      for (int i = 0; i < size; i++) into[first + i] = Weighting.ofAmount(sums[i]);
+    } else {
+      for (int i = 0; i < size; i++) into[first + i] = weighting.of(sums[i], byPair.count(i));
     }
-    return held;
+  }
+
+  /** Turns the payers' lines into their ids. */
+  private EdgeList pairs(int shard, int size) {
+    int[] lines = payer;
+    Hoist.arrays(lines, lines);
+    for (int i = 0; i < size; i++) lines[i] = lines[i] * Snapshot.SHARDS + shard;
+    return new EdgeList(payer, payee, weight, size);
   }
 
   /** Visits a shard's payees, in any order, with each bank whose mirrors have a positive sum. */
   public void forEachMirrored(Shard shard, MirrorVisitor visitor) {
-    var sums = shard.sums();
-    for (int size; (size = byPayee.next(sums)) > 0; ) {
-      visitPayees(shard, size, visitor);
+    for (Sums sums = shard.sums(); byPayee.next(sums) > 0; ) {
+      visitPayees(shard, byPayee.keepPositive(_ -> {}), visitor);
     }
   }
 
   private void visitPayees(Shard shard, int size, MirrorVisitor visitor) {
     for (int i = 0; i < size; i++) {
       long key = byPayee.key(i);
-      if (byPayee.isPositive(i)) visitor.visit(Mirrors.bank(key), shard.account(Mirrors.line(key)));
+      visitor.visit(Mirrors.bank(key), shard.account(Mirrors.line(key)));
     }
   }
 }

@@ -24,6 +24,7 @@ public final class Decimal {
   static final int WIDE_BIT = 0x40;
   static final int FLAG_BIT = 0x80;
   private static final long[] TENS = LongStream.iterate(1, ten -> ten * 10).limit(19).toArray();
+  private static final double[] TENS_AS_DOUBLES = LongStream.of(TENS).asDoubleStream().toArray();
 
   private long units;
   private int scale;
@@ -89,9 +90,9 @@ public final class Decimal {
   }
 
   static double doubleValue(long units, int scale) {
-    boolean exactOperands = scale >= 0 && scale < TENS.length && Math.abs((double) units) < 0x1p53;
+    boolean exactOperands = scale >= 0 && scale < TENS.length && units + (1L << 53) >>> 54 == 0;
     return exactOperands
-        ? (double) units / TENS[scale]
+        ? units / TENS_AS_DOUBLES[scale]
         : BigDecimal.valueOf(units, scale).doubleValue();
   }
 

@@ -1,5 +1,7 @@
 package org.crosscut.ledger.store;
 
+import java.util.function.IntConsumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -8,7 +10,7 @@ import org.crosscut.base.Hoist;
 /**
  * The totals of {@link Sums}, a range of majors at a time and in no order within it. Each run is
  * read straight on and a small table finds the repeats, so unlike a merge this costs no more for
- * many runs than for one. A repeat is added to the first of its key, and is left with zeros.
+ * many runs than for one.
  */
 public final class Totals {
   /** The range follows the keys' density, so that about this many sums are held. */
@@ -34,6 +36,7 @@ public final class Totals {
   /** Open addressing. A slot has a place plus one, or zero. */
   private int[] slots = {};
 
+  private final IntArrayList repeats = new IntArrayList();
   private int majors = FIRST_MAJORS;
 
   /** Keys that differ only in so many of their lowest bits, up to 32, count as one. */
@@ -60,18 +63,55 @@ public final class Totals {
     return size;
   }
 
+  /** Removes the totals that are not positive, after showing their places. Returns the rest. */
+  public int keepPositive(IntConsumer others) {
+    for (int place = nextNotPositive(0); place < size; place = nextNotPositive(place)) {
+      others.accept(place);
+      remove(place);
+    }
+    return size;
+  }
+
+  private int nextNotPositive(int from) {
+    long[] unit = units;
+    int end = size;
+    Hoist.arrays(unit, unit);
+    for (int place = from; place < end; place++) {
+      if (unit[place] <= 0) return place;
+    }
+    return end;
+  }
+
+  private void remove(int place) {
+    size--;
+    keys[place] = keys[size];
+    units[place] = units[size];
+    notes[place] = notes[size];
+    if (!wide.isEmpty()) {
+      wide.remove(place);
+      if (wide.containsKey(size)) wide.put(place, wide.remove(size));
+    }
+  }
+
   public long key(int place) {
     return keys[place];
   }
 
-  public boolean isPositive(int place) {
-    return units[place] > 0;
-  }
-
-  /** As {@link Decimal#doubleValue}. */
-  public double doubleValue(int place) {
-    int scale = (byte) notes[place];
-    return scale == WIDE ? wide.get(place).doubleValue() : Decimal.doubleValue(units[place], scale);
+  /** Gives each place's major, minor and {@linkplain Decimal#doubleValue amount}. */
+  public void copy(int[] major, int[] minor, int first, double[] amounts) {
+    long[] key = keys;
+    long[] unit = units;
+    long[] note = notes;
+    Hoist.arrays(key, major, minor);
+    for (int place = 0, end = size; place < end; place++) {
+      major[first + place] = Run.major(key[place]);
+      minor[first + place] = Run.minor(key[place]);
+    }
+    Hoist.arrays(unit, note, amounts);
+    for (int place = 0, end = size; place < end; place++) {
+      amounts[place] = Decimal.doubleValue(unit[place], (byte) note[place]);
+    }
+    wide.forEach((place, value) -> amounts[place] = value.doubleValue());
   }
 
   /** Overwritten by the next call. */
@@ -115,6 +155,7 @@ public final class Totals {
       if (table[slot] == 0) table[slot] = place + 1;
       else probe(place, slot, mask);
     }
+    while (!repeats.isEmpty()) remove(repeats.popInt());
   }
 
   private void probe(int place, int slot, int mask) {
@@ -138,10 +179,10 @@ public final class Totals {
     } else {
       part.set(amount(repeat));
       part.add(amount(first));
+      wide.remove(first);
       store(first, part, tally);
     }
-    units[repeat] = 0;
-    notes[repeat] = 0;
+    repeats.push(repeat);
   }
 
   private void store(int place, Decimal value, long tally) {

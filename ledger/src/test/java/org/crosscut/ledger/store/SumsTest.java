@@ -40,11 +40,11 @@ class SumsTest {
     int lastMajor = -1;
     for (int size; (size = totals.next(sums)) > 0; ) {
       int before = lastMajor;
+      double[] amounts = new double[size];
+      totals.copy(new int[size], new int[size], 0, amounts);
       for (int i = 0; i < size; i++) {
-        String total = expected.remove(totals.key(i));
-        assertEquals(total == null ? "0 in 0" : total, describe(totals.amount(i), totals.count(i)));
-        assertEquals(totals.amount(i).signum() > 0, totals.isPositive(i));
-        assertEquals(totals.amount(i).toBigDecimal().doubleValue(), totals.doubleValue(i));
+        assertEquals(expected.remove(totals.key(i)), describe(totals.amount(i), totals.count(i)));
+        assertEquals(totals.amount(i).toBigDecimal().doubleValue(), amounts[i]);
         assertTrue(Run.major(totals.key(i)) > before);
         lastMajor = Math.max(lastMajor, Run.major(totals.key(i)));
       }
