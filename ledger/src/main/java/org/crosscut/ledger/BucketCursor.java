@@ -1,11 +1,11 @@
 package org.crosscut.ledger;
 
-import org.jspecify.annotations.Nullable;
-import org.crosscut.base.codec.ByteReader;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
+import org.crosscut.base.codec.ByteReader;
+import org.jspecify.annotations.Nullable;
 
 /** Looks names up in a {@link LabelTable}. In the table's order, it reads each bucket only once. */
 final class BucketCursor {

@@ -1,10 +1,10 @@
 package org.crosscut.ledger;
 
-import org.crosscut.base.codec.ByteReader;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.HashOrder;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.BlockFile;
@@ -133,7 +133,8 @@ public final class LabelPart {
     int first = bucket == 0 ? 0 : ends[bucket - 1];
     if (first == ends[bucket]) return;
     ByteReader same =
-        cursor.labelsOf(hashes[first], blocks, bucket == 0 ? 0 : blockEnds[bucket - 1], blockEnds[bucket]);
+        cursor.labelsOf(
+            hashes[first], blocks, bucket == 0 ? 0 : blockEnds[bucket - 1], blockEnds[bucket]);
     for (int place = first; place < ends[bucket]; place++) {
       int candidate;
       if (same != null) {

@@ -3,6 +3,8 @@ package org.crosscut.ledger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -11,6 +13,7 @@ import org.crosscut.ledger.store.BinMap;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.RunPieces;
 import org.crosscut.ledger.store.Sums;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition of a cut, for {@link Shards} and {@link DaySums} to read. Its runs come in pieces,
@@ -18,7 +21,7 @@ import org.crosscut.ledger.store.Sums;
  * in them, and once it has been read a search fetches little more than it finds.
  *
  * <pre>
- * Request = partition:varint [layout:u64 run:varint from:varint to:varint]
+ * Request = partition:varint [layout:u64 (run:varint from:varint to:varint)*]
  * Head    = Envelope("crosscut.shard", 3, layout:u64 BinMap lengths:ints firstBytes:bytes*)
  * Piece   = Envelope("crosscut.shard", 3, byte*)       empty if the layout is another
  * </pre>
@@ -37,14 +40,21 @@ public final class Shard {
   private static final int MARKS = 1 << 11;
 
   /** A larger array would be costly for a voter's collector. */
-  private static final int LARGEST_PIECE = 480 << 10;
+  static final int LARGEST_PIECE = 480 << 10;
+
+  private static final int LEAST_SPACING = 1 << 9;
+  private static final int START_BYTES = 16;
 
   private final ShardSource source;
   private final int partition;
 
-  // Guarded by this.
-  private long markedLayout;
-  private List<RunPieces.Marks> marks = List.of();
+  /** The last that a voter has told of. */
+  private volatile @Nullable Layout known;
+
+  /** {@code starts} has each run's bytes up to its first sum, or a few more. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Layout(
+      long name, BinMap bins, int[] lengths, List<byte[]> starts, List<RunPieces.Marks> marks) {}
 
   Shard(ShardSource source, int partition) {
     this.source = source;
@@ -56,12 +66,11 @@ public final class Shard {
     ByteReader in = new ByteReader(request);
     int partition = in.readVarInt();
     if (in.remaining() > 0) {
-      return Envelope.seal(
-          FORMAT,
-          VERSION,
-          in.readLong() == layout
-              ? store.piece(pin, partition, in.readVarInt(), in.readVarInt(), in.readVarInt())
-              : new byte[0]);
+      List<byte[]> pieces = new ArrayList<>();
+      for (long asked = in.readLong(); asked == layout && in.remaining() > 0; ) {
+        pieces.add(store.piece(pin, partition, in.readVarInt(), in.readVarInt(), in.readVarInt()));
+      }
+      return Envelope.seal(FORMAT, VERSION, pieces.toArray(byte[][]::new));
     }
     int[] lengths = store.lengths(pin, partition);
     long total = total(lengths);
@@ -85,41 +94,80 @@ public final class Shard {
   }
 
   Sums sums() {
-    return new Sums(this::open);
+    return new Sums(this::open, 0);
+  }
+
+  /**
+   * A cursor for a search, from the first bound on. It may go anywhere, but once the shard has been
+   * read it fetches the keys from each bound to the next in very few calls.
+   *
+   * @param bounds ascending, two for each range
+   */
+  Sums sums(long[] bounds) {
+    Layout layout = known;
+    if (layout == null || bounds.length == 0) return sums();
+    long leastBytes = (long) bounds.length / 2 * layout.lengths.length * LEAST_SPACING;
+    if (leastBytes > 2 * total(layout.lengths)) return sums();
+    Stretches ahead =
+        new Stretches(layout.lengths, layout.marks, bounds, asked -> fetch(layout, asked));
+    Sums.Runs runs = runs(layout, layout.starts, run -> (from, to) -> ahead.bytes(run, from, to));
+    AtomicBoolean isGone = new AtomicBoolean();
+    return new Sums(() -> isGone.getAndSet(true) ? open() : runs, bounds[0]);
   }
 
   private Sums.Runs open() {
     ByteReader in = Envelope.read(FORMAT, VERSION, source.answer(number(), request().toArray()));
-    long layout = in.readLong();
+    long name = in.readLong();
     BinMap bins = BinMap.read(in);
     int[] lengths = in.readInts();
-    List<RunPieces.Marks> known = marks(layout, lengths);
-    long total = total(lengths);
+    List<byte[]> heads = IntStream.of(lengths).mapToObj(_ -> in.readBytes()).toList();
+    Layout layout = remember(name, bins, lengths, heads);
+    return runs(layout, heads, run -> (from, to) -> fetch(layout, run, from, to));
+  }
+
+  private synchronized Layout remember(long name, BinMap bins, int[] lengths, List<byte[]> heads) {
+    Layout layout = known;
+    if (layout == null || layout.name != name) {
+      int spacing = Math.clamp(total(lengths) / MARKS, LEAST_SPACING, Integer.MAX_VALUE);
+      layout =
+          new Layout(
+              name,
+              bins,
+              lengths,
+              heads.stream()
+                  .map(all -> Arrays.copyOf(all, Math.min(all.length, START_BYTES)))
+                  .toList(),
+              IntStream.of(lengths)
+                  .mapToObj(bytes -> new RunPieces.Marks(bytes, spacing))
+                  .toList());
+      known = layout;
+    }
+    return layout;
+  }
+
+  private static Sums.Runs runs(
+      Layout layout, List<byte[]> heads, IntFunction<RunPieces.Fetch> fetch) {
+    long total = total(layout.lengths);
     List<RunPieces> runs = new ArrayList<>();
-    for (int length : lengths) {
+    for (int length : layout.lengths) {
       int run = runs.size();
-      int piece = Math.max(PIECE_BYTES / lengths.length, part(PIECE_BYTES, length, total));
-      RunPieces.Fetch fetch = (from, to) -> fetch(layout, run, from, to);
+      int piece = Math.max(PIECE_BYTES / heads.size(), part(PIECE_BYTES, length, total));
       runs.add(
           new RunPieces(
-              length, in.readBytes(), Math.min(piece, LARGEST_PIECE), fetch, known.get(run)));
+              length,
+              heads.get(run),
+              Math.min(piece, LARGEST_PIECE),
+              fetch.apply(run),
+              layout.marks.get(run)));
     }
-    return new Sums.Runs(runs, bins);
+    return new Sums.Runs(runs, layout.bins);
   }
 
-  private synchronized List<RunPieces.Marks> marks(long layout, int[] lengths) {
-    if (layout != markedLayout || marks.isEmpty()) {
-      int spacing = Math.clamp(total(lengths) / MARKS, RunPieces.LEAST_BYTES, Integer.MAX_VALUE);
-      marks = IntStream.of(lengths).mapToObj(bytes -> new RunPieces.Marks(bytes, spacing)).toList();
-      markedLayout = layout;
-    }
-    return marks;
-  }
-
-  private byte[] fetch(long layout, int run, int from, int to) {
-    ByteWriter asked = request().writeLong(layout).writeVarInt(run);
-    byte[] reply = source.answer(number(), asked.writeVarInt(from).writeVarInt(to).toArray());
-    byte[] piece = Envelope.open(FORMAT, VERSION, reply);
+  /** Each stretch is a run and two positions in it. Their bytes come end to end. */
+  private byte[] fetch(Layout layout, int... stretches) {
+    ByteWriter asked = request().writeLong(layout.name);
+    for (int number : stretches) asked.writeVarInt(number);
+    byte[] piece = Envelope.open(FORMAT, VERSION, source.answer(number(), asked.toArray()));
     if (piece.length == 0) throw new RunPieces.Gone();
     return piece;
   }

@@ -1,12 +1,12 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.store.Sums;
-import java.util.function.IntConsumer;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Weighting;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.store.Run;
+import org.crosscut.ledger.store.Sums;
 import org.crosscut.ledger.store.Totals;
 
 /** Reads whole {@link Shards}, one after the other, in one thread's scratch space. */
@@ -38,10 +38,11 @@ public final class ShardReader {
   private double[] amounts = {};
 
   public void forEachPair(Shard shard, Weighting weighting, PairVisitor visitor) {
-    IntConsumer cancel = place -> {
-      long count = byPair.count(place);
-      if (count != 0) visitor.cancelled(Run.minor(byPair.key(place)), count);
-    };
+    IntConsumer cancel =
+        place -> {
+          long count = byPair.count(place);
+          if (count != 0) visitor.cancelled(Run.minor(byPair.key(place)), count);
+        };
     int held = 0;
     for (Sums sums = shard.sums(); byPair.next(sums) > 0; ) {
       if (held >= USUAL_PAIRS) {

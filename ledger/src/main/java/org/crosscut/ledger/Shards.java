@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Run;
 import org.crosscut.ledger.store.Sums;
-import org.crosscut.ledger.store.Totals;
 
 /**
  * How sums are divided, and what a round reads from each {@link Shard}. With S shards, an own
@@ -56,11 +56,14 @@ public final class Shards {
     EdgeList edges = new EdgeList();
     Map<Long, Float> weights = new TreeMap<>();
     new ShardReader()
-        .forEachPair(shard, weighting, pairs -> {
-          for (int i = 0; i < pairs.size(); i++) {
-            weights.put(Run.key(pairs.from()[i], pairs.to()[i]), pairs.weight()[i]);
-          }
-        });
+        .forEachPair(
+            shard,
+            weighting,
+            pairs -> {
+              for (int i = 0; i < pairs.size(); i++) {
+                weights.put(Run.key(pairs.from()[i], pairs.to()[i]), pairs.weight()[i]);
+              }
+            });
     weights.forEach((key, weight) -> edges.add(Run.major(key), Run.minor(key), weight));
     return edges.trimmed();
   }
@@ -87,13 +90,37 @@ public final class Shards {
     /** The first of them from this one on, in the same shard, or -1. */
     int from(int account);
 
+    /** All of them, if they are few enough to be fetched ahead. */
+    default IntStream listed() {
+      return IntStream.empty();
+    }
+
     /** The accounts are of one shard, and ascend. */
     static Wanted among(int[] accounts) {
-      return account -> {
-        int found = Arrays.binarySearch(accounts, account);
-        return found >= 0 ? account : ~found < accounts.length ? accounts[~found] : -1;
+      return new Wanted() {
+        @Override
+        public int from(int account) {
+          int found = Arrays.binarySearch(accounts, account);
+          return found >= 0 ? account : ~found < accounts.length ? accounts[~found] : -1;
+        }
+
+        @Override
+        public IntStream listed() {
+          return IntStream.of(accounts);
+        }
       };
     }
+  }
+
+  /** Each listed account's first key, and that of the next line. */
+  private static LongStream bounds(Wanted accounts, IntToLongFunction firstKey) {
+    return accounts
+        .listed()
+        .asLongStream()
+        .mapMulti((account, keys) -> {
+          keys.accept(firstKey.applyAsLong((int) account));
+          keys.accept(firstKey.applyAsLong((int) account + COUNT));
+        });
   }
 
   /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
@@ -109,7 +136,8 @@ public final class Shards {
   /** Of those, the ones that pass. */
   public static List<Total> paidBy(Shard shard, Wanted payers, PairTest pairs) {
     List<Total> totals = new ArrayList<>();
-    for (Sums sums = shard.sums(); sums.next(); ) {
+    long[] bounds = bounds(payers, payer -> key(payer, 0)).toArray();
+    for (Sums sums = shard.sums(bounds); sums.next(); ) {
       int payer = shard.account(Run.major(sums.key()));
       int wanted = payers.from(payer);
       if (wanted < 0) break;
@@ -124,8 +152,17 @@ public final class Shards {
 
   /** What some accounts received from each bank, by the shard's mirrors. */
   public static List<Received> mirroredTo(Shard shard, Wanted payees) {
+    return mirroredTo(shard, payees, Mirrors.LAST_BANK);
+  }
+
+  /** The same, and quicker, if no bank that has paid is likely to have a higher number. */
+  public static List<Received> mirroredTo(Shard shard, Wanted payees, int lastBank) {
+    long[] bounds =
+        LongStream.rangeClosed(0, lastBank)
+            .flatMap(bank -> bounds(payees, payee -> Mirrors.key((int) bank, payee / COUNT, 0)))
+            .toArray();
     List<Received> totals = new ArrayList<>();
-    for (Mirrors mirrors = new Mirrors(shard.sums()); mirrors.next(); ) {
+    for (Mirrors mirrors = new Mirrors(shard.sums(bounds)); mirrors.next(); ) {
       int payee = shard.account(mirrors.line());
       int wanted = payees.from(payee);
       if (wanted == payee) {
@@ -135,7 +172,7 @@ public final class Shards {
       } else if (wanted > payee) {
         mirrors.skipTo(mirrors.bank(), wanted / COUNT);
       } else if (mirrors.bank() < Mirrors.LAST_BANK) {
-        mirrors.skipTo(mirrors.bank() + 1, 0);
+        mirrors.skipTo(mirrors.bank() + 1, Math.max(0, payees.from(shard.account(0))) / COUNT);
       } else {
         break;
       }
@@ -146,7 +183,8 @@ public final class Shards {
   /** Of some accounts, in order, those that have any such total in a {@link Snapshot#outside}. */
   public static List<Outside> outside(Shard shard, Wanted accounts) {
     List<Outside> totals = new ArrayList<>();
-    for (Sums sums = shard.sums(); sums.next(); ) {
+    long[] bounds = bounds(accounts, account -> outsideKey(account, false)).toArray();
+    for (Sums sums = shard.sums(bounds); sums.next(); ) {
       int account = shard.account((int) (sums.key() / 2));
       int wanted = accounts.from(account);
       if (wanted < 0) break;

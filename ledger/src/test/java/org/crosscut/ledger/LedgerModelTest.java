@@ -152,11 +152,12 @@ class LedgerModelTest {
       byPayee.values().removeIf(mirrors -> sum(mirrors).signum() <= 0);
       Set<String> mirrored = new HashSet<>();
       for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
-        new ShardReader().forEachMirrored(
-            snapshot.mirrors(shard),
-            (payer, payee) -> {
-              if (payer == peer.bank()) mirrored.add(Replica.name(snapshot.accounts(), payee));
-            });
+        new ShardReader()
+            .forEachMirrored(
+                snapshot.mirrors(shard),
+                (payer, payee) -> {
+                  if (payer == peer.bank()) mirrored.add(Replica.name(snapshot.accounts(), payee));
+                });
       }
       assertEquals(byPayee.keySet(), mirrored);
     }

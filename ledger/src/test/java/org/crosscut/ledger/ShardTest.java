@@ -81,12 +81,15 @@ class ShardTest {
   private static Map<Long, Long> cents(Shard shard) {
     Map<Long, Long> read = new TreeMap<>();
     new ShardReader()
-        .forEachPair(shard, Weighting.AMOUNT, pairs -> {
-          for (int i = 0; i < pairs.size(); i++) {
-            long key = Shards.key(pairs.from()[i], pairs.to()[i]);
-            read.merge(key, Math.round(100.0 * pairs.weight()[i]), Long::sum);
-          }
-        });
+        .forEachPair(
+            shard,
+            Weighting.AMOUNT,
+            pairs -> {
+              for (int i = 0; i < pairs.size(); i++) {
+                long key = Shards.key(pairs.from()[i], pairs.to()[i]);
+                read.merge(key, Math.round(100.0 * pairs.weight()[i]), Long::sum);
+              }
+            });
     return read;
   }
 
@@ -122,6 +125,16 @@ class ShardTest {
   }
 
   @Test
+  void aSearchGoesOnAtAnotherVoter() {
+    int[] serving = {0};
+    Shard shard = ((ShardSource) (_, request) -> ask(serving[0], request)).shard(0);
+    Wanted payers = Wanted.among(new int[] {shard.account(3), shard.account(LINES / 2)});
+    List<Shards.Total> expected = Shards.paidBy(shard, payers);
+    serving[0] = 1;
+    assertEquals(expected, Shards.paidBy(shard, payers));
+  }
+
+  @Test
   void votersThatNeverServeTwiceInARowEndTheReading() {
     ShardSource flapping = (_, request) -> ask(calls % 2, request);
     assertThrows(Aborted.class, () -> cents(flapping.shard(0)));
@@ -133,15 +146,17 @@ class ShardTest {
     Shard shard = voter.shard(0);
     List<Shards.Total> all = Shards.paidBy(shard, Wanted.ALL);
     long whole = fetched;
-    for (int count : new int[] {1, 3, 2000}) {
+    for (int count : new int[] {1, 3, 100, 2000}) {
       int[] payers =
           new Random(count).ints(count, 0, LINES).map(shard::account).sorted().distinct().toArray();
       List<Shards.Total> expected =
           all.stream().filter(total -> Arrays.binarySearch(payers, total.account()) >= 0).toList();
       assertEquals(expected, Shards.paidBy(voter.shard(0), Wanted.among(payers)));
       fetched = 0;
+      calls = 0;
       assertEquals(expected, Shards.paidBy(shard, Wanted.among(payers)));
       assertTrue(fetched < (count > 3 ? 1.1 : 0.35) * whole, fetched + " of " + whole);
+      assertTrue(calls <= 1 + fetched / 100_000, calls + " calls for " + fetched + " bytes");
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.bank.round;
 
-import org.crosscut.base.Pool;
 import java.util.List;
 import java.util.Objects;
 import org.crosscut.bank.round.build.BuiltShare;
@@ -12,6 +11,7 @@ import org.crosscut.bank.round.names.Directory;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Aside;
+import org.crosscut.base.Pool;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.ShardReader;

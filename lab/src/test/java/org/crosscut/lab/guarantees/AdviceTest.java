@@ -26,7 +26,6 @@ class AdviceTest {
   private static final Pattern ADVICE =
       Pattern.compile("bank1 needs (\\d+) more workers? with (\\d+) MiB of heap, or (\\d+) MiB");
 
-
   /** Of every hundred batches, how many have the longest ids. */
   private static final int LONG_BATCHES = 15;
 

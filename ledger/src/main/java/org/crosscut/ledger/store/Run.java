@@ -1,5 +1,7 @@
 package org.crosscut.ledger.store;
 
+import static org.crosscut.ledger.store.RunPieces.LONGEST_SUM_BYTES;
+
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -21,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Run {
   private static final int MINOR_BITS = 31;
-
-  /** Ample, since an amount has under a hundred digits. */
-  private static final int LONGEST_SUM_BYTES = 256;
 
   private static final int LONGEST_SHORT_SUM_BYTES = 5 * Long.BYTES;
   private static final int BYTES_AFTER_A_JUMP = 1 << 15;
@@ -208,7 +207,8 @@ public final class Run {
     }
 
     /** Each sum moves the place in the arrays on by {@code stride}, and the last is returned. */
-    private int readShortSums(long end, long[] keys, long[] units, long[] notes, int size, int stride) {
+    private int readShortSums(
+        long end, long[] keys, long[] units, long[] notes, int size, int stride) {
       byte[] bytes = held;
       Hoist.arrays(bytes, keys, units, notes);
       int done = in.position();

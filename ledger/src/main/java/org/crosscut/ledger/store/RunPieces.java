@@ -5,15 +5,21 @@ import java.util.Arrays;
 /**
  * A {@link Run} that is fetched a piece at a time.
  *
- * @param head its first bytes: all, or at least {@link #LEAST_BYTES}
+ * @param head its first bytes, which reach at least to the first sum
  * @param pieceBytes how much to ask for while it is read in order
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record RunPieces(int length, byte[] head, int pieceBytes, Fetch fetch, Marks marks) {
+  /** Ample, since an amount has under a hundred digits. */
+  public static final int LONGEST_SUM_BYTES = 256;
+
   /** Several times the longest sum. */
   public static final int LEAST_BYTES = 1 << 10;
 
-  /** Gives a range of the run's bytes, or throws {@link Gone}. */
+  /**
+   * Gives a range of the run's bytes, or throws {@link Gone}. It may stop short, after more than
+   * {@link #LONGEST_SUM_BYTES}.
+   */
   public interface Fetch {
     byte[] bytes(int from, int to);
   }
@@ -49,6 +55,18 @@ public record RunPieces(int length, byte[] head, int pieceBytes, Fetch fetch, Ma
         bins[count++] = bin;
       }
       return (count + 1L) * spacing;
+    }
+
+    /** Where a reader begins that skips to this key. */
+    public int startOf(long key) {
+      return before(key).position();
+    }
+
+    /** A position after the first sum with at least this key. It may be beyond the run. */
+    public synchronized int beyond(long key) {
+      int found = Arrays.binarySearch(keys, 0, count, key);
+      int first = found < 0 ? ~found : found;
+      return first < count ? positions[first] : Integer.MAX_VALUE;
     }
 
     /** The last one that has only lower keys before it, or else the start of the run. */

@@ -42,10 +42,10 @@ public final class Sums {
   }
 
   /** It asks for the runs again if they are {@linkplain RunPieces.Gone gone}. */
-  public Sums(Supplier<Runs> source) {
+  public Sums(Supplier<Runs> source, long leastKey) {
     opener = () -> readersOf(source.get());
     mostKeysInARun = 0;
-    openAt(0);
+    openAt(leastKey);
   }
 
   private static Run.Reader[] readersOf(Runs runs) {

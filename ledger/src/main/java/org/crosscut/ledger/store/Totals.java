@@ -1,10 +1,10 @@
 package org.crosscut.ledger.store;
 
-import java.util.function.IntConsumer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.crosscut.base.Hoist;
 
 /**

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.refine;
 
-import java.util.stream.IntStream;
 import static org.crosscut.spectral.refine.ClusterTotals.ACCOUNTS;
 import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
@@ -9,6 +8,7 @@ import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;

@@ -1,7 +1,7 @@
 package org.crosscut.bank.round.build;
 
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Partition;
@@ -52,7 +52,8 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
         payments.drain(rows -> add(rows, byId, builder));
         progress.stage("tiles");
         return new BuiltShare(
-            new Share(builder.build(), numbering.blockStarts(), numbering.ghostBank()), payments.residue());
+            new Share(builder.build(), numbering.blockStarts(), numbering.ghostBank()),
+            payments.residue());
       }
     }
   }

@@ -20,7 +20,9 @@ final class Filing {
   static final int THIRDS = 3;
 
   /** The first band is the sample for {@link Degrees}, unless the bank is small. */
-  private static final double[] LEAST_LOTS = {0, 1.0 / Degrees.PAIRS_A_SAMPLED_ONE, 1.0 / 3, 2.0 / 3};
+  private static final double[] LEAST_LOTS = {
+    0, 1.0 / Degrees.PAIRS_A_SAMPLED_ONE, 1.0 / 3, 2.0 / 3
+  };
 
   private static final int RANGES = LEAST_LOTS.length;
   private static final int SHARD_BITS = Integer.numberOfTrailingZeros(Snapshot.SHARDS);
@@ -68,20 +70,23 @@ final class Filing {
   /** By band, so that the order of the rows does not depend on where a voter's batches end. */
   List<Batch> read(int shard, RowFile file) {
     List<Batch> batches = new ArrayList<>();
-    source.read(shard, new ShardReader.PairVisitor() {
-      @Override
-      public void paid(EdgeList pairs) {
-        int[] ends = sort(hasStrangers ? withoutStrangers(pairs) : pairs);
-        for (int band = 0, first = 0; band < ends.length; first = ends[band++]) {
-          if (first < ends[band]) batches.add(new Batch(band, file.append(rows, first, ends[band])));
-        }
-      }
+    source.read(
+        shard,
+        new ShardReader.PairVisitor() {
+          @Override
+          public void paid(EdgeList pairs) {
+            int[] ends = sort(hasStrangers ? withoutStrangers(pairs) : pairs);
+            for (int band = 0, first = 0; band < ends.length; first = ends[band++]) {
+              if (first < ends[band])
+                batches.add(new Batch(band, file.append(rows, first, ends[band])));
+            }
+          }
 
-      @Override
-      public void cancelled(int payee, long count) {
-        residue.addCancelled(payee, count);
-      }
-    });
+          @Override
+          public void cancelled(int payee, long count) {
+            residue.addCancelled(payee, count);
+          }
+        });
     batches.sort(Comparator.comparingInt(Batch::band));
     return batches;
   }

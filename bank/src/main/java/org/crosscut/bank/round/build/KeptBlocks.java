@@ -1,11 +1,10 @@
 package org.crosscut.bank.round.build;
 
-import java.util.function.Predicate;
 import static org.crosscut.ledger.Snapshot.SHARDS;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;

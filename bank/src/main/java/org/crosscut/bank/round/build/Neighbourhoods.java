@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 

@@ -1,19 +1,16 @@
 package org.crosscut.bank.round.build;
 
-import java.util.function.IntPredicate;
-import org.crosscut.bank.round.build.Filing.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.crosscut.base.Hashing;
-import org.crosscut.base.Indices;
+import java.util.function.IntPredicate;
+import org.crosscut.bank.round.build.Filing.Batch;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
-import org.crosscut.ledger.Shards;
 
 /**
  * The directed pairs of a rank's shards, summed once and put into temporary files: a row for each
@@ -24,12 +21,10 @@ import org.crosscut.ledger.Shards;
  */
 final class Payments implements AutoCloseable {
 
-
   /** Each file is freed as soon as its pairs have gone into the share. */
   private static final int SHARDS_A_FILE = 32;
 
   private static final int[] NOTHING = {};
-
 
   private final Team team;
   private final ShareSource source;
@@ -163,5 +158,4 @@ final class Payments implements AutoCloseable {
   public void close() {
     files.forEach(RowFile::close);
   }
-
 }

@@ -1,8 +1,6 @@
 package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import org.crosscut.base.Hashing;
-import org.crosscut.base.Hoist;
 
 /**
  * What the end of a round needs to know of a rank's shards, and the share has lost: its weights are
@@ -31,7 +29,9 @@ public final class Residue {
     return cancelled.get(id);
   }
 
-  /** A pair's part of the checksums: its payee's in the top 16 bits, and its payer's in the next. */
+  /**
+   * A pair's part of the checksums: its payee's in the top 16 bits, and its payer's in the next.
+   */
   static long hashOf(int payer, int payee, float weight) {
     long hash = ((long) payee << Integer.SIZE | payer) * ODD;
     return (hash ^ hash >>> Integer.SIZE ^ Float.floatToRawIntBits(weight)) * ODD;

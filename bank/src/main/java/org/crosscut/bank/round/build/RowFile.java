@@ -1,8 +1,8 @@
 package org.crosscut.bank.round.build;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.crosscut.base.files.Spill;
 
 /**

@@ -207,7 +207,8 @@ final class OpenRows implements RowSource, AutoCloseable {
           size += ofTile.start[rows[end] + 1] - ofTile.start[rows[end]];
         }
         some.select(ofTile, Arrays.copyOfRange(rows, first, end));
-        stored.add(new Batch(Arrays.copyOf(some.account, some.rows), file.append(some, 0, some.rows)));
+        stored.add(
+            new Batch(Arrays.copyOf(some.account, some.rows), file.append(some, 0, some.rows)));
       }
       return stored;
     }

@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.bank.round.build.Bits;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.build.Residue;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
@@ -63,8 +63,11 @@ final class RingEvidence {
   void search(Voters voters, IntStream payers, Residue residue) {
     int[] seats = IntStream.concat(Arrays.stream(watched), payers).toArray();
     int[] ids = map.idsOf(seats);
+    int lastBank = IntStream.range(0, spec.hub()).map(spec::numberOf).max().orElseThrow();
     long[] isWatched = Bits.below(map.ledgerIds());
-    Arrays.stream(ids, 0, watched.length).filter(id -> id >= 0).forEach(id -> Bits.add(isWatched, id));
+    Arrays.stream(ids, 0, watched.length)
+        .filter(id -> id >= 0)
+        .forEach(id -> Bits.add(isWatched, id));
     Shards.PairTest matters =
         (payer, payee) -> Bits.has(isWatched, payer) || Bits.has(isWatched, payee);
     Search.byShard(
@@ -77,7 +80,7 @@ final class RingEvidence {
             IntStream.range(0, ids.length)
                 .filter(i -> memberRows.contains(seats[i]))
                 .map(i -> ids[i]),
-            (shard, wanted) -> Shards.mirroredTo(voters.mirrors(shard), wanted))
+            (shard, wanted) -> Shards.mirroredTo(voters.mirrors(shard), wanted, lastBank))
         .forEach(this::addReceived);
     for (int i = 0; i < watched.length; i++) {
       if (seats[i] >= map.rows()) {

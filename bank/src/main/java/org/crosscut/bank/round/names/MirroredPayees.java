@@ -1,11 +1,11 @@
 package org.crosscut.bank.round.names;
 
-import org.crosscut.base.Pool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.ledger.ShardReader;
 import org.crosscut.ledger.Snapshot;
 
@@ -23,7 +23,8 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
     int[] placeOfId = new int[accounts];
     for (int place = 0; place < own.length; place++) placeOfId[own[place]] = place;
     Pool<ShardReader> readers = new Pool<>(ShardReader::new);
-    List<int[][]> shards = Parallel.map(Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard)));
+    List<int[][]> shards =
+        Parallel.map(Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard)));
     return Parallel.map(
         banks,
         peer -> {

@@ -188,9 +188,7 @@ public final class RowMap implements AutoCloseable {
     return vertex < 0 ? lateRowOfId.get(id) : vertex < own ? vertex : -1;
   }
 
-  /**
-   * The ledger's id for each of a few seats, or -1 where it lacks the account.
-   */
+  /** The ledger's id for each of a few seats, or -1 where it lacks the account. */
   public int[] idsOf(int[] seats) {
     return Arrays.stream(nameIdsOf(seats)).map(id -> id < vertexOfId.length ? id : -1).toArray();
   }
@@ -207,11 +205,14 @@ public final class RowMap implements AutoCloseable {
   public synchronized int[] idOfVertex() {
     if (idOfVertex.length < vertices()) {
       int[] ids = new int[vertices()];
-      Parallel.forRange(vertexOfId.length, GRAIN, (from, to) -> {
-        for (int id = from; id < to; id++) {
-          if (vertexOfId[id] >= 0) ids[vertexOfId[id]] = id;
-        }
-      });
+      Parallel.forRange(
+          vertexOfId.length,
+          GRAIN,
+          (from, to) -> {
+            for (int id = from; id < to; id++) {
+              if (vertexOfId[id] >= 0) ids[vertexOfId[id]] = id;
+            }
+          });
       idOfVertex = ids;
     }
     return idOfVertex;

@@ -57,7 +57,8 @@ class BuiltShareTest {
         int u = built.vertexOfId[pairs.from()[i]];
         int v = built.vertexOfId[pairs.to()[i]];
         assertEquals(source.holder(pairs.to()[i]) < 0, v < 0);
-        if (v >= 0) expected.merge(new Pair(Math.min(u, v), Math.max(u, v)), pairs.weight()[i], Float::sum);
+        if (v >= 0)
+          expected.merge(new Pair(Math.min(u, v), Math.max(u, v)), pairs.weight()[i], Float::sum);
       }
     }
     assertEquals(expected.keySet(), built.pairs.keySet());
