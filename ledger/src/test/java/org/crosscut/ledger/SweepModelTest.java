@@ -29,6 +29,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
+import org.crosscut.graph.EdgeList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,13 +136,13 @@ class SweepModelTest {
       Map<String, Float> found = new TreeMap<>();
       Snapshot cut = voter.snapshot(round);
       for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
-        Shards.forEachPair(
-            cut.shard(shard),
-            Weighting.AMOUNT,
-            (payer, payee, weight) -> {
-              if (hasLeft && cut.accounts().bank(payee) == 2) return;
-              assertEquals(null, found.put(names.get(payer) + names.get(payee), weight));
-            });
+        EdgeList pairs = Shards.decode(cut.shard(shard), Weighting.AMOUNT);
+        for (int i = 0; i < pairs.size(); i++) {
+          int payee = pairs.to()[i];
+          if (hasLeft && cut.accounts().bank(payee) == 2) continue;
+          String pair = names.get(pairs.from()[i]) + names.get(payee);
+          assertEquals(null, found.put(pair, pairs.weight()[i]));
+        }
       }
       assertEquals(edges, found);
       assertEquals(names, names(cut));
