@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import org.crosscut.client.input.Piped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ final class CentralCommand extends Action {
 
   @Override
   void run(Terminal terminal) throws IOException {
+    input = Piped.kept(input);
     if (k < 1) {
       throw new Failure("k must be at least 1, got " + k);
     }

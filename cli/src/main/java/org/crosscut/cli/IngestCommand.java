@@ -1,6 +1,6 @@
 package org.crosscut.cli;
 
-import java.nio.file.Files;
+import org.crosscut.client.input.Piped;
 import java.nio.file.Path;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
@@ -65,6 +65,7 @@ final class IngestCommand extends FolderAction {
 
   @Override
   void run(Terminal terminal) {
+    input = Piped.kept(input);
     if (resume && asNew) {
       throw new Failure("--resume and --as-new say opposite things of the same rows. Give one.");
     }
@@ -79,7 +80,7 @@ final class IngestCommand extends FolderAction {
       if (allBanks) {
         transfers.requireForAllBanks();
       }
-      if (!Files.isDirectory(input)) {
+      if (transfers.files().getFirst().path().equals(input)) {
         transfers
             .files()
             .getFirst()

@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import org.crosscut.client.input.Piped;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,7 @@ final class InspectCommand extends Action {
 
   @Override
   void run(Terminal terminal) {
+    path = Piped.kept(path);
     if (draft) {
       terminal.print("%s", TransferInput.draft(path, flags.options()));
       return;

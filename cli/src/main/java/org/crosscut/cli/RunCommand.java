@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import org.crosscut.client.input.Piped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +55,7 @@ final class RunCommand extends Action {
 
   @Override
   void run(Terminal terminal) throws IOException {
+    input = Piped.kept(input);
     RoundRequest request = round.request();
     List<String> banks = shape.banks();
     TransferInput transfers =

@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import org.crosscut.client.input.Piped;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -59,6 +60,7 @@ final class VerifyCommand extends Action {
 
   @Override
   void run(Terminal terminal) {
+    input = Piped.kept(input);
     // Reading INPUT can take minutes, so a mistyped path should show first.
     requireFile(out.resolve("clustering.json"));
     requireFile(central == null ? null : central.resolve("labels.csv"));

@@ -1,5 +1,8 @@
 package org.crosscut.client.input;
 
+import java.nio.file.Files;
+import java.util.function.LongFunction;
+import org.crosscut.ledger.rows.Column;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,12 +24,13 @@ import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 
-/** One file of an INPUT. It can be read any number of times, from any thread. */
+/** One file of an INPUT, or one folder of its {@link Parts}. It can be read any number of times, from any thread. */
 public final class InputFile {
   /** Rows are known by their lines, as ints. */
   static final int MOST_LINES = 2_000_000_000;
 
   private final Path path;
+  private final @Nullable Parts parts;
   private final InputOptions options;
   private final @Nullable String holderName;
   private final Map<String, Integer> members = new HashMap<>();
@@ -60,7 +64,10 @@ public final class InputFile {
 
   InputFile(Path path, InputOptions options, @Nullable String holderName, List<String> banks) {
     this.path = path;
-    this.options = options;
+    parts = Files.isDirectory(path) ? new Parts(path) : null;
+    // A message has no signs of its own: its only minus is that of a marked reversal.
+    boolean isMessage = Format.of(parts == null ? path : parts.all.getFirst().file()) == Format.XML;
+    this.options = isMessage ? options.withMinusAsReversal() : options;
     this.holderName = holderName;
     this.banks = banks;
     banks.forEach(bank -> members.put(bank, members.size()));
@@ -150,14 +157,14 @@ public final class InputFile {
 
   /** Null if the file is not plain, and then what the sink has had must be discarded. */
   @Nullable Summary readIfPlain(PlainLines.Sink sink) {
-    if (!options.leavesPlainLines()) {
+    if (parts != null || !options.leavesPlainLines()) {
       return null;
     }
     try (InputStream bytes = TextTable.bytesOf(path)) {
       long rows = new PlainLines(banks, holder, sink).read(bytes);
       return rows == PlainLines.NOT_PLAIN ? null : new Summary(rows, Map.of(), "", null);
-    } catch (IOException failure) {
-      throw unreadable(failure);
+    } catch (IOException unreadable) {
+      throw failure(path, this::place, unreadable);
     }
   }
 
@@ -193,16 +200,32 @@ public final class InputFile {
 
   /** Opens the file for some work, and names it in what goes wrong. */
   <R> R withTable(Tasks.Task<Table, R> work) {
-    try (Table table = Table.open(path, options, holderName != null)) {
+    try (Table table =
+        parts == null
+            ? Table.open(path, options, holderName, List.of())
+            : new PartsTable(parts, options, holderName)) {
       return work.run(table);
-    } catch (Misread misread) {
-      throw new Failure(at(misread.line()) + ": " + BadInput.explain(misread));
-    } catch (BadInput bad) {
-      throw new Failure(path + ": " + bad.getMessage());
-    } catch (IOException failure) {
-      throw unreadable(failure);
-    } catch (UncheckedIOException failure) {
-      throw unreadable(Objects.requireNonNull(failure.getCause()));
+    } catch (Misread | BadInput | IOException | UncheckedIOException cause) {
+      throw failure(path, this::place, cause);
+    }
+  }
+
+  /** Partitions by who has seen the rows would each have a transfer between two banks. */
+  void refuseIfSplitByBank() {
+    if (parts == null || holderName != null) return;
+    Layout layout = layout();
+    for (Parts.Part part : parts.all) {
+      part.partition().forEach((name, value) -> {
+        int field = layout.header().lastIndexOf(name);
+        if (field != layout.field(Column.FROM_BANK)
+            && field != layout.field(Column.TO_BANK)
+            && members.containsKey(profile().bankNames().getOrDefault(value, value))) {
+          throw new Failure(
+              ("%s: %s=%s may be all that one bank sees, and then its receipts would count twice."
+                      + " Call the top folders bank=BANK, or give each bank's by itself with --bank.")
+                  .formatted(path, name, value));
+        }
+      });
     }
   }
 
@@ -212,7 +235,7 @@ public final class InputFile {
   }
 
   String place(long line) {
-    return (Table.isParquet(path) ? "row " : "line ") + line;
+    return parts == null ? Format.of(path).place(line) : parts.place(line);
   }
 
   /** The refusal of a minus that has nothing to reverse. */
@@ -230,13 +253,18 @@ public final class InputFile {
         + advice;
   }
 
-  private Failure unreadable(IOException failure) {
-    String cause =
-        switch (failure) {
-          case EOFException _ -> "it ends too early";
-          case AccessDeniedException _ -> "permission denied";
-          default -> String.valueOf(failure.getMessage());
-        };
-    return new Failure("cannot read " + path + ": " + cause);
+  /** Names a file in what went wrong with it. */
+  static Failure failure(Path file, LongFunction<String> place, Exception cause) {
+    String unreadable = "cannot read " + file + ": ";
+    return switch (cause) {
+      case Misread misread ->
+          new Failure(
+              file + ": " + (misread.line() == 0 ? "" : place.apply(misread.line()) + ": ") + BadInput.explain(misread));
+      case BadInput bad -> new Failure(file + ": " + bad.getMessage());
+      case UncheckedIOException wrapped -> failure(file, place, Objects.requireNonNull(wrapped.getCause()));
+      case EOFException _ -> new Failure(unreadable + "it ends too early");
+      case AccessDeniedException _ -> new Failure(unreadable + "permission denied");
+      default -> new Failure(unreadable + cause.getMessage());
+    };
   }
 }

@@ -34,6 +34,10 @@ public record InputOptions(
     return new InputOptions(stored.with(profile), bank, rates, correct);
   }
 
+  InputOptions withMinusAsReversal() {
+    return new InputOptions(profile.with(Profile.parse("{\"minus\": \"reversal\"}")), bank, rates, correct);
+  }
+
   Charset encoding() {
     return Objects.requireNonNullElse(profile.encoding(), StandardCharsets.UTF_8);
   }

@@ -1,5 +1,6 @@
 package org.crosscut.client.input;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.ledger.rows.Misread.show;
 
@@ -59,7 +60,7 @@ final class ParquetTable implements Table {
   /** A column of values, and the field that shows it. */
   private record Leaf(int field, ColumnDescriptor column) {}
 
-  private ParquetTable(ParquetFileReader reader, InputOptions options, boolean hasHolder) {
+  private ParquetTable(ParquetFileReader reader, InputOptions options, boolean hasHolder, List<String> partition) {
     this.reader = reader;
     schema = reader.getFileMetaData().getSchema();
     schema.getFields().forEach(field -> names.add(field.getName()));
@@ -74,16 +75,17 @@ final class ParquetTable implements Table {
       }
     }
     literalIds = options.profile().literalIds();
-    layout = new Layout(names, 0, options.profile(), Medium.FILE, hasHolder);
+    List<String> header = Stream.concat(names.stream(), partition.stream()).toList();
+    layout = new Layout(header, 0, options.profile(), Medium.FILE, hasHolder);
     for (Column column : Column.values()) {
-      if (layout.field(column) != Layout.ABSENT) {
+      if (layout.has(column) && layout.field(column) < names.size()) {
         checkType(column, options);
       }
     }
     reader.setRequestedSchema(leaves.stream().map(Leaf::column).toList());
   }
 
-  static ParquetTable open(Path file, InputOptions options, boolean hasHolder) throws IOException {
+  static ParquetTable open(Path file, InputOptions options, boolean hasHolder, List<String> partition) throws IOException {
     ParquetFileReader reader;
     try {
       reader =
@@ -97,7 +99,7 @@ final class ParquetTable implements Table {
       throw new BadInput("this is not a whole Parquet file.");
     }
     try {
-      return new ParquetTable(reader, options, hasHolder);
+      return new ParquetTable(reader, options, hasHolder, partition);
     } catch (RuntimeException refused) {
       reader.close();
       throw refused;

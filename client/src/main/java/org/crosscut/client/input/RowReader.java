@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one table into postings, or says what is wrong with them. */
 final class RowReader {
+  private final Table table;
   private final Layout layout;
   private final Meaning meaning;
   private final InputOptions options;
@@ -49,6 +50,7 @@ final class RowReader {
    */
   RowReader(
       Table table, InputOptions options, @Nullable String holder, ToIntFunction<String> bankIndex) {
+    this.table = table;
     this.options = options;
     this.holder = holder;
     this.bankIndex = bankIndex;
@@ -63,13 +65,17 @@ final class RowReader {
     options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
     heading = layout.currencyOfHeading();
     oneByteEncoding =
-        table instanceof TextTable
+        table.isText()
             && options.encoding().canEncode()
             && options.encoding().newEncoder().maxBytesPerChar() == 1;
   }
 
   /** Null if the row is blank or to be skipped. */
   @Nullable Posting read(TableRow row) {
+    Entry entry = table.entry();
+    if (!entry.leftOutAs.isEmpty()) {
+      return skipped(entry.leftOutAs);
+    }
     String fromBank = meaning.bank(row, Column.FROM_BANK);
     String toBank = meaning.bank(row, Column.TO_BANK);
     String fromAccount = field(row, Column.FROM_ACCOUNT);
@@ -87,7 +93,7 @@ final class RowReader {
     String outsider = from == OUTSIDER ? fromBank : to == OUTSIDER ? toBank : "";
     if (!outsider.isEmpty()) {
       requireOutsiders(outsider, amount);
-      if (from == to) {
+      if (from == to && entry == Entry.NONE) {
         return skipped("no member at either end");
       }
     }
@@ -96,6 +102,9 @@ final class RowReader {
           ("this is read as %s's own file, but the transfer is from %s to %s. A file for all banks"
                   + " is given alone, without --bank and under a name that is no bank's.")
               .formatted(holder, fromBank, toBank));
+    }
+    if (entry == Entry.RECEIVED && fromBank.equals(toBank)) {
+      return skipped("receipts from within the bank, which count on the payer's statement");
     }
     String payer = account(fromAccount, row.line());
     String payee = account(toAccount, row.line());
@@ -200,6 +209,14 @@ final class RowReader {
             .filter(column -> field(row, column).isBlank())
             .findFirst()
             .orElse(fromBank.isEmpty() ? Column.FROM_BANK : Column.TO_BANK);
+    if (empty == Column.FROM_BANK || empty == Column.TO_BANK) {
+      String account = field(row, empty == Column.FROM_BANK ? Column.FROM_ACCOUNT : Column.TO_ACCOUNT);
+      if (account.matches("[A-Z]{2}\\d\\d[A-Z0-9]{11,30}") && profile.ibanBanks().isEmpty()) {
+        throw new BadInput(
+            empty + " is empty. To go by the IBAN, give each member's country and bank code, as in"
+                + " --iban-banks NLINGB=north. Or leave such rows out with --skip incomplete.");
+      }
+    }
     String ownBank =
         holder != null && (empty == Column.FROM_BANK || empty == Column.TO_BANK)
             ? " If that always means %s, use --bank-names =%1$s.".formatted(holder)

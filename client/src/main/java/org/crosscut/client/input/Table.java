@@ -3,20 +3,23 @@ package org.crosscut.client.input;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Locale;
+import java.util.List;
 import org.crosscut.ledger.rows.Layout;
 import org.jspecify.annotations.Nullable;
 
 /** The rows below a file's header, as text. */
 interface Table extends Closeable {
-  static Table open(Path file, InputOptions options, boolean hasHolder) throws IOException {
-    return isParquet(file)
-        ? ParquetTable.open(file, options, hasHolder)
-        : TextTable.open(file, options, hasHolder);
-  }
-
-  static boolean isParquet(Path file) {
-    return file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
+  /**
+   * @param holder the bank whose own file it is, if it is one's
+   * @param partition further columns, after the file's own, which the caller fills
+   */
+  static Table open(Path file, InputOptions options, @Nullable String holder, List<String> partition)
+      throws IOException {
+    return switch (Format.of(file)) {
+      case TEXT -> TextTable.open(file, options, holder != null, partition);
+      case PARQUET -> ParquetTable.open(file, options, holder != null, partition);
+      case XML -> new MessageTable(file, options, holder, partition);
+    };
   }
 
   Layout layout();
@@ -36,5 +39,15 @@ interface Table extends Closeable {
   /** Whether amounts are stored as numbers, so that no option about their marks concerns them. */
   default boolean hasTypedAmounts() {
     return false;
+  }
+
+  /** Whether its bytes are decoded as the user says. */
+  default boolean isText() {
+    return false;
+  }
+
+  /** What the last row is, if it is on a statement. */
+  default Entry entry() {
+    return Entry.NONE;
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.client.input;
 
+import java.util.stream.Stream;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -64,7 +65,7 @@ final class TextTable implements Table {
     this.header = header;
     this.layout = layout;
     this.options = options;
-    shape = layout.shape(header.separator);
+    shape = layout.shape(header.separator, header.names.size());
     bytes = new LastByte(bytesOf(file));
     reader = reader(bytes, options, header.separator, fields);
     rows = reader.iterator();
@@ -73,7 +74,7 @@ final class TextTable implements Table {
     }
   }
 
-  static TextTable open(Path file, InputOptions options, boolean hasHolder) throws IOException {
+  static TextTable open(Path file, InputOptions options, boolean hasHolder, List<String> partition) throws IOException {
     Header best = null;
     for (char separator : SEPARATORS.toCharArray()) {
       Header candidate = findHeader(file, options, separator);
@@ -86,7 +87,8 @@ final class TextTable implements Table {
           "there is no header. The first line should be"
               + " from_bank,from_account,to_bank,to_account,amount");
     }
-    Layout layout = new Layout(best.names, best.line, options.profile(), Medium.FILE, hasHolder);
+    List<String> names = Stream.concat(best.names.stream(), partition.stream()).toList();
+    Layout layout = new Layout(names, best.line, options.profile(), Medium.FILE, hasHolder);
     for (TableRow title : best.above) {
       if (isHeader(title, options)
           || layout.shape(best.separator).readsAsTransfer(List.of(title.values()))) {
@@ -134,27 +136,33 @@ final class TextTable implements Table {
   private static CsvReader<TableRow> reader(
       InputStream bytes, InputOptions options, char separator, Fields fields) throws IOException {
     try {
-      return CsvReader.builder()
-          .fieldSeparator(separator)
-          .detectBomHeader(true)
-          .allowUnclosedQuote(false)
-          .trimWhitespacesAroundQuotes(true)
-          .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-          .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-          .build(fields, bytes, options.encoding());
+      return grammar(separator).build(fields, bytes, options.encoding());
     } catch (RuntimeException failure) {
       bytes.close();
       throw failure;
     }
   }
 
+  static CsvReader.CsvReaderBuilder grammar(char separator) {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .detectBomHeader(true)
+        .allowUnclosedQuote(false)
+        .trimWhitespacesAroundQuotes(true)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+  }
+
   /** The file's bytes, uncompressed. The JDK's gzip would pass over a last member that is cut. */
   static InputStream bytesOf(Path file) throws IOException {
-    InputStream bytes = Files.newInputStream(file);
+    InputStream bytes = new BufferedInputStream(Files.newInputStream(file), GZIP_BUFFER_BYTES);
     try {
-      boolean gzipped = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+      bytes.mark(2);
+      boolean hasMagic = bytes.read() == 0x1f && bytes.read() == 0x8b;
+      bytes.reset();
+      boolean gzipped = hasMagic || file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
       return gzipped
-          ? new GzipCompressorInputStream(new BufferedInputStream(bytes, GZIP_BUFFER_BYTES), true)
+          ? new GzipCompressorInputStream(bytes, true)
           : bytes;
     } catch (IOException failure) {
       bytes.close();
@@ -242,12 +250,17 @@ final class TextTable implements Table {
   }
 
   @Override
+  public boolean isText() {
+    return true;
+  }
+
+  @Override
   public void close() throws IOException {
     reader.close();
   }
 
   /** Collects a row. Spaces around a field are padding unless they are inside its quotes. */
-  private static final class Fields extends AbstractBaseCsvCallbackHandler<TableRow> {
+  static final class Fields extends AbstractBaseCsvCallbackHandler<TableRow> {
     private static final String HOLE = "\0".repeat(RowShape.SECTOR_BYTES);
 
     private String[] row = new String[8];

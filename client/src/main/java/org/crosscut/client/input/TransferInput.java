@@ -27,16 +27,18 @@ import org.crosscut.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An INPUT: a folder with one file for each bank, or one file.
+ * An INPUT: a folder with one file for each bank, or one file. Any of those files may be a folder of {@link Parts}.
  *
  * @param banks the members, which {@link Transfer} refers to by index
  */
 public record TransferInput(List<String> banks, List<InputFile> files) {
-  private static final Pattern BANK_FILE =
-      Pattern.compile("(?i)(.+?)\\.(?:(?:csv|tsv)(?:\\.gz)?|parquet)");
+  static final Pattern BANK_FILE =
+      Pattern.compile("(?i)(.+?)\\.(?:(?:csv|tsv|xml)(?:\\.gz)?|parquet)");
+
+  private static final String BY_BANK = "bank=";
 
   /** Hidden files, spreadsheets' lock files, and what a delivery comes with. */
-  private static final Pattern NO_DATA =
+  static final Pattern NO_DATA =
       Pattern.compile("(?i)^(\\.|~\\$)|\\.(sha\\d*(sum)?|md5|crc|sig|asc|done|ok)$");
 
   /** As dataframe libraries and warehouses name the pieces of one table. */
@@ -51,7 +53,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
    * which takes one reading. Members are sorted by name.
    */
   public static TransferInput open(Path input, InputOptions options) {
-    if (Files.isDirectory(input)) {
+    if (!isOneTable(input, options, List.of())) {
       TransferInput found = open(input, options, List.copyOf(bankFiles(input, options).keySet()));
       found.refuseParts();
       return found;
@@ -62,10 +64,12 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       return open(input, options, List.of(named));
     }
     SortedSet<String> banks = new TreeSet<>();
-    if (options.bank() != null) {
-      banks.add(options.bank());
+    String holder = options.bank() != null ? options.bank() : servicer(input, options);
+    holder = "".equals(holder) ? named : holder;
+    if (holder != null) {
+      banks.add(holder);
     }
-    new InputFile(input, options, options.bank(), List.copyOf(banks))
+    new InputFile(input, options, holder, List.copyOf(banks))
         .readPostings(
             bank -> {
               banks.add(bank);
@@ -144,6 +148,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
         find(input, options, banks).files.stream()
             .map(file -> file.under(stored.apply(file)))
             .toList();
+    files.forEach(InputFile::refuseIfSplitByBank);
     if (files.stream()
         .allMatch(file -> file.profile().actsOnCredits() && !file.layout().has(Column.DIRECTION))) {
       throw new Failure(
@@ -156,11 +161,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
 
   private static TransferInput find(Path input, InputOptions options, List<String> banks) {
     requireExists(input);
-    if (!Files.isDirectory(input)) {
-      String named = bankOf(input, options);
-      boolean isOwn = named != null && banks.contains(named);
-      return single(
-          input, options, options.bank() == null && isOwn ? named : options.bank(), banks);
+    if (isOneTable(input, options, banks)) {
+      return single(input, options, holderOf(input, options, banks), banks);
     }
     if (options.bank() != null) {
       throw new Failure("--bank is for a single file; in a folder, each file's name is its bank.");
@@ -172,12 +174,44 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     return new TransferInput(banks, files);
   }
 
+  /** A folder of messages is one, unless they are named after banks. */
+  private static boolean isOneTable(Path input, InputOptions options, List<String> banks) {
+    if (!Files.isDirectory(input)) return true;
+    List<Path> entries = Parts.entries(input);
+    if (!Parts.messagesAreIn(input)) {
+      return Parts.areIn(input) && entries.stream().noneMatch(TransferInput::isByBank);
+    }
+    return options.bank() != null
+        || entries.stream().noneMatch(file -> {
+          String named = bankOf(file, options);
+          return named != null && (banks.contains(named) || named.equals(servicer(file, options)));
+        });
+  }
+
+  private static boolean isByBank(Path entry) {
+    return String.valueOf(entry.getFileName()).startsWith(BY_BANK) && Files.isDirectory(entry);
+  }
+
+  private static @Nullable String holderOf(Path input, InputOptions options, List<String> banks) {
+    if (options.bank() != null) return options.bank();
+    String named = bankOf(input, options);
+    if (named != null && banks.contains(named)) return named;
+    String servicer = servicer(input, options);
+    return "".equals(servicer) ? null : servicer;
+  }
+
+  /** As {@link MessageTable#servicer}, and for a folder its first file's. */
+  private static @Nullable String servicer(Path input, InputOptions options) {
+    Path first = Files.isDirectory(input) ? new Parts(input).all.getFirst().file() : input;
+    return MessageTable.servicer(first, options.profile());
+  }
+
   /** A profile for its source, with a question for each thing that is not declared yet. */
   public static String draft(Path input, InputOptions options) {
     requireExists(input);
     Draft draft = new Draft(options.profile());
     for (Path file :
-        Files.isDirectory(input) ? bankFiles(input, options).values() : List.of(input)) {
+        isOneTable(input, options, List.of()) ? List.of(input) : bankFiles(input, options).values()) {
       // Whose file it is may not be known yet, so it may leave out its bank.
       new InputFile(file, options, "", List.of())
           .withTable(table -> {
@@ -247,7 +281,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       }
     }
     if (files.isEmpty()) {
-      throw new Failure(folder + " holds no BANK.csv, BANK.tsv, BANK.csv.gz or BANK.parquet.");
+      throw new Failure(folder + " holds no BANK.csv, BANK.tsv, BANK.csv.gz, BANK.parquet or BANK.xml, and no parts.");
     }
     return files;
   }
@@ -260,8 +294,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
         for (String bank : banks) {
           if (isNamedAfter(name, bank, options)) {
             throw new Failure(
-                ("%s is named after %s, but only BANK.csv, BANK.tsv, either with .gz, and"
-                        + " BANK.parquet are read. Save it as one of those, or move it out.")
+                ("%s is named after %s, but only BANK.csv, BANK.tsv or BANK.xml, each perhaps"
+                        + " with .gz, BANK.parquet and a folder BANK of parts are read. Save it as one of those, or move it out.")
                     .formatted(entry, bank));
           }
         }
@@ -280,7 +314,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
         .anyMatch(word -> Pattern.compile(word).matcher(fileName).find());
   }
 
-  private static List<Path> list(Path folder) {
+  static List<Path> list(Path folder) {
     try (Stream<Path> entries = Files.list(folder)) {
       return entries.sorted().toList();
     } catch (IOException failure) {
@@ -291,9 +325,14 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   private static @Nullable String bankOf(Path file, InputOptions options) {
     String name = String.valueOf(file.getFileName());
     Matcher parts = BANK_FILE.matcher(name);
-    if (NO_DATA.matcher(name).find() || !parts.matches() || !Files.isRegularFile(file)) {
+    if (NO_DATA.matcher(name).find()) {
       return null;
     }
-    return options.profile().bankNames().getOrDefault(parts.group(1), parts.group(1));
+    String bank = isByBank(file) ? name.substring(BY_BANK.length()) : parts.matches() ? parts.group(1) : name;
+    boolean isTable =
+        Files.isRegularFile(file)
+            ? parts.matches() && (Format.of(file) != Format.XML || MessageTable.isMessage(file))
+            : isByBank(file) || Parts.areIn(file) || Parts.messagesAreIn(file);
+    return isTable ? options.profile().bankNames().getOrDefault(bank, bank) : null;
   }
 }

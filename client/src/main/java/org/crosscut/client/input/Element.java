@@ -1,0 +1,101 @@
+package org.crosscut.client.input;
+
+import static javax.xml.stream.XMLStreamConstants.CDATA;
+import static javax.xml.stream.XMLStreamConstants.CHARACTERS;
+import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
+import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+
+/** A small piece of an ISO 20022 message, such as one transaction. Namespaces are ignored. */
+final class Element {
+  private static final Element ABSENT = new Element("");
+
+  final String name;
+  String text = "";
+
+  /** Of an amount, the only kind of element that has an attribute. */
+  String currency = "";
+
+  private List<Element> children = List.of();
+
+  Element(String name) {
+    this.name = name;
+  }
+
+  /** Reads from the start tag that the reader is at to its end tag. */
+  static Element read(XMLStreamReader xml) throws XMLStreamException {
+    Element element = new Element(xml.getLocalName());
+    if (xml.getAttributeCount() > 0) {
+      element.currency = Objects.requireNonNullElse(xml.getAttributeValue(null, "Ccy"), "");
+    }
+    for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
+      if (event == START_ELEMENT) {
+        element.add(read(xml));
+      } else if ((event == CHARACTERS || event == CDATA) && !xml.isWhiteSpace()) {
+        element.text = element.text.isEmpty() ? xml.getText() : element.text + xml.getText();
+      }
+    }
+    element.text = element.text.strip();
+    return element;
+  }
+
+  void add(Element child) {
+    if (children.isEmpty()) children = new ArrayList<>(4);
+    children.add(child);
+  }
+
+  boolean exists() {
+    return !name.isEmpty();
+  }
+
+  /** The first child of that name, or an element that has nothing in it. */
+  Element get(String child) {
+    for (int at = 0; at < children.size(); at++) {
+      if (children.get(at).name.equals(child)) return children.get(at);
+    }
+    return ABSENT;
+  }
+
+  /** The text of a child, or "". */
+  String text(String child) {
+    return get(child).text;
+  }
+
+  /** The first of these references that is given, or "". */
+  String reference(String... names) {
+    for (String each : names) {
+      String value = text(each);
+      if (!value.isEmpty() && !value.equalsIgnoreCase("NOTPROVIDED") && !value.equalsIgnoreCase("NONREF")) {
+        return value;
+      }
+    }
+    return "";
+  }
+
+  /** Of an account, its id. */
+  String account() {
+    return firstOf(get("Id").text("IBAN"), get("Id").get("Othr").reference("Id"));
+  }
+
+  /** Of an agent, its BIC, or else its clearing code, other id or name. */
+  String bank() {
+    Element bank = get("FinInstnId");
+    return firstOf(
+        bank.reference("BICFI", "BIC"),
+        bank.get("ClrSysMmbId").text("MmbId"),
+        bank.get("Othr").reference("Id"),
+        bank.reference("Nm"));
+  }
+
+  static String firstOf(String... values) {
+    for (String value : values) {
+      if (!value.isEmpty()) return value;
+    }
+    return "";
+  }
+}
