@@ -1,0 +1,153 @@
+# The three voters of the site "north" on Kubernetes. docs/deployment.md has the steps.
+# Put your site's name in place of north, and mend the lines that are marked EDIT.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: north
+spec:
+  serviceName: north
+  replicas: 3
+  # Pods are then named as the nodes are: north-1, north-2 and north-3.
+  ordinals:
+    start: 1
+  # No voter is ready until a majority runs.
+  podManagementPolicy: Parallel
+  # A rolling restart must not stop two voters within moments of each other.
+  minReadySeconds: 30
+  selector:
+    matchLabels: &labels
+      app.kubernetes.io/name: crosscut
+      app.kubernetes.io/instance: north
+  template:
+    metadata:
+      labels: *labels
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 7400
+        runAsGroup: 7400
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile:
+          type: RuntimeDefault
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: *labels
+      initContainers:
+        # The secret has an archive for each voter. The node itself sees only its own.
+        - name: unpack
+          image: &image crosscut:0.5.0 # EDIT
+          command: [tar, -xzf, /secret/$(NODE).tgz, --strip-components=1, -C, /etc/crosscut]
+          env:
+            - name: NODE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.name
+          resources:
+            requests: {cpu: 100m, memory: 64Mi}
+            limits: {memory: 64Mi}
+          securityContext: &confined
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - {name: secret, mountPath: /secret, readOnly: true}
+            - {name: config, mountPath: /etc/crosscut}
+      containers:
+        - name: node
+          image: *image
+          ports:
+            - {name: https, containerPort: 7400}
+            - {name: site, containerPort: 7401}
+            - {name: gateway, containerPort: 7402}
+          resources: # EDIT: these suit 400 million accounts in nine banks
+            requests: {cpu: "4", memory: 16Gi}
+            limits: {cpu: "4", memory: 16Gi}
+          securityContext: *confined
+          # The first start after an upgrade may convert the ledger.
+          startupProbe:
+            httpGet: {path: /livez, port: https, scheme: HTTPS}
+            periodSeconds: 5
+            timeoutSeconds: 5
+            failureThreshold: 720
+          livenessProbe:
+            httpGet: {path: /livez, port: https, scheme: HTTPS}
+            periodSeconds: 20
+            timeoutSeconds: 10
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            periodSeconds: 5
+            timeoutSeconds: 5
+          volumeMounts:
+            - {name: config, mountPath: /etc/crosscut, readOnly: true}
+            - {name: data, mountPath: /var/lib/crosscut}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: secret
+          secret:
+            secretName: north-nodes
+            defaultMode: 0440
+        - name: config
+          emptyDir: {medium: Memory, sizeLimit: 8Mi}
+        - name: tmp
+          emptyDir: {}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests:
+            storage: 200Gi # EDIT
+---
+# Gives each voter its name, such as north-1.north. Voters must find each other before any is ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: north
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector:
+    app.kubernetes.io/name: crosscut
+    app.kubernetes.io/instance: north
+  ports:
+    - {name: https, port: 7400}
+    - {name: site, port: 7401}
+    - {name: gateway, port: 7402}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: north
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: crosscut
+      app.kubernetes.io/instance: north
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: north
+spec:
+  podSelector: &voters
+    matchLabels:
+      app.kubernetes.io/name: crosscut
+      app.kubernetes.io/instance: north
+  policyTypes: [Ingress]
+  ingress:
+    - ports: [{port: https}]
+      from: [{podSelector: {}}] # EDIT: the site's clients
+    - ports: [{port: https}, {port: site}, {port: gateway}]
+      from: [{podSelector: *voters}]
+    - ports: [{port: gateway}]
+      from: [{ipBlock: {cidr: 192.0.2.0/24}}] # EDIT: the other sites' voters
