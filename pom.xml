@@ -32,6 +32,7 @@
     <module>node</module>
     <module>client</module>
     <module>cluster</module>
+    <module>kafka</module>
     <module>lab</module>
     <module>cli</module>
     <module>webtest</module>
@@ -123,6 +124,11 @@
       <dependency>
         <groupId>org.crosscut</groupId>
         <artifactId>crosscut-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.crosscut</groupId>
+        <artifactId>crosscut-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

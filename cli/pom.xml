@@ -16,6 +16,10 @@
       <artifactId>crosscut-lab</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-kafka</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -57,7 +61,21 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
+                  <excludeArtifactIds>kafka-clients,lz4-java</excludeArtifactIds>
                   <outputDirectory>${crosscut.lib}</outputDirectory>
+                </configuration>
+              </execution>
+              <!-- Only 'consume' has these on its class path. -->
+              <execution>
+                <id>kafka</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <includeArtifactIds>kafka-clients,lz4-java</includeArtifactIds>
+                  <outputDirectory>${crosscut.lib}/kafka</outputDirectory>
                 </configuration>
               </execution>
             </executions>

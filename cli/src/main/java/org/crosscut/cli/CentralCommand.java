@@ -1,11 +1,11 @@
 package org.crosscut.cli;
 
-import org.crosscut.client.input.Piped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.crosscut.base.Method;
 import org.crosscut.client.Failure;
+import org.crosscut.client.input.Piped;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.lab.central.Central;
 import org.crosscut.lab.central.ClusterScores;

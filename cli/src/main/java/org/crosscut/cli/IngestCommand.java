@@ -1,12 +1,12 @@
 package org.crosscut.cli;
 
-import org.crosscut.client.input.Piped;
 import java.nio.file.Path;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.ingest.Sources;
+import org.crosscut.client.input.Piped;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;

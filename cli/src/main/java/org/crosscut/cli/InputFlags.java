@@ -11,8 +11,9 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that reads an INPUT. */
 final class InputFlags {
-  static final String INPUT = "A folder with a file for each bank, one file for all, or - for standard input. A file is"
- + " CSV, Parquet, pacs.008, camt.053 or a folder of parts.";
+  static final String INPUT =
+      "A folder with a file for each bank, one file for all, or - for standard input. A file is"
+          + " CSV, Parquet, pacs.008, camt.053 or a folder of parts.";
 
   @Option(
       names = "--bank",

@@ -1,12 +1,12 @@
 package org.crosscut.cli;
 
-import org.crosscut.client.input.Piped;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.input.InputFile;
+import org.crosscut.client.input.Piped;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
 import org.jspecify.annotations.Nullable;

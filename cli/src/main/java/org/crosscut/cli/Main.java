@@ -43,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InspectCommand.class,
       DeclareCommand.class,
       IngestCommand.class,
+      ConsumeCommand.class,
       RoundCommand.class,
       CancelCommand.class,
       ExportCommand.class,

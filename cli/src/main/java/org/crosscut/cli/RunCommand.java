@@ -1,6 +1,5 @@
 package org.crosscut.cli;
 
-import org.crosscut.client.input.Piped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Ingest;
+import org.crosscut.client.input.Piped;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;

@@ -1,6 +1,5 @@
 package org.crosscut.cli;
 
-import org.crosscut.client.input.Piped;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
+import org.crosscut.client.input.Piped;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.verify.Report;

@@ -42,14 +42,17 @@ final class CreditTransfers implements Message {
   /** The customer chooses the end-to-end id, and may use one twice, so that names nothing. */
   private String id(Element transfer) {
     String own = transfer.get("PmtId").reference("UETR", "TxId");
-    return !own.isEmpty() || group.text("MsgId").isEmpty() ? own : group.text("MsgId") + "/" + count;
+    return !own.isEmpty() || group.text("MsgId").isEmpty()
+        ? own
+        : group.text("MsgId") + "/" + count;
   }
 
   @Override
   public void end(String name) {
     String announced = group.text("NbOfTxs");
     if (!announced.isEmpty() && !announced.matches("0*" + count)) {
-      throw new BadInput("the message announces %s transactions, and has %d.".formatted(announced, count));
+      throw new BadInput(
+          "the message announces %s transactions, and has %d.".formatted(announced, count));
     }
   }
 }

@@ -70,7 +70,9 @@ final class Element {
   String reference(String... names) {
     for (String each : names) {
       String value = text(each);
-      if (!value.isEmpty() && !value.equalsIgnoreCase("NOTPROVIDED") && !value.equalsIgnoreCase("NONREF")) {
+      if (!value.isEmpty()
+          && !value.equalsIgnoreCase("NOTPROVIDED")
+          && !value.equalsIgnoreCase("NONREF")) {
         return value;
       }
     }

@@ -1,13 +1,11 @@
 package org.crosscut.client.input;
 
-import java.nio.file.Files;
-import java.util.function.LongFunction;
-import org.crosscut.ledger.rows.Column;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -15,16 +13,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
+import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 
-/** One file of an INPUT, or one folder of its {@link Parts}. It can be read any number of times, from any thread. */
+/**
+ * One file of an INPUT, or one folder of its {@link Parts}. It can be read any number of times,
+ * from any thread.
+ */
 public final class InputFile {
   /** Rows are known by their lines, as ints. */
   static final int MOST_LINES = 2_000_000_000;
@@ -215,17 +218,18 @@ public final class InputFile {
     if (parts == null || holderName != null) return;
     Layout layout = layout();
     for (Parts.Part part : parts.all) {
-      part.partition().forEach((name, value) -> {
-        int field = layout.header().lastIndexOf(name);
-        if (field != layout.field(Column.FROM_BANK)
-            && field != layout.field(Column.TO_BANK)
-            && members.containsKey(profile().bankNames().getOrDefault(value, value))) {
-          throw new Failure(
-              ("%s: %s=%s may be all that one bank sees, and then its receipts would count twice."
-                      + " Call the top folders bank=BANK, or give each bank's by itself with --bank.")
-                  .formatted(path, name, value));
-        }
-      });
+      part.partition()
+          .forEach((name, value) -> {
+            int field = layout.header().lastIndexOf(name);
+            if (field != layout.field(Column.FROM_BANK)
+                && field != layout.field(Column.TO_BANK)
+                && members.containsKey(profile().bankNames().getOrDefault(value, value))) {
+              throw new Failure(
+                  ("%s: %s=%s may be all that one bank sees, and then its receipts would count twice."
+                          + " Call the top folders bank=BANK, or give each bank's by itself with --bank.")
+                      .formatted(path, name, value));
+            }
+          });
     }
   }
 
@@ -259,9 +263,13 @@ public final class InputFile {
     return switch (cause) {
       case Misread misread ->
           new Failure(
-              file + ": " + (misread.line() == 0 ? "" : place.apply(misread.line()) + ": ") + BadInput.explain(misread));
+              file
+                  + ": "
+                  + (misread.line() == 0 ? "" : place.apply(misread.line()) + ": ")
+                  + BadInput.explain(misread));
       case BadInput bad -> new Failure(file + ": " + bad.getMessage());
-      case UncheckedIOException wrapped -> failure(file, place, Objects.requireNonNull(wrapped.getCause()));
+      case UncheckedIOException wrapped ->
+          failure(file, place, Objects.requireNonNull(wrapped.getCause()));
       case EOFException _ -> new Failure(unreadable + "it ends too early");
       case AccessDeniedException _ -> new Failure(unreadable + "permission denied");
       default -> new Failure(unreadable + cause.getMessage());

@@ -35,7 +35,8 @@ public record InputOptions(
   }
 
   InputOptions withMinusAsReversal() {
-    return new InputOptions(profile.with(Profile.parse("{\"minus\": \"reversal\"}")), bank, rates, correct);
+    return new InputOptions(
+        profile.with(Profile.parse("{\"minus\": \"reversal\"}")), bank, rates, correct);
   }
 
   Charset encoding() {

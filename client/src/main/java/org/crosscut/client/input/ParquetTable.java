@@ -1,6 +1,5 @@
 package org.crosscut.client.input;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.ledger.rows.Misread.show;
 
@@ -16,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReadStore;
@@ -60,7 +60,8 @@ final class ParquetTable implements Table {
   /** A column of values, and the field that shows it. */
   private record Leaf(int field, ColumnDescriptor column) {}
 
-  private ParquetTable(ParquetFileReader reader, InputOptions options, boolean hasHolder, List<String> partition) {
+  private ParquetTable(
+      ParquetFileReader reader, InputOptions options, boolean hasHolder, List<String> partition) {
     this.reader = reader;
     schema = reader.getFileMetaData().getSchema();
     schema.getFields().forEach(field -> names.add(field.getName()));
@@ -85,7 +86,9 @@ final class ParquetTable implements Table {
     reader.setRequestedSchema(leaves.stream().map(Leaf::column).toList());
   }
 
-  static ParquetTable open(Path file, InputOptions options, boolean hasHolder, List<String> partition) throws IOException {
+  static ParquetTable open(
+      Path file, InputOptions options, boolean hasHolder, List<String> partition)
+      throws IOException {
     ParquetFileReader reader;
     try {
       reader =

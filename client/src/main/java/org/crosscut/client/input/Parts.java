@@ -47,7 +47,9 @@ final class Parts {
   static boolean areIn(Path path) {
     List<Path> entries = Files.isDirectory(path) ? entries(path) : List.of();
     return entries.stream().anyMatch(Parts::isPart)
-        && entries.stream().allMatch(entry -> isPart(entry) || !TransferInput.BANK_FILE.matcher(entry.toString()).matches());
+        && entries.stream()
+            .allMatch(entry ->
+                isPart(entry) || !TransferInput.BANK_FILE.matcher(entry.toString()).matches());
   }
 
   private static boolean isPart(Path entry) {

@@ -93,7 +93,9 @@ final class PartsTable implements Table {
 
   @Override
   public String place(long line) {
-    return line == line() ? parts.place(parts.all.get(index).file(), table.line()) : parts.place(line);
+    return line == line()
+        ? parts.place(parts.all.get(index).file(), table.line())
+        : parts.place(line);
   }
 
   @Override

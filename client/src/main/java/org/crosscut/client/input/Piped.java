@@ -14,7 +14,8 @@ public final class Piped {
   /** For "-" or a pipe, a private copy that lasts as long as the process. Otherwise the path. */
   public static Path kept(Path input) {
     boolean standard = input.toString().equals("-");
-    if (!standard && (!Files.exists(input) || Files.isDirectory(input) || Files.isRegularFile(input))) {
+    if (!standard
+        && (!Files.exists(input) || Files.isDirectory(input) || Files.isRegularFile(input))) {
       return input;
     }
     try (InputStream bytes = standard ? System.in : new FileInputStream(input.toFile())) {

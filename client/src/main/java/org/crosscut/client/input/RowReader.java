@@ -210,10 +210,12 @@ final class RowReader {
             .findFirst()
             .orElse(fromBank.isEmpty() ? Column.FROM_BANK : Column.TO_BANK);
     if (empty == Column.FROM_BANK || empty == Column.TO_BANK) {
-      String account = field(row, empty == Column.FROM_BANK ? Column.FROM_ACCOUNT : Column.TO_ACCOUNT);
+      String account =
+          field(row, empty == Column.FROM_BANK ? Column.FROM_ACCOUNT : Column.TO_ACCOUNT);
       if (account.matches("[A-Z]{2}\\d\\d[A-Z0-9]{11,30}") && profile.ibanBanks().isEmpty()) {
         throw new BadInput(
-            empty + " is empty. To go by the IBAN, give each member's country and bank code, as in"
+            empty
+                + " is empty. To go by the IBAN, give each member's country and bank code, as in"
                 + " --iban-banks NLINGB=north. Or leave such rows out with --skip incomplete.");
       }
     }

@@ -142,7 +142,8 @@ final class Statements implements Message {
     if (other.account().isEmpty()) return Payment.leftOut(Entry.NO_PARTY);
     Element whole = entry.get("Amt");
     boolean alone = details.size() == 1 && announced <= 1;
-    Element amount = alone && !detail.amount.currency.equals(whole.currency) ? whole : detail.amount;
+    Element amount =
+        alone && !detail.amount.currency.equals(whole.currency) ? whole : detail.amount;
     if (amount.text.startsWith("-")) {
       throw new BadInput("the amount has a minus, which only CdtDbtInd and RvslInd may give it.");
     }

@@ -13,7 +13,8 @@ interface Table extends Closeable {
    * @param holder the bank whose own file it is, if it is one's
    * @param partition further columns, after the file's own, which the caller fills
    */
-  static Table open(Path file, InputOptions options, @Nullable String holder, List<String> partition)
+  static Table open(
+      Path file, InputOptions options, @Nullable String holder, List<String> partition)
       throws IOException {
     return switch (Format.of(file)) {
       case TEXT -> TextTable.open(file, options, holder != null, partition);

@@ -1,6 +1,5 @@
 package org.crosscut.client.input;
 
-import java.util.stream.Stream;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
@@ -74,7 +74,8 @@ final class TextTable implements Table {
     }
   }
 
-  static TextTable open(Path file, InputOptions options, boolean hasHolder, List<String> partition) throws IOException {
+  static TextTable open(Path file, InputOptions options, boolean hasHolder, List<String> partition)
+      throws IOException {
     Header best = null;
     for (char separator : SEPARATORS.toCharArray()) {
       Header candidate = findHeader(file, options, separator);
@@ -161,9 +162,7 @@ final class TextTable implements Table {
       boolean hasMagic = bytes.read() == 0x1f && bytes.read() == 0x8b;
       bytes.reset();
       boolean gzipped = hasMagic || file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-      return gzipped
-          ? new GzipCompressorInputStream(bytes, true)
-          : bytes;
+      return gzipped ? new GzipCompressorInputStream(bytes, true) : bytes;
     } catch (IOException failure) {
       bytes.close();
       throw failure;

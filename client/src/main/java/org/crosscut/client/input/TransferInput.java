@@ -27,7 +27,8 @@ import org.crosscut.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An INPUT: a folder with one file for each bank, or one file. Any of those files may be a folder of {@link Parts}.
+ * An INPUT: a folder with one file for each bank, or one file. Any of those files may be a folder
+ * of {@link Parts}.
  *
  * @param banks the members, which {@link Transfer} refers to by index
  */
@@ -182,10 +183,12 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       return Parts.areIn(input) && entries.stream().noneMatch(TransferInput::isByBank);
     }
     return options.bank() != null
-        || entries.stream().noneMatch(file -> {
-          String named = bankOf(file, options);
-          return named != null && (banks.contains(named) || named.equals(servicer(file, options)));
-        });
+        || entries.stream()
+            .noneMatch(file -> {
+              String named = bankOf(file, options);
+              return named != null
+                  && (banks.contains(named) || named.equals(servicer(file, options)));
+            });
   }
 
   private static boolean isByBank(Path entry) {
@@ -211,7 +214,9 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     requireExists(input);
     Draft draft = new Draft(options.profile());
     for (Path file :
-        isOneTable(input, options, List.of()) ? List.of(input) : bankFiles(input, options).values()) {
+        isOneTable(input, options, List.of())
+            ? List.of(input)
+            : bankFiles(input, options).values()) {
       // Whose file it is may not be known yet, so it may leave out its bank.
       new InputFile(file, options, "", List.of())
           .withTable(table -> {
@@ -281,7 +286,9 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       }
     }
     if (files.isEmpty()) {
-      throw new Failure(folder + " holds no BANK.csv, BANK.tsv, BANK.csv.gz, BANK.parquet or BANK.xml, and no parts.");
+      throw new Failure(
+          folder
+              + " holds no BANK.csv, BANK.tsv, BANK.csv.gz, BANK.parquet or BANK.xml, and no parts.");
     }
     return files;
   }
@@ -328,7 +335,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     if (NO_DATA.matcher(name).find()) {
       return null;
     }
-    String bank = isByBank(file) ? name.substring(BY_BANK.length()) : parts.matches() ? parts.group(1) : name;
+    String bank =
+        isByBank(file) ? name.substring(BY_BANK.length()) : parts.matches() ? parts.group(1) : name;
     boolean isTable =
         Files.isRegularFile(file)
             ? parts.matches() && (Format.of(file) != Format.XML || MessageTable.isMessage(file))

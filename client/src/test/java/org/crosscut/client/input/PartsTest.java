@@ -36,19 +36,22 @@ class PartsTest {
   void partitionsAreColumnsAndMarkersAreNoData() throws IOException {
     String header = "from_account,to_bank,to_account,amount\n";
     write("_SUCCESS", "");
-    write("from_bank=a/booked_at=2027-03-01 10%3A00%3A00/part-00000-c000.csv", header + "x,b,y,1\n");
+    write(
+        "from_bank=a/booked_at=2027-03-01 10%3A00%3A00/part-00000-c000.csv", header + "x,b,y,1\n");
     write("from_bank=a/booked_at=2027-03-02/.part-00000-c000.csv.crc", "junk");
     write("from_bank=a/booked_at=2027-03-02/part-00000-c000.csv", "");
     write("from_bank=a/booked_at=2027-03-02/part-00001-c000.csv", header);
     write("from_bank=b/booked_at=2027-03-02/000000_0", header + "y,a,x,2\ny,b,z,3\n");
     assertEquals(
-        List.of("a/x>b/y 1 2027-03-01", "b/y>a/x 2 2027-03-02", "b/y>b/z 3 2027-03-02"), rows(folder, DEFAULT));
+        List.of("a/x>b/y 1 2027-03-01", "b/y>a/x 2 2027-03-02", "b/y>b/z 3 2027-03-02"),
+        rows(folder, DEFAULT));
     assertEquals(Reading.BANKS, TransferInput.open(folder, DEFAULT).banks());
   }
 
   @Test
   void aBanksFolderOfPartsIsItsOwnFile() throws IOException {
-    for (String name : List.of("one/a.csv", "one/b", "two/bank=a", "two/bank=b", "three/seen=a", "three/seen=b")) {
+    for (String name :
+        List.of("one/a.csv", "one/b", "two/bank=a", "two/bank=b", "three/seen=a", "three/seen=b")) {
       write(name + "/part-0.csv", HEADER + "a,x,b,y,1\n");
     }
     for (String input : List.of("one", "two")) {
@@ -78,7 +81,10 @@ class PartsTest {
     for (String extra : List.of("_temporary", "_delta_log", "old")) {
       write("t" + extra + "/part-0.csv", HEADER + "a,x,b,y,1\n");
       write("t" + extra + "/" + extra + "/0", "");
-      assertRefused(folder.resolve("t" + extra), DEFAULT, extra.equals("old") ? "Move it out" : " has " + extra);
+      assertRefused(
+          folder.resolve("t" + extra),
+          DEFAULT,
+          extra.equals("old") ? "Move it out" : " has " + extra);
     }
   }
 

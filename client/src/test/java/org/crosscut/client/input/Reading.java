@@ -33,9 +33,15 @@ final class Reading {
         int day = row.facts().day();
         rows.add(
             "%s%s/%s>%s/%s %s %s %s"
-                .formatted(file.owns(paid) ? "" : "~", BANKS.get(paid.fromBank()), paid.fromAccount(),
-                    BANKS.get(paid.toBank()), paid.toAccount(), paid.amount(),
-                    day == Facts.UNDATED ? "" : LocalDate.ofEpochDay(day), row.facts().id())
+                .formatted(
+                    file.owns(paid) ? "" : "~",
+                    BANKS.get(paid.fromBank()),
+                    paid.fromAccount(),
+                    BANKS.get(paid.toBank()),
+                    paid.toAccount(),
+                    paid.amount(),
+                    day == Facts.UNDATED ? "" : LocalDate.ofEpochDay(day),
+                    row.facts().id())
                 .strip());
       });
     }
@@ -43,7 +49,8 @@ final class Reading {
   }
 
   static void assertRefused(Path input, InputOptions options, String cause) {
-    String message = String.valueOf(assertThrows(Failure.class, () -> rows(input, options)).getMessage());
+    String message =
+        String.valueOf(assertThrows(Failure.class, () -> rows(input, options)).getMessage());
     assertTrue(message.contains(cause), message);
   }
 }
