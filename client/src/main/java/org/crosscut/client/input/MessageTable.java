@@ -46,13 +46,18 @@ final class MessageTable implements Table {
   private Entry entry = Entry.NONE;
   private long line;
 
-  MessageTable(Path file, InputOptions options, @Nullable String holder, List<String> partition)
+  MessageTable(Path file, Profile profile, @Nullable String holder, Layout layout)
       throws IOException {
+    this.profile = profile;
     this.holder = holder;
-    profile = options.profile();
-    List<String> names = Stream.concat(Payment.HEADER.stream(), partition.stream()).toList();
-    layout = new Layout(names, 0, profile, Medium.FILE, holder != null);
+    this.layout = layout;
     bytes = TextTable.bytesOf(file);
+  }
+
+  static MessageTable open(Path file, Profile profile, @Nullable String holder, List<String> partition)
+      throws IOException {
+    List<String> names = Table.header(Payment.HEADER, partition);
+    return new MessageTable(file, profile, holder, new Layout(names, 0, profile, Medium.FILE, holder != null));
   }
 
   private static XMLInputFactory factory() {

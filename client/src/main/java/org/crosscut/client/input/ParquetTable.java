@@ -76,7 +76,7 @@ final class ParquetTable implements Table {
       }
     }
     literalIds = options.profile().literalIds();
-    List<String> header = Stream.concat(names.stream(), partition.stream()).toList();
+    List<String> header = Table.header(names, partition);
     layout = new Layout(header, 0, options.profile(), Medium.FILE, hasHolder);
     for (Column column : Column.values()) {
       if (layout.has(column) && layout.field(column) < names.size()) {

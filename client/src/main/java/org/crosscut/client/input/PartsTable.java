@@ -33,10 +33,21 @@ final class PartsTable implements Table {
     parts.begins(part, linesBefore);
     partition = part.partition().values().toArray(String[]::new);
     try {
-      return Table.open(part.file(), options, holder, List.copyOf(part.partition().keySet()));
+      // A layout takes longer to make than a small message does to read.
+      if (index > 0
+          && first instanceof MessageTable
+          && Format.of(part.file()) == Format.XML
+          && columnsOf(part).equals(columnsOf(parts.all.getFirst()))) {
+        return new MessageTable(part.file(), options.profile(), holder, layout());
+      }
+      return Table.open(part.file(), options, holder, columnsOf(part));
     } catch (IOException | Misread | BadInput | UncheckedIOException bad) {
       throw InputFile.failure(part.file(), Format.of(part.file())::place, bad);
     }
+  }
+
+  private static List<String> columnsOf(Part part) {
+    return List.copyOf(part.partition().keySet());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.crosscut.client.input;
 
+import java.util.stream.Stream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,8 +20,14 @@ interface Table extends Closeable {
     return switch (Format.of(file)) {
       case TEXT -> TextTable.open(file, options, holder != null, partition);
       case PARQUET -> ParquetTable.open(file, options, holder != null, partition);
-      case XML -> new MessageTable(file, options, holder, partition);
+      case XML -> MessageTable.open(file, options.profile(), holder, partition);
     };
+  }
+
+  /** A file's columns and then its folders'. Some writers keep a partition's in the file too. */
+  static List<String> header(List<String> own, List<String> partition) {
+    Stream<String> more = partition.stream().map(name -> own.contains(name) ? name + " (folder)" : name);
+    return Stream.concat(own.stream(), more).toList();
   }
 
   Layout layout();

@@ -88,7 +88,7 @@ final class TextTable implements Table {
           "there is no header. The first line should be"
               + " from_bank,from_account,to_bank,to_account,amount");
     }
-    List<String> names = Stream.concat(best.names.stream(), partition.stream()).toList();
+    List<String> names = Table.header(best.names, partition);
     Layout layout = new Layout(names, best.line, options.profile(), Medium.FILE, hasHolder);
     for (TableRow title : best.above) {
       if (isHeader(title, options)

@@ -49,6 +49,12 @@ class PartsTest {
   }
 
   @Test
+  void aPartitionsColumnMayBeInItsPartsToo() throws IOException {
+    write("from_bank=a/data_0.csv", HEADER + "a,x,b,y,1\n");
+    assertEquals(List.of("a/x>b/y 1"), rows(folder, DEFAULT));
+  }
+
+  @Test
   void aBanksFolderOfPartsIsItsOwnFile() throws IOException {
     for (String name :
         List.of("one/a.csv", "one/b", "two/bank=a", "two/bank=b", "three/seen=a", "three/seen=b")) {
