@@ -54,10 +54,12 @@ final class MessageTable implements Table {
     bytes = TextTable.bytesOf(file);
   }
 
-  static MessageTable open(Path file, Profile profile, @Nullable String holder, List<String> partition)
+  static MessageTable open(
+      Path file, Profile profile, @Nullable String holder, List<String> partition)
       throws IOException {
     List<String> names = Table.header(Payment.HEADER, partition);
-    return new MessageTable(file, profile, holder, new Layout(names, 0, profile, Medium.FILE, holder != null));
+    return new MessageTable(
+        file, profile, holder, new Layout(names, 0, profile, Medium.FILE, holder != null));
   }
 
   private static XMLInputFactory factory() {

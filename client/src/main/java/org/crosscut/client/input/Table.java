@@ -1,10 +1,10 @@
 package org.crosscut.client.input;
 
-import java.util.stream.Stream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Layout;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ interface Table extends Closeable {
 
   /** A file's columns and then its folders'. Some writers keep a partition's in the file too. */
   static List<String> header(List<String> own, List<String> partition) {
-    Stream<String> more = partition.stream().map(name -> own.contains(name) ? name + " (folder)" : name);
+    Stream<String> more =
+        partition.stream().map(name -> own.contains(name) ? name + " (folder)" : name);
     return Stream.concat(own.stream(), more).toList();
   }
 
