@@ -15,6 +15,9 @@ public record Levels(int oldest, int newest) {
   /** All that release 0.5 began with. Earlier releases had no levels. */
   public static final int FIRST = 1;
 
+  /** A bank's log may have sweeps, by which account ids leave its ledger. */
+  public static final int SWEEPS = 2;
+
   /** Those that this build can write. */
   public static final Levels OFFERED = parse(Release.read("levels.txt"));
 

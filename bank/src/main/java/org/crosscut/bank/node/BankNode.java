@@ -5,6 +5,7 @@ import java.time.Duration;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
@@ -47,6 +48,7 @@ public final class BankNode {
       role.servedBy(voter);
       LabelTables tables = new LabelTables(voter.files());
       node.repeat("tidy", TIDY_EVERY, tables::tidy);
+      node.repeat("sweep", TIDY_EVERY, () -> sweep(voter, ledger));
       new VoterService(ledger, voter.files(), tables).serve(node);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       Api api = new Api(voter);
@@ -66,6 +68,15 @@ public final class BankNode {
       api.start();
     }
     return node;
+  }
+
+  /** An entry that is lost, or that meets a new cut, is simply logged again. */
+  private static void sweep(Voter<?, ?, ?> voter, Ledger ledger) {
+    if (voter.log().isLeader() && voter.level().allows(Levels.SWEEPS)) {
+      ledger
+          .sweepEntry()
+          .ifPresent(entry -> voter.log().appendControl(entry).exceptionally(_ -> entry).join());
+    }
   }
 
   /** With no quorum, a voter that has once caught up may still say what is wrong with a batch. */
