@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import org.crosscut.lab.bench.NightsBench;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,13 +26,18 @@ import picocli.CommandLine.Parameters;
       "  crosscut bench round --verify",
       "  crosscut bench stream --accounts 500000 --k 300",
       "  crosscut bench bulk --accounts 1000000",
+      "  crosscut bench nights --accounts 500000 --k 300 --nodes 3",
       "  crosscut bench hub --accounts 400000000 --nodes 5"
     })
 final class BenchCommand extends Action {
+  private static final int WINDOW_DAYS = 7;
+  private static final double CHURN = 0.05;
+
   private enum Kind {
     ROUND,
     STREAM,
     BULK,
+    NIGHTS,
     NAMES,
     HUB
   }
@@ -42,6 +48,7 @@ final class BenchCommand extends Action {
         "round: the nightly round, over slow links.",
         "stream: live ingest and look-ups, during rounds and a leader's death.",
         "bulk: loading a file into one bank with three voters.",
+        "nights: a month with a window of seven days, as accounts come and go.",
         "names: one voter's table of transaction ids, alone, as it grows.",
         "hub: the hub's round alone, in this process, on made-up uploads."
       })
@@ -62,11 +69,14 @@ final class BenchCommand extends Action {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "round: nodes at each site. hub: ranks.")
+      description = "round, nights: nodes at each site. hub: ranks.")
   private int nodesPerSite = 1;
 
-  @Option(names = "--nights", paramLabel = "N", description = "round: later rounds to time.")
-  private int nights = 2;
+  @Option(
+      names = "--nights",
+      paramLabel = "N",
+      description = "round: later rounds to time, by default 2. nights: by default 30.")
+  private @Nullable Integer nights;
 
   @Option(names = "--verify", description = "round: check the first against every promise.")
   private boolean verify;
@@ -96,7 +106,14 @@ final class BenchCommand extends Action {
     try (Rig rig = new Rig(terminal, line -> terminal.print("%s", line))) {
       switch (kind) {
         case ROUND ->
-            new RoundBench(accounts, round, chosen, nodesPerSite, nights, verify).run(rig);
+            new RoundBench(
+                    accounts,
+                    round,
+                    chosen,
+                    nodesPerSite,
+                    Objects.requireNonNullElse(nights, 2),
+                    verify)
+                .run(rig);
         case STREAM -> {
           StreamBench bench = new StreamBench(rig, accounts, k, chosen, transfersASecond, phase);
           if (cluster == null) {
@@ -106,6 +123,16 @@ final class BenchCommand extends Action {
           }
         }
         case BULK -> new BulkBench(accounts, chosen).run(rig);
+        case NIGHTS ->
+            new NightsBench(
+                    accounts,
+                    k,
+                    chosen,
+                    nodesPerSite,
+                    Objects.requireNonNullElse(nights, 30),
+                    WINDOW_DAYS,
+                    CHURN)
+                .run(rig);
         case HUB ->
             HubBench.run(
                 accounts,

@@ -47,7 +47,7 @@ public record Dataset(
   }
 
   /** The number that the account's id spells. Each new id adds the number of accounts to it. */
-  long serial(int account) {
+  public long serial(int account) {
     return turnover == 0
         ? account
         : account + accounts() * (long) (turnover + Hashing.unit(Hashing.mix(0, account)));

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Java agent that passes a node's syncs, socket writes, new threads, stages, free space and time
  * of day through {@link Hooks}, and likewise the link process's deliveries. The monotonic clock is
- * left alone, as it is when an operator or a time server sets the date.
+ * left alone, as it is when an operator or a time server sets the date. Only the ledger's reading
+ * of it can be moved on.
  */
 public final class FaultAgent implements ClassFileTransformer {
   private static final String CHANNEL = "sun.nio.ch.FileChannelImpl";
@@ -42,6 +43,7 @@ public final class FaultAgent implements ClassFileTransformer {
   private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
   private static final String STAGES = "org.crosscut.site.engine.StageLog";
   private static final String LINK = "org.crosscut.net.link.Link";
+  private static final String LEDGER = "org.crosscut.ledger.Ledger";
   private static final String PUMP = "org.crosscut.net.link.Pump";
   private static final List<String> CLOCK_READERS =
       List.of(
@@ -99,6 +101,9 @@ public final class FaultAgent implements ClassFileTransformer {
     }
     if (name.equals(PUMP)) {
       return rewrite(bytes, "deliverAll", FaultAgent::hookDelivery);
+    }
+    if (name.equals(LEDGER)) {
+      return rewrite(bytes, ".*", FaultAgent::hookAge);
     }
     boolean readsClock =
         CLOCK_READERS.contains(name)
@@ -189,6 +194,12 @@ public final class FaultAgent implements ClassFileTransformer {
     } else if (calls(next, "currentInstant")) {
       pushOffset(code).invokevirtual(INSTANT, "plusMillis", MethodTypeDesc.of(INSTANT, CD_long));
     }
+  }
+
+  private static void hookAge(CodeBuilder code, CodeElement next) {
+    code.with(next);
+    if (calls(next, "nanoTime"))
+      code.invokestatic(HOOKS, "skippedNanos", MethodTypeDesc.of(CD_long)).ladd();
   }
 
   private static CodeBuilder pushOffset(CodeBuilder code) {

@@ -22,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <pre>
  * switches       clockOffsetMillis:i64 disk:i64 cutPort:i64 stage:i64 held:i64 folder:i64
- *                deniedPercent:i64 stalls:u8{65 * 65},
+ *                deniedPercent:i64 skippedMillis:i64 stalls:u8{65 * 65},
  *                mapped by node and test. Only the link process has stalls: by sender, then receiver.
  * FROM-TO-ID     a hard link to a file whose bytes FROM to TO a failed sync has dropped
  * </pre>
@@ -36,13 +36,14 @@ public final class Hooks {
   static final int HELD_AT = 4 * Long.BYTES;
   static final int FOLDER_AT = 5 * Long.BYTES;
   static final int DENIED_AT = 6 * Long.BYTES;
+  static final int SKIPPED_AT = 7 * Long.BYTES;
   static final long SOUND = 0;
   static final long HUNG = 1;
   static final long FAILING = 2;
   static final long FULL = 3;
   static final long SLOW = 4;
 
-  private static final int STALLS_AT = 7 * Long.BYTES;
+  private static final int STALLS_AT = 8 * Long.BYTES;
   private static final int MOST_SITES = 65;
   private static final int SWITCHES_BYTES = STALLS_AT + MOST_SITES * MOST_SITES;
   private static final long POLL_NANOS = 10_000_000;
@@ -74,7 +75,11 @@ public final class Hooks {
   }
 
   public static long clockOffsetMillis() {
-    return switches.getLong(CLOCK_AT);
+    return switches.getLong(CLOCK_AT) + switches.getLong(SKIPPED_AT);
+  }
+
+  public static long skippedNanos() {
+    return switches.getLong(SKIPPED_AT) * 1_000_000;
   }
 
   public static long usableSpace(long trueBytes) {

@@ -75,6 +75,11 @@ public final class HostFaults {
     set(node, Hooks.CLOCK_AT, ahead.toMillis());
   }
 
+  /** Has so much time pass in all, by the node's date and by its ledger, and by no timeout. */
+  public void setSkipped(String node, Duration skipped) {
+    set(node, Hooks.SKIPPED_AT, skipped.toMillis());
+  }
+
   /** Denies the node this share of the threads that it starts. */
   public void denyThreads(String node, int percent) {
     set(node, Hooks.DENIED_AT, percent);
