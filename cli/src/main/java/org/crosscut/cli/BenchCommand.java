@@ -1,6 +1,5 @@
 package org.crosscut.cli;
 
-import org.crosscut.lab.bench.NightsBench;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import org.crosscut.client.http.RoundRequest;
 import org.crosscut.lab.bench.BulkBench;
 import org.crosscut.lab.bench.HubBench;
 import org.crosscut.lab.bench.NameBench;
+import org.crosscut.lab.bench.NightsBench;
 import org.crosscut.lab.bench.Rig;
 import org.crosscut.lab.bench.RoundBench;
 import org.crosscut.lab.bench.StreamBench;
