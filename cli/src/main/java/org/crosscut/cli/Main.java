@@ -54,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AdmitCommand.class,
       LeaveCommand.class,
       PromoteCommand.class,
+      LevelCommand.class,
       OverruleCommand.class,
       AcceptLossCommand.class,
       RotateTokenCommand.class,

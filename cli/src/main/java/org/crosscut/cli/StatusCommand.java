@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -64,6 +65,7 @@ final class StatusCommand extends FolderAction {
       if (cluster.file().hubs().size() > 1) {
         printPublisher(probes, terminal);
       }
+      printLevels(probes, terminal);
       terminal.print("%d of %d nodes are healthy.", healthy, nodes.size());
       if (check && healthy < nodes.size()) {
         throw new Failure("the cluster is not healthy.");
@@ -135,6 +137,22 @@ final class StatusCommand extends FolderAction {
         .ifPresent(hub ->
             terminal.print(
                 "%s publishes, and %s stands by.", hub.siteName(), hub.other().siteName()));
+  }
+
+  /** One line, unless an upgrade is under way. */
+  private static void printLevels(Map<String, Probe> probes, Terminal terminal) {
+    Map<String, NodeStatus.Level> bySite = new TreeMap<>();
+    for (Probe probe : probes.values()) {
+      NodeStatus status = probe.status().filter(NodeStatus::leads).orElse(null);
+      if (status != null && status.level() != null) bySite.put(status.site(), status.level());
+    }
+    List<Integer> levels = bySite.values().stream().map(NodeStatus.Level::site).distinct().toList();
+    if (levels.size() == 1
+        && bySite.values().stream().allMatch(level -> !level.held() && level.awaited().isEmpty())) {
+      terminal.print("The level is %d.", levels.getFirst());
+    } else {
+      bySite.forEach((site, level) -> terminal.print("%s", LevelCommand.describe(site, level)));
+    }
   }
 
   private static void printLink(LocalCluster local, Terminal terminal) {

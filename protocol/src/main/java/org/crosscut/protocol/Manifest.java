@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cuts by bank
  * @param errors by bank: the sparsifier's error, and which part of it was measured
  * @param solver absent for the textbook method, and from the clusterings of earlier releases
+ * @param level the consortium's in its round; absent before release 0.5
  * @param attempts how often the round was begun; more than once if a node failed
  * @param finishedAt when the result was readable at every bank; absent until then
  */
@@ -33,6 +34,7 @@ public record Manifest(
     Map<String, Cut> cuts,
     Map<String, Map<String, Double>> errors,
     @Nullable Solver solver,
+    @Nullable Integer level,
     int attempts,
     Bytes bytes,
     Seconds seconds,
@@ -130,6 +132,7 @@ public record Manifest(
         newCuts,
         errors,
         solver,
+        level,
         attempts,
         newBytes,
         time,

@@ -1,5 +1,7 @@
 package org.crosscut.protocol;
 
+import org.crosscut.base.Release;
+import org.crosscut.base.Levels;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +22,8 @@ import org.crosscut.protocol.members.Membership;
  *     logs lack them: they were the places.
  * @param audit whether sites keep what is needed to name the merged graph again
  * @param weights what a pair's transfers add up to
+ * @param level the consortium's: the lowest of its sites' {@link Levels}, at which all that crosses a
+ *     link is written
  */
 public record RoundSpec(
     long round,
@@ -31,7 +35,8 @@ public record RoundSpec(
     List<String> banks,
     List<Integer> numbers,
     boolean audit,
-    Weighting weights) {
+    Weighting weights,
+    int level) {
   public static final double DEFAULT_EPSILON = 0.5;
   public static final int MOST_CLUSTERS = 1 << 16;
 
@@ -53,6 +58,7 @@ public record RoundSpec(
     if (!(epsilon >= 0.1 && epsilon < 1)) {
       throw new IllegalArgumentException("epsilon must be from 0.1 to below 1, got " + epsilon);
     }
+    level = Math.max(level, Levels.FIRST);
     banks = List.copyOf(banks);
     numbers = List.copyOf(Objects.requireNonNullElse(numbers, places(banks)));
     if (numbers.size() != banks.size()
@@ -71,7 +77,7 @@ public record RoundSpec(
       List<String> banks,
       boolean audit,
       Weighting weights) {
-    this(round, k, epsilon, seed, method, 1, banks, places(banks), audit, weights);
+    this(round, k, epsilon, seed, method, 1, banks, places(banks), audit, weights, Levels.OFFERED.newest());
   }
 
   /** The same round, of these members. */
@@ -86,7 +92,11 @@ public record RoundSpec(
         members.names(),
         members.numbers(),
         audit,
-        weights);
+        weights, level);
+  }
+
+  public RoundSpec atLevel(int common) {
+    return new RoundSpec(round, k, epsilon, seed, method, groupSize, banks, numbers, audit, weights, common);
   }
 
   private static List<Integer> places(List<String> banks) {
@@ -98,7 +108,7 @@ public record RoundSpec(
     if (groupSize != 1) throw new IllegalArgumentException(NO_GROUPS);
   }
 
-  /** Refuses a round with groups: run without them, it would show the hub more than was asked. */
+  /** Refuses a round at a level that is not on offer, or with groups: run without them, it would show the hub more than was asked. */
   public void checkRunnable() {
     objection()
         .ifPresent(reason -> {
@@ -108,6 +118,9 @@ public record RoundSpec(
 
   /** Why {@link #checkRunnable} would refuse. */
   public Optional<String> objection() {
+    if (!Levels.OFFERED.has(level)) {
+      return Optional.of("the round is at level %s, and Crosscut %s takes only %s".formatted(level, Release.VERSION, Levels.OFFERED));
+    }
     return Optional.of(NO_GROUPS).filter(_ -> groupSize > 1);
   }
 
@@ -142,6 +155,6 @@ public record RoundSpec(
   /** The round as a site runs it: another site's wish for an audit binds no site that has none. */
   public RoundSpec auditedOnlyIf(boolean allowed) {
     return new RoundSpec(
-        round, k, epsilon, seed, method, groupSize, banks, numbers, audit && allowed, weights);
+        round, k, epsilon, seed, method, groupSize, banks, numbers, audit && allowed, weights, level);
   }
 }

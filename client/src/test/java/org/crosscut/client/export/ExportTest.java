@@ -28,6 +28,7 @@ class ExportTest {
             Map.of(),
             null,
             1,
+            1,
             bytes,
             seconds,
             Instant.EPOCH,

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.base.Levels;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -123,6 +124,27 @@ final class Banks {
             .map(report -> report.stance().edition())
             .filter(theirs -> !theirs.equals(own) && theirs.changes() >= own.changes())
             .isPresent());
+  }
+
+  /** A standby that is too far behind to be spoken to cannot hold rounds below what is on offer. */
+  CommonLevel commonLevel(int own, HubState state) {
+    int oldest = Levels.OFFERED.oldest();
+    SortedMap<Integer, Integer> levels = new TreeMap<>();
+    for (int bank : circle.banks()) {
+      levels.put(bank, report(bank).map(report -> report.stance().level()).orElse(0));
+    }
+    if (haveStandby()) {
+      levels.put(
+          HubSite.of(state.epoch()).other().site(),
+          newest.values().stream()
+              .flatMap(report -> Stream.ofNullable(report.standby()))
+              .filter(standby -> standby.level() > 0)
+              .mapToInt(standby -> Math.max(standby.level(), oldest))
+              .min()
+              .orElse(0));
+    }
+    int last = state.latest().map(latest -> latest.manifest().level()).orElse(oldest);
+    return CommonLevel.of(own, levels, Math.max(last, oldest));
   }
 
   boolean allHeard() {

@@ -205,6 +205,11 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   @Override
+  public CommonLevel commonLevel(HubState state) {
+    return banks.commonLevel(effects.level(), state);
+  }
+
+  @Override
   public Reach reach(long nowMillis) {
     return banks.reach(nowMillis);
   }

@@ -27,6 +27,11 @@ public interface Decider<S extends SiteState> {
   /** Call it before anything is heard. */
   void inherit(Silence silence, long nowMillis);
 
+  /** At the hub that publishes. */
+  default CommonLevel commonLevel(S state) {
+    return CommonLevel.UNKNOWN;
+  }
+
   Health health(S state, long nowMillis);
 
   Reach reach(long nowMillis);

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.base.Levels;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -121,7 +122,12 @@ public final class DryRun {
     }
 
     @Override
-    public Tally tally() {
+  public int level() {
+    return Levels.OFFERED.newest();
+  }
+
+  @Override
+  public Tally tally() {
       return tally;
     }
 

@@ -137,6 +137,11 @@ public final class HubLeader implements Decider<HubState> {
   }
 
   @Override
+  public CommonLevel commonLevel(HubState state) {
+    return acting.commonLevel(state);
+  }
+
+  @Override
   public Reach reach(long nowMillis) {
     return acting.reach(nowMillis);
   }

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.function.Supplier;
 import org.crosscut.protocol.Manifest;
@@ -102,8 +103,9 @@ final class Hubs {
   /** What the publishing hub should know of the other, if there is one. */
   Report.@Nullable Standby sighting(long nowMillis) {
     Line line = otherLine();
+    Signal.Call call = Objects.requireNonNullElse(line.call, new Signal.Call(0, 0, 0));
     return charter.standby()
-        ? new Report.Standby(line.isLost(nowMillis), line.call == null ? 0 : line.call.latest())
+        ? new Report.Standby(line.isLost(nowMillis), call.latest(), call.level())
         : null;
   }
 

@@ -189,7 +189,7 @@ public final class Participant implements Decider<BankState> {
     }
     String code = currency == null ? null : currency.own();
     pings.step(directive, code, nowMillis);
-    Stance stance = new Stance(circle.edition(), state.register().motions());
+    Stance stance = new Stance(circle.edition(), state.register().motions(), effects.level());
     reports.send(state, standing(state, nowMillis), stance, directive, nowMillis);
     hubs.supply(state);
     hubs.answer(state, stance, () -> health(state, nowMillis), code, witness, nowMillis);

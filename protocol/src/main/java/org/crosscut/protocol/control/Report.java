@@ -54,8 +54,9 @@ public record Report(
    * What the bank hears of the hub that stands by.
    *
    * @param latest the round of the clustering that it holds
+   * @param level its site's, or 0 if this leader has never heard it
    */
-  public record Standby(boolean lost, long latest) {}
+  public record Standby(boolean lost, long latest, int level) {}
 
   Held held() {
     return new Held(latest, served.round() == latest && servedFinished);

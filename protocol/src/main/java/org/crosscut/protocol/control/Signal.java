@@ -75,7 +75,7 @@ public sealed interface Signal
    * @param epoch the newest that it has logged, which is its own if it is taking over
    * @param latest the round of the clustering that it holds
    */
-  record Call(long epoch, long latest) implements Signal {}
+  record Call(long epoch, long latest, int level) implements Signal {}
 
   /**
    * A bank's heartbeat to such a hub, from its log and its {@link Health}.

@@ -79,7 +79,7 @@ final class Understudy implements Decider<HubState> {
     }
     // The other hub ends its round on this word, and all of this hub's voters must know by then.
     if (effects.sharedVersion() >= state.version()) sharedLatest = state.latestAttempt().round();
-    Signal.Call call = new Signal.Call(state.epoch(), sharedLatest);
+    Signal.Call call = new Signal.Call(state.epoch(), sharedLatest, effects.level());
     if (calls.due(List.of(call, circle.edition()), nowMillis)) {
       circle.banks().forEach(bank -> effects.signal(bank, call));
     }

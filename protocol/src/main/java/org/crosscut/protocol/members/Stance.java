@@ -2,5 +2,5 @@ package org.crosscut.protocol.members;
 
 import java.util.List;
 
-/** Which members a bank goes by, and the changes that its admin has asked for. */
-public record Stance(Membership.Edition edition, List<Motion> motions) {}
+/** Which members a bank goes by, the changes that its admin has asked for, and its site's level. */
+public record Stance(Membership.Edition edition, List<Motion> motions, int level) {}

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.base.Levels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -390,7 +391,12 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
-    public Tally tally() {
+  public int level() {
+    return Levels.OFFERED.newest();
+  }
+
+  @Override
+  public Tally tally() {
       return tally;
     }
 

@@ -49,6 +49,8 @@ public record AuditEntry(
     ACCEPT_LOSS,
     ADMIT,
     LEAVE,
+    HOLD_LEVEL,
+    RELEASE_LEVEL,
     ROUND_BEGAN,
     ROUND_PUBLISHED,
     ROUND_REFUSED;

@@ -1,5 +1,6 @@
 package org.crosscut.site.engine;
 
+import org.crosscut.base.Build;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -155,7 +156,12 @@ final class Child implements Pipe.Listener {
 
   private void attend() {
     try {
-      Pipe pipe = new Pipe(accept());
+      Socket socket = accept();
+      if (Build.isReplaced()) {
+        socket.close();
+        return;
+      }
+      Pipe pipe = new Pipe(socket);
       var _ = death.thenAccept(pipe::end);
       connected.complete(pipe);
       pipe.listen(this);
@@ -205,7 +211,9 @@ final class Child implements Pipe.Listener {
     int code = process.isAlive() ? -1 : process.exitValue();
     LOG.info("the engine has ended with code {}", code);
     if (code != OUT_OF_MEMORY) {
-      return Frame.failure(new Unavailable("its engine ended with code " + code));
+      boolean refused = !connected.isDone() && Build.isReplaced();
+      return Frame.failure(
+          new Unavailable(refused ? Engine.REPLACED : "its engine ended with code " + code));
     }
     long roomBytes = Shortfall.roomBytes(heapBytes);
     return Frame.failure(

@@ -1,5 +1,7 @@
 package org.crosscut.site.engine;
 
+import java.util.Optional;
+import org.crosscut.base.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * ended. It lasts from round to round, since its code is then compiled.
  */
 public final class Engine implements AutoCloseable {
+  static final String REPLACED =
+      "its jars were replaced while it ran, so it can start no engine: restart it";
+
   /** For a halted rank to leave, before its process is killed. */
   private static final Executor AFTER_GRACE =
       CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS, Threads.POOL);
@@ -46,6 +51,8 @@ public final class Engine implements AutoCloseable {
   private final AtomicInteger runs = new AtomicInteger();
   private final AtomicLong epoch = new AtomicLong();
   private volatile @Nullable Child child;
+  private final String build = Build.RUNNING;
+  private volatile boolean replaced;
   private boolean closed;
 
   /** {@code tooSmall} refuses a round whose message does not fit the node's own heap. */
@@ -56,6 +63,20 @@ public final class Engine implements AutoCloseable {
 
   /** What a finished rank gives, and the CPU time that the engine used meanwhile. */
   public record Result(byte[] bytes, long cpuMillis) {}
+
+  /** The node's own. An engine of any other is killed before it computes. */
+  public String build() {
+    return build;
+  }
+
+  /** Brings {@link #trouble} up to date. */
+  public void lookAtJars() {
+    replaced = Build.isReplaced();
+  }
+
+  public Optional<String> trouble() {
+    return Optional.of(REPLACED).filter(_ -> replaced);
+  }
 
   /** The heap that ranks may fill. */
   public long roomBytes() {

@@ -1,5 +1,6 @@
 package org.crosscut.site.http;
 
+import org.crosscut.base.Levels;
 import java.util.List;
 import org.crosscut.base.Troubles.Trouble;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The reply to {@code GET /v1/status}.
  *
  * @param version the release that it runs
+ * @param level absent before release 0.5
  * @param ready whether this node has caught up, holds the latest clustering and hears a leader
  * @param leader that node's name
  * @param staleBecause the first cause of the stale mark, as the OpenAPI description lists them
@@ -28,6 +30,7 @@ public record NodeStatus(
     String site,
     String node,
     String version,
+    @Nullable Level level,
     boolean ready,
     @Nullable String leader,
     boolean stale,
@@ -45,6 +48,17 @@ public record NodeStatus(
     @Nullable String hub,
     long hubEpoch,
     boolean takingOver) {
+  /**
+   * @param site the level at which this site stores and speaks
+   * @param held whether an operator keeps that from rising
+   * @param offered by this node's build
+   * @param consortium that of the newest clustering's round
+   * @param awaited at a leader: the nodes that keep its site's level down and, at the hub that
+   *     publishes, the sites that keep the next round's down
+   */
+  public record Level(
+      int site, boolean held, Levels offered, @Nullable Integer consortium, List<String> awaited) {}
+
   public boolean healthy() {
     return ready && !takingOver && unreachable.isEmpty() && troubles.isEmpty();
   }

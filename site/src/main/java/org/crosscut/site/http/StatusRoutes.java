@@ -32,6 +32,7 @@ public final class StatusRoutes {
     // A node that cannot go on exits by itself, and no restart mends a lost quorum.
     api.get("/livez", Api.NO_TOKEN, request -> request.status(200));
     api.get("/readyz", Api.NO_TOKEN, request -> request.status(voter.ready() ? 200 : 503));
+    LevelRoutes.add(api, voter);
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));
@@ -76,6 +77,7 @@ public final class StatusRoutes {
         config.site(),
         config.name(),
         Release.VERSION,
+ LevelRoutes.of(voter),
         voter.ready(),
         voter.log().leader().orElse(null),
         stale,

@@ -1,21 +1,20 @@
 package org.crosscut.site.level;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.IntConsumer;
-import org.crosscut.base.Levels;
-import org.crosscut.base.Release;
 import org.crosscut.base.codec.Envelope;
-import org.crosscut.base.codec.Packed;
-import org.crosscut.base.codec.UnsupportedFormat;
-import org.crosscut.net.raft.Machine;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.function.IntConsumer;
 import org.crosscut.protocol.Json;
+import org.crosscut.base.Levels;
+import org.crosscut.net.raft.Machine;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Optional;
+import org.crosscut.base.codec.Packed;
+import java.nio.file.Path;
+import org.crosscut.base.Release;
+import org.crosscut.base.codec.UnsupportedFormat;
 /**
  * The level at which a site stores and speaks, as part of the state of its log. It never falls.
  * This machine passes all else on to the site's own.
@@ -84,8 +83,7 @@ public final class SiteLevel implements Machine {
   public Optional<String> trouble() {
     int level = current();
     if (offered.has(level)) return Optional.empty();
-    String advice =
-        isHeld() ? ". Run the release before, and end the hold with 'crosscut level'" : "";
+    String advice = isHeld() ? ". Go back, or run 'crosscut level --release'" : "";
     return Optional.of(
         "the site is at level %s, and Crosscut %s writes only %s%s"
             .formatted(level, Release.VERSION, offered, advice));
@@ -122,8 +120,7 @@ public final class SiteLevel implements Machine {
     set(
         file == null || Files.notExists(file)
             ? NONE
-            : UnsupportedFormat.at(
-                file, () -> known(Json.readStored(file, FILE, 1, Change.class))));
+            : UnsupportedFormat.at(file, () -> known(Json.readStored(file, FILE, 1, Change.class))));
     machine.restore(folder);
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.site.metrics;
 
+import org.jspecify.annotations.Nullable;
 import java.io.File;
 import java.util.Map;
 import java.util.Optional;
@@ -127,6 +128,7 @@ public final class VoterMetrics {
     ofLatest("seconds", "time from request to result", latest -> latest.seconds().total());
     ofLatest("bytes", "traffic between sites", latest -> latest.bytes().total());
     ofLatest("bound_bytes", "bound on that traffic", latest -> latest.bytes().bound());
+    ofLatest("level", "level, which is the consortium's", Manifest::level);
     ofLatest("attempts", "number of attempts", Manifest::attempts);
     metrics.gauges(
         "clustering_stage_seconds",
@@ -135,7 +137,7 @@ public final class VoterMetrics {
         () -> latest().map(manifest -> manifest.seconds().stages()).orElse(Map.of()));
   }
 
-  private void ofLatest(String name, String what, Function<Manifest, Number> figure) {
+  private void ofLatest(String name, String what, Function<Manifest, @Nullable Number> figure) {
     metrics.gauge(
         "clustering_" + name, "The newest clustering's " + what + ".", () -> latest().map(figure));
   }

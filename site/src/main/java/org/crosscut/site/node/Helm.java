@@ -95,6 +95,7 @@ final class Helm<S extends SiteState, E, R> {
             decider.health(state, nowMillis),
             down);
     Silence silence = decider.silence(nowMillis);
+    tenure.note(decider.commonLevel(state));
     voter.hearOwn(bulletin, silence, nowMillis);
     tenure.announce(bulletin, silence, nowMillis);
     decider.step(state, nowMillis);

@@ -85,6 +85,8 @@ public final class Node implements AutoCloseable {
         Threads.repeat(
             "data-folder", DataFolder.CLOSE_EVERY, () -> DataFolder.keepPrivate(config)));
     repeat("routes", Routes.STEP, routes::step);
+    repeat("jars", Duration.ofSeconds(5), engine::lookAtJars);
+    troubles().watch("version", engine::trouble);
     keys = KeyWatch.start(this);
     troubles().watch("threads", ThreadSupply::trouble);
     if (lineup().indispensable()) {

@@ -40,6 +40,7 @@ record Orders(
    * @param desk the {@link TeamDesk} that serves it now
    * @param since the oldest attempt whose messages were not void when it began
    * @param version of the leader's state, which has the round's cut and the previous clustering
+   * @param build that of all its nodes. One that has come back with another takes no seat.
    */
   record Plan(
       String team,
@@ -47,10 +48,11 @@ record Orders(
       int since,
       RoundSpec spec,
       long version,
+      String build,
       int ranks,
       List<Seat> seats) {
     Plan withSeats(List<Seat> others) {
-      return new Plan(team, desk, since, spec, version, ranks, others);
+      return new Plan(team, desk, since, spec, version, build, ranks, others);
     }
   }
 
@@ -71,6 +73,7 @@ record Orders(
    */
   record Answer(
       long process,
+      String build,
       long roomBytes,
       int cores,
       boolean prepared,

@@ -267,6 +267,12 @@ final class Roll {
     return mate == null ? new Pulse() : mate.pulse;
   }
 
+  /** That of the node's last answer, or empty. */
+  synchronized String buildOf(String name) {
+    Mate mate = mates.get(name);
+    return mate == null || mate.answer == null ? "" : mate.answer.build();
+  }
+
   /** The nodes that answer promptly and have caught up. */
   synchronized List<Candidate> prompt() {
     long now = nowMillis();

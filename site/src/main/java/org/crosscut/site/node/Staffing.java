@@ -1,5 +1,7 @@
 package org.crosscut.site.node;
 
+import org.crosscut.net.mesh.Seat;
+import org.crosscut.site.team.Builds;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -35,6 +37,8 @@ final class Staffing implements Supervisor.Site {
   private final long round;
   private final Needs estimate;
 
+  private final Builds builds;
+  private String build = "";
   private Needs needs;
   private int ranks;
 
@@ -45,6 +49,12 @@ final class Staffing implements Supervisor.Site {
     this.round = round;
     this.estimate = needs;
     this.needs = needs;
+    this.builds = new Builds(roll::buildOf);
+  }
+
+  /** That of the team which was inherited or picked. */
+  String build() {
+    return build;
   }
 
   /** An earlier leader's team, if it is still whole. It waits only for nodes that may be in one. */
@@ -55,7 +65,7 @@ final class Staffing implements Supervisor.Site {
         Optional<Legacy> whole = Legacy.of(pieces);
         boolean mayGrow = roll.undecided() || (!pieces.isEmpty() && roll.awaitsWorkers());
         if (whole.isPresent() || !mayGrow || calledOff.getAsBoolean()) {
-          whole.ifPresent(legacy -> ranks = legacy.seats().size());
+          whole.ifPresent(legacy -> settleOn(legacy.seats().stream().map(Seat::node).toList()));
           return whole;
         }
         roll.wait(RECHECK_MILLIS);
@@ -79,7 +89,7 @@ final class Staffing implements Supervisor.Site {
           needs = possible.filter(_ -> greeted).orElse(appetite().advised(estimate));
           Optional<List<String>> team = roll.distrust(round).choose(roll.prompt(), this::team);
           if (team.isPresent()) {
-            ranks = team.get().size();
+            settleOn(team.get());
             return team.get();
           }
           if (possible.isEmpty() && !roll.hopedFor().isEmpty() && greeted) {
@@ -91,6 +101,11 @@ final class Staffing implements Supervisor.Site {
       }
     }
     throw new Aborted("the attempt has ended");
+  }
+
+  private void settleOn(List<String> team) {
+    ranks = team.size();
+    build = roll.buildOf(team.getFirst());
   }
 
   @Override
@@ -128,7 +143,7 @@ final class Staffing implements Supervisor.Site {
     Lineup lineup = node.lineup();
     boolean sparesVoters = lineup.sparesVoters(ranks);
     long heapBytes = Math.max(1, needs.heapBytes(ranks));
-    return lineup.spares(roll.prompt(), needs, ranks).stream()
+    return lineup.spares(builds.only(build, roll.prompt()), needs, ranks).stream()
         .map(spare ->
             new Supervisor.Spare(
                 spare.member().name(),
@@ -149,6 +164,11 @@ final class Staffing implements Supervisor.Site {
   }
 
   private String unready() {
+    Optional<String> mixed = builds.describeIfMixed(roll.prompt());
+    if (mixed.isPresent()) {
+      return "%s has too few nodes of one build for this round (%s): finish its upgrade"
+          .formatted(node.config().site(), mixed.get());
+    }
     List<Member> ready = roll.prompt().stream().map(Candidate::member).toList();
     List<String> others =
         node.members().stream().filter(other -> !ready.contains(other)).map(Member::name).toList();
@@ -157,6 +177,6 @@ final class Staffing implements Supervisor.Site {
   }
 
   private Optional<List<String>> team(List<Candidate> available) {
-    return node.lineup().team(available, needs, ranks);
+    return builds.team(available, alike -> node.lineup().team(alike, needs, ranks));
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.site.node;
 
+import org.crosscut.protocol.control.CommonLevel;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   private final long id = new SecureRandom().nextLong();
   private final Crew crew;
   private volatile @Nullable Job<R> job;
+  private volatile CommonLevel commonLevel = CommonLevel.UNKNOWN;
 
   Tenure(Voter<S, E, R> voter, long term) {
     this.voter = voter;
@@ -59,6 +61,15 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   /** Has the decider take a step soon. */
   public void wake() {
     voter.wake();
+  }
+
+  /** No older than the last bulletin. */
+  public CommonLevel commonLevel() {
+    return commonLevel;
+  }
+
+  void note(CommonLevel level) {
+    commonLevel = level;
   }
 
   long term() {
@@ -159,6 +170,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   @Override
   public Basis basis(AttemptId attempt) {
     return job != null && job.attempt().equals(attempt) ? job.basis() : Basis.NONE;
+  }
+
+  @Override
+  public int level() {
+    return voter.level().current();
   }
 
   @Override

@@ -87,6 +87,7 @@ public final class Worker {
     Optional<Duties> own = Optional.ofNullable(duties);
     return new Orders.Answer(
         process,
+        node.engine().build(),
         node.engine().roomBytes(),
         Parallel.threads(),
         node.computes(),
@@ -150,7 +151,7 @@ public final class Worker {
     ranks = plan.ranks();
     since = plan.since();
     List<Seat> own =
-        plan.seats().stream().filter(seat -> seat.node().equals(node.config().name())).toList();
+        plan.seats().stream().filter(seat -> seat.node().equals(node.config().name())).filter(_ -> plan.build().equals(node.engine().build())).toList();
     for (Seat seat : List.copyOf(runs.keySet())) {
       if (!own.contains(seat)) stop(seat, "rank " + seat.rank() + " runs elsewhere");
     }
