@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.RepeatedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -230,12 +232,16 @@ class StandbyTest {
     assertFalse(standby.promote());
   }
 
-  @Test
-  void anOfferThatEveryBankHasLostIsWithdrawn() {
+  /** The banks are down first, since no signal that is on its way outlasts a restore. */
+  @RepeatedTest(20)
+  void anOfferThatEveryBankHasLostIsWithdrawn(RepetitionInfo phase) {
     Simulation world = calm(NEVER);
+    world.time.runFor(37L * phase.getCurrentRepetition());
     List<BankState> backups = world.banks.stream().map(bank -> bank.state).toList();
     world.hub.request();
     while (world.hub.state.offered().isEmpty()) world.time.runFor(1);
+    world.banks.forEach(bank -> bank.leaders.clear());
+    world.time.runFor(1000);
     world.banks.forEach(bank -> bank.restore(backups.get(bank.site)));
     world.time.runFor(15_000);
 
