@@ -1,13 +1,14 @@
 package org.crosscut.base;
 
-import java.util.Collections;
 import java.io.File;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+
 /**
  * Tells builds apart, also those of one release. Two builds may compute other bits from the same
  * input, so their ranks never share a team.

@@ -1,26 +1,30 @@
 package org.crosscut.cli;
 
-import picocli.CommandLine.ArgGroup;
-import org.crosscut.client.http.ClusterClient;
-import picocli.CommandLine.Command;
 import java.time.Duration;
-import org.crosscut.client.Failure;
 import java.util.List;
 import java.util.Map;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.SiteClient;
 import org.crosscut.site.http.NodeStatus;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import org.crosscut.client.http.SiteClient;
-import org.crosscut.client.Tasks;
-import org.crosscut.client.http.Request;
 import picocli.CommandLine.Parameters;
+
 @Command(
     name = "level",
     description = {
       "Shows each site's level, which says what it stores and sends.",
       "It rises by itself once all of a site's nodes take more. While it is held, they can go back."
     },
-    footer = {"  crosscut level demo-cluster north --hold", "  crosscut level demo-cluster --release"})
+    footer = {
+      "  crosscut level demo-cluster north --hold",
+      "  crosscut level demo-cluster --release"
+    })
 final class LevelCommand extends FolderAction {
   /** A leader asks its nodes each second. */
   private static final Duration RISING = Duration.ofSeconds(3);

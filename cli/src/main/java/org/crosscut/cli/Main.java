@@ -55,6 +55,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LeaveCommand.class,
       PromoteCommand.class,
       LevelCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       OverruleCommand.class,
       AcceptLossCommand.class,
       RotateTokenCommand.class,

@@ -1,12 +1,12 @@
 package org.crosscut.cli;
 
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.crosscut.base.Release;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;

@@ -1,29 +1,29 @@
 package org.crosscut.cli;
 
-import org.junit.jupiter.api.AfterEach;
-import org.crosscut.cluster.ClusterSpec;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.crosscut.cluster.LocalCluster;
-import org.crosscut.lab.faults.host.MadeUpRelease;
-import java.util.Map;
-import java.nio.file.Path;
-import org.crosscut.client.Reporter;
-import org.crosscut.client.Tasks;
-import org.crosscut.cluster.TemporaryCluster;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.awaitRefusal;
 import static org.crosscut.cli.Commands.awaitSuccess;
-import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.TemporaryCluster;
+import org.crosscut.lab.faults.host.MadeUpRelease;
 import org.crosscut.protocol.Manifest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class RollingUpgradeTest {
   private static final MadeUpRelease THIS = new MadeUpRelease(0);
@@ -50,7 +50,8 @@ class RollingUpgradeTest {
     try (load) {
       assertContains(succeed(runbook.next("level")), "north is held at level " + THIS.level());
       restart("north-1", new MadeUpRelease(2));
-      awaitRefusal("north-1 runs Crosscut " + new MadeUpRelease(2).version(), "status", dir, "--check");
+      awaitRefusal(
+          "north-1 runs Crosscut " + new MadeUpRelease(2).version(), "status", dir, "--check");
       Object[] check = runbook.next("status");
       for (String node : List.of("north-1", "north-2", "north-3")) {
         restart(node, NEXT);
@@ -93,7 +94,8 @@ class RollingUpgradeTest {
 
   private void awaitStatus(String words) {
     assertTrue(
-        Tasks.await(Duration.ofMinutes(1), () -> awaitSuccess("status", dir, "--check").contains(words)),
+        Tasks.await(
+            Duration.ofMinutes(1), () -> awaitSuccess("status", dir, "--check").contains(words)),
         () -> succeed("status", dir));
   }
 

@@ -1,14 +1,16 @@
 package org.crosscut.cli;
 
-import java.util.ArrayDeque;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.Queue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import java.util.stream.Collectors;
+
 /** The commands of one section of the runbook, for a test to type in their order. */
 final class Runbook {
   private final Queue<String> lines;
@@ -31,7 +33,10 @@ final class Runbook {
   Object[] next(String command) {
     List<String> line = List.of(lines.remove().split(" +", -1));
     assertEquals(command, line.get(1));
-    return line.stream().skip(1).map(word -> words.containsKey(word) ? words.get(word) : word).toArray();
+    return line.stream()
+        .skip(1)
+        .map(word -> words.containsKey(word) ? words.get(word) : word)
+        .toArray();
   }
 
   void assertDone() {

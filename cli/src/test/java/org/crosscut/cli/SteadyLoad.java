@@ -1,14 +1,16 @@
 package org.crosscut.cli;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.crosscut.client.http.ClusterClient;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.nio.file.Path;
-import org.crosscut.client.Tasks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Request;
+
 /** Sends a bank one new transfer after another, each until it is acknowledged. */
 final class SteadyLoad implements AutoCloseable {
   private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount\n";

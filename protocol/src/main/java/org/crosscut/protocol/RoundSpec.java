@@ -1,14 +1,14 @@
 package org.crosscut.protocol;
 
-import org.crosscut.base.Release;
-import org.crosscut.base.Levels;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.Release;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.members.Membership;
 
@@ -22,8 +22,8 @@ import org.crosscut.protocol.members.Membership;
  *     logs lack them: they were the places.
  * @param audit whether sites keep what is needed to name the merged graph again
  * @param weights what a pair's transfers add up to
- * @param level the consortium's: the lowest of its sites' {@link Levels}, at which all that crosses a
- *     link is written
+ * @param level the consortium's: the lowest of its sites' {@link Levels}, at which all that crosses
+ *     a link is written
  */
 public record RoundSpec(
     long round,
@@ -77,7 +77,18 @@ public record RoundSpec(
       List<String> banks,
       boolean audit,
       Weighting weights) {
-    this(round, k, epsilon, seed, method, 1, banks, places(banks), audit, weights, Levels.OFFERED.newest());
+    this(
+        round,
+        k,
+        epsilon,
+        seed,
+        method,
+        1,
+        banks,
+        places(banks),
+        audit,
+        weights,
+        Levels.OFFERED.newest());
   }
 
   /** The same round, of these members. */
@@ -92,11 +103,13 @@ public record RoundSpec(
         members.names(),
         members.numbers(),
         audit,
-        weights, level);
+        weights,
+        level);
   }
 
   public RoundSpec atLevel(int common) {
-    return new RoundSpec(round, k, epsilon, seed, method, groupSize, banks, numbers, audit, weights, common);
+    return new RoundSpec(
+        round, k, epsilon, seed, method, groupSize, banks, numbers, audit, weights, common);
   }
 
   private static List<Integer> places(List<String> banks) {
@@ -108,7 +121,10 @@ public record RoundSpec(
     if (groupSize != 1) throw new IllegalArgumentException(NO_GROUPS);
   }
 
-  /** Refuses a round at a level that is not on offer, or with groups: run without them, it would show the hub more than was asked. */
+  /**
+   * Refuses a round at a level that is not on offer, or with groups: run without them, it would
+   * show the hub more than was asked.
+   */
   public void checkRunnable() {
     objection()
         .ifPresent(reason -> {
@@ -119,7 +135,9 @@ public record RoundSpec(
   /** Why {@link #checkRunnable} would refuse. */
   public Optional<String> objection() {
     if (!Levels.OFFERED.has(level)) {
-      return Optional.of("the round is at level %s, and Crosscut %s takes only %s".formatted(level, Release.VERSION, Levels.OFFERED));
+      return Optional.of(
+          "the round is at level %s, and Crosscut %s takes only %s"
+              .formatted(level, Release.VERSION, Levels.OFFERED));
     }
     return Optional.of(NO_GROUPS).filter(_ -> groupSize > 1);
   }
@@ -155,6 +173,16 @@ public record RoundSpec(
   /** The round as a site runs it: another site's wish for an audit binds no site that has none. */
   public RoundSpec auditedOnlyIf(boolean allowed) {
     return new RoundSpec(
-        round, k, epsilon, seed, method, groupSize, banks, numbers, audit && allowed, weights, level);
+        round,
+        k,
+        epsilon,
+        seed,
+        method,
+        groupSize,
+        banks,
+        numbers,
+        audit && allowed,
+        weights,
+        level);
   }
 }

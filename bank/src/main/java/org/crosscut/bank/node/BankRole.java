@@ -64,6 +64,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final Ledger ledger;
   private final SharedCurrency currency;
   private final byte[] secret;
+  private final Origin origin;
   private final LedgerMarks marks;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private final Upgrade upgrade;
@@ -79,7 +80,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     this.config = config;
     this.ledger = ledger;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
-    this.marks = new LedgerMarks(ledger, new Origin(origin, WatermarkSeal.keyOf(secret)));
+    this.origin = new Origin(origin, WatermarkSeal.keyOf(secret));
+    this.marks = new LedgerMarks(ledger, this.origin);
     this.upgrade = new Upgrade(config, ledger, rounds);
   }
 
@@ -178,6 +180,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             .filter(bank -> !members.has(bank))
             .boxed()
             .collect(Collectors.toSet()));
+  }
+
+  @Override
+  public void amendBackup(Path data) throws IOException {
+    origin.copyInto(data);
   }
 
   @Override

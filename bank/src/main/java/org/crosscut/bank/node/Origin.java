@@ -1,6 +1,7 @@
 package org.crosscut.bank.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,6 +98,15 @@ final class Origin implements AutoCloseable {
   public synchronized void close() {
     running = false;
     save(age);
+  }
+
+  /**
+   * Writes a backup's file, as of a voter that has stopped. A plain copy would pass for what a
+   * crash left, which the hub's watermark can clear of doubt.
+   */
+  void copyInto(Path data) throws IOException {
+    Saved stopped = new Saved("", age, newCopy(false), keys, false);
+    Files.write(data.resolve(file.getFileName()), Envelope.seal(FORMAT, 1, Json.write(stopped)));
   }
 
   private static Saved read(Path file) {

@@ -219,7 +219,14 @@ final class RoundDesk {
     String overrule = voter.log().lastOverrule().orElse(null);
     return opened(ask, state)
         .orElseGet(() ->
-            log(new HubEvent.Requested(spec.atLevel(tenure.get().commonLevel().level()), at, ask.by, tenure.get().id(), ask.key, overrule)));
+            log(
+                new HubEvent.Requested(
+                    spec.atLevel(tenure.get().commonLevel().level()),
+                    at,
+                    ask.by,
+                    tenure.get().id(),
+                    ask.key,
+                    overrule)));
   }
 
   /** Whether the open round has been refused without a leader. A new one logs that at once. */

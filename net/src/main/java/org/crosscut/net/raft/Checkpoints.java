@@ -203,6 +203,22 @@ final class Checkpoints {
     }
   }
 
+  /**
+   * Links a checkpoint into another voter's folder, and returns its files there with their content
+   * names. This fails if it is swept meanwhile.
+   */
+  Map<Path, String> linkInto(Checkpoints other, Checkpoint checkpoint) throws IOException {
+    Map<Path, String> linked = new HashMap<>();
+    Path home = Files.createDirectories(other.folderOf(checkpoint));
+    Files.write(home.resolve("manifest"), checkpoint.encode());
+    for (Checkpoint.Part part : checkpoint.parts()) {
+      Path file = other.fileOf(checkpoint, part);
+      Files.createDirectories(Disk.parent(file));
+      linked.put(Files.createLink(file, fileOf(checkpoint, part)), part.contentName());
+    }
+    return linked;
+  }
+
   /** Deletes all but the latest checkpoint and those in use. */
   void sweep(Collection<Checkpoint> inUse) throws IOException {
     List<Path> unused = new ArrayList<>(Disk.list(folder));

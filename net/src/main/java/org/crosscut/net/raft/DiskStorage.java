@@ -2,6 +2,7 @@ package org.crosscut.net.raft;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.crosscut.base.codec.UnsupportedFormat;
+import org.crosscut.base.files.Disk;
+import org.crosscut.net.raft.Storage.Look;
+import org.crosscut.net.raft.Storage.Write;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +81,24 @@ final class DiskStorage implements Storage, Closeable {
 
   void requestCheckpoint() {
     compactor.request();
+  }
+
+  /** Empty, with a checkpoint asked for, until the latest has that entry. */
+  Optional<Map<Path, String>> linkCheckpoint(long index, Path into) throws IOException {
+    Checkpoint latest = checkpoints.latest();
+    if (open == null || latest == null || latest.index() < index) {
+      compactor.request();
+      return Optional.empty();
+    }
+    Disk.deleteTree(into);
+    Checkpoints other = new Checkpoints(into);
+    VoterFolder.writeLineage(into, lineage);
+    try {
+      return Optional.of(checkpoints.linkInto(other, latest));
+    } catch (NoSuchFileException e) {
+      if (latest.equals(checkpoints.latest())) throw e;
+      return Optional.empty();
+    }
   }
 
   void markMachineBroken() {

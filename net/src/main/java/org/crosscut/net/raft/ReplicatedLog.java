@@ -4,9 +4,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -183,6 +187,28 @@ public final class ReplicatedLog implements AutoCloseable {
   /** Takes a checkpoint soon, on this voter, if anything was applied since the last. */
   public void requestCheckpoint() {
     voter.storage().requestCheckpoint();
+  }
+
+  /**
+   * Makes a folder that any voter of the site can start on, of hard links to a checkpoint that has
+   * all that was acknowledged before this call. Returns its files, with their content names.
+   *
+   * @throws Unavailable if this voter is not current, or the copy is no longer wanted
+   */
+  public Map<Path, String> linkInto(Path folder, BooleanSupplier wanted) throws IOException {
+    awaitCurrent();
+    long index =
+        voter
+            .ask(own -> own.replica().map(Replica::appliedIndex))
+            .orElseThrow(() -> new Unavailable(status()));
+    while (wanted.getAsBoolean() && !voter.isClosed()) {
+      Optional<Map<Path, String>> linked = voter.storage().linkCheckpoint(index, folder);
+      if (linked.isPresent()) return linked.get();
+      Optional<String> trouble = diskTrouble();
+      if (trouble.isPresent()) throw new Unavailable(trouble.get());
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+    }
+    throw new Unavailable("it was stopped");
   }
 
   /** Says that the machine has found its own state damaged. It is restored, as after a throw. */

@@ -1,13 +1,15 @@
 package org.crosscut.net.socket;
 
-import java.util.ArrayList;
-import org.crosscut.base.Levels;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.crosscut.base.Levels;
+import org.junit.jupiter.api.Test;
+
 class GreetingTest {
   private static final String SITE = "abc";
   private static final String LINK = "";
@@ -49,7 +51,8 @@ class GreetingTest {
     List<Greeting> all = new ArrayList<>();
     for (int oldest = 1; oldest <= 4; oldest++) {
       for (int level : List.of(0, oldest, oldest + 1)) {
-        all.addAll(List.of(of(SITE, oldest, oldest + 1, level), of(LINK, oldest, oldest + 1, level)));
+        all.addAll(
+            List.of(of(SITE, oldest, oldest + 1, level), of(LINK, oldest, oldest + 1, level)));
       }
     }
     for (Greeting one : all) {

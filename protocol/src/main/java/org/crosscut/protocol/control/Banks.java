@@ -1,6 +1,5 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.base.Levels;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;

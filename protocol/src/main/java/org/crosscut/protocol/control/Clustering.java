@@ -34,7 +34,7 @@ public record Clustering(Manifest manifest, Stored files) {
             cuts,
             result.errors(),
             result.solver(),
- spec.level(),
+            spec.level(),
             attempt.number(),
             bytes,
             seconds(round.requestedAt(), now, result.stageSeconds()),

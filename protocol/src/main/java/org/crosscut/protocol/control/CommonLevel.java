@@ -3,6 +3,7 @@ package org.crosscut.protocol.control;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+
 /**
  * The level of the next round: the lowest that any site has logged. The hub that stands by counts,
  * since it copies each outcome. A site that is new, or restored, may bring it down again, which

@@ -1,6 +1,5 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.base.Levels;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiFunction;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.Json;
@@ -122,12 +122,12 @@ public final class DryRun {
     }
 
     @Override
-  public int level() {
-    return Levels.OFFERED.newest();
-  }
+    public int level() {
+      return Levels.OFFERED.newest();
+    }
 
-  @Override
-  public Tally tally() {
+    @Override
+    public Tally tally() {
       return tally;
     }
 

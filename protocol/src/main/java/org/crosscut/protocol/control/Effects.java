@@ -38,6 +38,7 @@ public interface Effects<E, R> {
 
   /** Whether no later leader can exist yet, so that the site's log has nothing that this lacks. */
   boolean isUnrivalled();
+
   /** The site's, by its log: see {@link org.crosscut.base.Levels}. */
   int level();
 

@@ -1,7 +1,7 @@
 package org.crosscut.protocol.control;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.members.Stance;

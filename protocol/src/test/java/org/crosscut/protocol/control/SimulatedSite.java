@@ -1,6 +1,5 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.base.Levels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosscut.base.Levels;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -391,12 +391,12 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
-  public int level() {
-    return Levels.OFFERED.newest();
-  }
+    public int level() {
+      return Levels.OFFERED.newest();
+    }
 
-  @Override
-  public Tally tally() {
+    @Override
+    public Tally tally() {
       return tally;
     }
 

@@ -1,6 +1,5 @@
 package org.crosscut.site.engine;
 
-import org.crosscut.base.Build;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Build;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Room;

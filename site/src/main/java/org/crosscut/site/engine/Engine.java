@@ -1,12 +1,11 @@
 package org.crosscut.site.engine;
 
-import java.util.Optional;
-import org.crosscut.base.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Build;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;

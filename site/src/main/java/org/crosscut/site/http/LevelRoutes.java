@@ -1,13 +1,14 @@
 package org.crosscut.site.http;
 
-import java.util.concurrent.CompletionException;
-import org.crosscut.base.Levels;
-import org.crosscut.site.metrics.Metrics;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
-import org.crosscut.site.node.Voter;
 import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.site.metrics.Metrics;
+import org.crosscut.site.node.Voter;
+
 /** Shows the site's level, and takes an operator's word to hold it or let it rise. */
 final class LevelRoutes {
   private LevelRoutes() {}

@@ -1,7 +1,7 @@
 package org.crosscut.site.http;
 
-import org.crosscut.base.Levels;
 import java.util.List;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Troubles.Trouble;
 import org.jspecify.annotations.Nullable;
 

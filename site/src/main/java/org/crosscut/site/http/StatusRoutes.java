@@ -77,7 +77,7 @@ public final class StatusRoutes {
         config.site(),
         config.name(),
         Release.VERSION,
- LevelRoutes.of(voter),
+        LevelRoutes.of(voter),
         voter.ready(),
         voter.log().leader().orElse(null),
         stale,

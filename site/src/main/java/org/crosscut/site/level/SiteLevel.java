@@ -1,20 +1,21 @@
 package org.crosscut.site.level;
 
-import java.util.Arrays;
-import org.crosscut.base.codec.Envelope;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.function.IntConsumer;
-import org.crosscut.protocol.Json;
-import org.crosscut.base.Levels;
-import org.crosscut.net.raft.Machine;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import org.crosscut.base.codec.Packed;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Release;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.UnsupportedFormat;
+import org.crosscut.net.raft.Machine;
+import org.crosscut.protocol.Json;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The level at which a site stores and speaks, as part of the state of its log. It never falls.
  * This machine passes all else on to the site's own.
@@ -120,7 +121,8 @@ public final class SiteLevel implements Machine {
     set(
         file == null || Files.notExists(file)
             ? NONE
-            : UnsupportedFormat.at(file, () -> known(Json.readStored(file, FILE, 1, Change.class))));
+            : UnsupportedFormat.at(
+                file, () -> known(Json.readStored(file, FILE, 1, Change.class))));
     machine.restore(folder);
   }
 

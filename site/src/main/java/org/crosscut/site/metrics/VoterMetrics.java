@@ -1,6 +1,5 @@
 package org.crosscut.site.metrics;
 
-import org.jspecify.annotations.Nullable;
 import java.io.File;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +15,7 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Bulletin;
 import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
 
 /** The health of a voter, its links and its disk, and the figures of its newest clustering. */
 public final class VoterMetrics {

@@ -117,7 +117,8 @@ final class Job<R> {
   private List<byte[]> runTeam(String desk, RoundSpec spec, Crew crew, long accounts)
       throws InterruptedException {
     if (!voter.level().allows(spec.level())) {
-      throw new Refusal("the round is at level " + spec.level() + ", which this site has yet to reach");
+      throw new Refusal(
+          "the round is at level " + spec.level() + ", which this site has yet to reach");
     }
     Threads.POOL.execute(() -> vouchFromData(spec));
     Roll roll = crew.roll();
@@ -143,7 +144,9 @@ final class Job<R> {
               ? new Supervisor(legacy.get(), attempt.number(), staffing, distrust, roll.nowMillis())
               : new Supervisor(nodes, staffing, distrust, roll.nowMillis());
       String team = legacy.map(Legacy::team).orElse(desk);
-      Plan plan = new Plan(team, desk, since, spec, version, staffing.build(), nodes.size(), supervisor.seats());
+      Plan plan =
+          new Plan(
+              team, desk, since, spec, version, staffing.build(), nodes.size(), supervisor.seats());
       begun = new Running(roll, supervisor, plan);
       running = begun;
     }

@@ -46,6 +46,9 @@ public interface Role<S extends SiteState, E, R> extends Machine {
     return traits;
   }
 
+  /** Changes, in a backup of the data folder, whatever must differ from a running voter's. */
+  default void amendBackup(Path data) throws IOException {}
+
   /** The log entry that {@link #apply} turns back into the event. */
   byte[] entry(E event);
 

@@ -1,14 +1,14 @@
 package org.crosscut.site.node;
 
-import org.crosscut.net.mesh.Seat;
-import org.crosscut.site.team.Builds;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
+import org.crosscut.net.mesh.Seat;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.team.Appetite;
+import org.crosscut.site.team.Builds;
 import org.crosscut.site.team.Ending;
 import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Lineup;

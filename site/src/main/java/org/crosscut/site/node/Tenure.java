@@ -1,6 +1,5 @@
 package org.crosscut.site.node;
 
-import org.crosscut.protocol.control.CommonLevel;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Basis;
+import org.crosscut.protocol.control.CommonLevel;
 import org.crosscut.protocol.control.Effects;
 import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.Signal;

@@ -32,6 +32,7 @@ import org.crosscut.protocol.control.Tally;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.backup.Stager;
 import org.crosscut.site.level.Raiser;
 import org.crosscut.site.level.SiteLevel;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     worker.serveBeside(new VoterDuties(voter));
     voter.servedState.start(node.troubles());
     node.repeat("newest-served", Duration.ofMillis(TICK_MILLIS), voter::saveNewestServed);
+    Stager.start(voter, role);
     node.troubles().watch("bug", voter.loop::trouble);
     node.troubles().watch("round", voter::roundTrouble);
     voter.loop.start(Thread.ofPlatform(), () -> voter.step(Node.monotonicMillis()));

@@ -151,7 +151,10 @@ public final class Worker {
     ranks = plan.ranks();
     since = plan.since();
     List<Seat> own =
-        plan.seats().stream().filter(seat -> seat.node().equals(node.config().name())).filter(_ -> plan.build().equals(node.engine().build())).toList();
+        plan.seats().stream()
+            .filter(seat -> seat.node().equals(node.config().name()))
+            .filter(_ -> plan.build().equals(node.engine().build()))
+            .toList();
     for (Seat seat : List.copyOf(runs.keySet())) {
       if (!own.contains(seat)) stop(seat, "rank " + seat.rank() + " runs elsewhere");
     }

@@ -1,15 +1,16 @@
 package org.crosscut.site.team;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.crosscut.site.team.Lineup.Candidate;
+
 /**
  * Keeps a team to nodes of one build, while a site is being upgraded. Ranks repeat each other's
  * decisions and replay each other's steps, which holds only for the same code.
@@ -17,7 +18,9 @@ import org.crosscut.site.team.Lineup.Candidate;
  * @param byNode gives a node's build from its name
  */
 public record Builds(UnaryOperator<String> byNode) {
-  /** The largest team that the nodes of any one build make. Ties go the same way for each leader. */
+  /**
+   * The largest team that the nodes of any one build make. Ties go the same way for each leader.
+   */
   public Optional<List<String>> team(
       List<Candidate> available, Function<List<Candidate>, Optional<List<String>>> teamOf) {
     return apart(available).values().stream()

@@ -1,21 +1,23 @@
 package org.crosscut.site.level;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import org.crosscut.base.Levels;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.crosscut.base.codec.UnsupportedFormat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.crosscut.base.Levels;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.net.raft.Machine;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class SiteLevelTest {
   @TempDir Path folder;
   private final List<Integer> spoken = new ArrayList<>();

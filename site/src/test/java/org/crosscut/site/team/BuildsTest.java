@@ -1,17 +1,22 @@
 package org.crosscut.site.team;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import org.crosscut.site.team.Lineup.Candidate;
+
+import java.util.List;
+import java.util.stream.IntStream;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Lineup.Candidate;
+import org.junit.jupiter.api.Test;
+
 class BuildsTest {
   @Test
   void atEachStepOfAnUpgradeTheLargerHalfComputesAlone() {
     List<Member> voters =
-        IntStream.range(0, 5).mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3)).toList();
-    List<Candidate> all = voters.stream().map(node -> new Candidate(node, 100, false, 0, 1)).toList();
+        IntStream.range(0, 5)
+            .mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3))
+            .toList();
+    List<Candidate> all =
+        voters.stream().map(node -> new Candidate(node, 100, false, 0, 1)).toList();
     for (int step = 0; step <= 5; step++) {
       int upgraded = step;
       Builds builds = new Builds(name -> Integer.parseInt(name) < upgraded ? "new" : "old");
