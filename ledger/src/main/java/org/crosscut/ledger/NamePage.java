@@ -25,7 +25,11 @@ public final class NamePage {
     void visit(int place, int bank, byte[] name, int from, int to);
   }
 
+  /** Where the name begins in {@link #bytes}. */
+  public static final int NAME_FROM = 1;
+
   private final PageImage image;
+  private final byte[] record = new byte[PageImage.BUFFER_BYTES];
 
   /** Reads what {@link Snapshot#namePage} gave. */
   public NamePage(byte[] bytes) {
@@ -53,7 +57,27 @@ public final class NamePage {
    * accounts have left are passed over.
    */
   public void forEach(Visitor visitor) {
-    image.forEach((place, record, from, to) ->
-        visitor.visit(place, Byte.toUnsignedInt(record[from]), record, from + 1, to));
+    for (int place = 0; place < size(); place++) {
+      int end = read(place);
+      if (end > 0) visitor.visit(place, bank(), record, NAME_FROM, end);
+    }
+  }
+
+  public int size() {
+    return image.cells().length;
+  }
+
+  /** Moves to an account. Returns where its name ends in {@link #bytes}, or 0 if it has left. */
+  public int read(int place) {
+    return image.read(place, record);
+  }
+
+  public int bank() {
+    return Byte.toUnsignedInt(record[0]);
+  }
+
+  /** Only lent. */
+  public byte[] bytes() {
+    return record;
   }
 }

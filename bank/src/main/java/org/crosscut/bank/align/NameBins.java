@@ -1,5 +1,6 @@
 package org.crosscut.bank.align;
 
+import org.crosscut.base.Pool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -50,37 +51,18 @@ public final class NameBins implements AutoCloseable {
     this.source = source;
     this.offsetOfPage = new long[source.pages()];
     this.starts = new int[source.pages()][];
-    Queue<Tray> idle = new ConcurrentLinkedQueue<>();
+    Pool<Tray> trays = new Pool<>(() -> new Tray(bins, dealer));
     try {
-      var _ =
-          Parallel.mapFewAtOnce(
-              starts.length,
-              page -> {
-                Tray tray = Objects.requireNonNullElseGet(idle.poll(), Tray::new);
-                starts[page] = new int[bins + 1];
-                if (hasAny(page, tagOfId)) {
-                  source.forEach(
-                      page,
-                      (id, name, from, to) -> {
-                        int tag = tagOfId.applyAsInt(id);
-                        int bin = tag < 0 ? -1 : dealer.binOf(tag, name, from, to);
-                        if (bin >= 0) tray.add(bin, tag, name, from, to);
-                      });
-                  offsetOfPage[page] = file.append(tray.takeByBin(starts[page]));
-                }
-                return idle.add(tray);
-              });
+      var _ = Parallel.mapFewAtOnce(starts.length, page -> trays.lend(tray -> {
+        source.forEach(page, tagOfId, tray);
+        starts[page] = new int[bins + 1];
+        offsetOfPage[page] = file.append(tray.takeByBin(starts[page]));
+        return page;
+      }));
     } catch (RuntimeException | Error e) {
       file.close();
       throw e;
     }
-  }
-
-  private boolean hasAny(int page, IntUnaryOperator tagOfId) {
-    for (int id = source.firstId(page), end = source.firstId(page + 1); id < end; id++) {
-      if (tagOfId.applyAsInt(id) >= 0) return true;
-    }
-    return false;
   }
 
   public Bin read(int bin) {
@@ -125,41 +107,41 @@ public final class NameBins implements AutoCloseable {
   }
 
   /** One thread's room for a page. */
-  private static final class Tray {
-    private final IntArrayList bins = new IntArrayList();
-    private byte[] records = {};
-    private byte[] sorted = {};
-    private int size;
+  private static final class Tray implements NameSource.Visitor {
+    private final Dealer dealer;
+    private final byte[][] byBin;
+    private final int[] sizes;
+    private byte[] joined = {};
 
-    void add(int bin, int tag, byte[] name, int from, int to) {
-      if (size + Long.BYTES + to - from > records.length) {
-        records = Arrays.copyOf(records, 2 * (size + Long.BYTES + to - from));
-      }
-      Packed.LONGS.set(
-          records, size, (long) (to - from) << Integer.SIZE | Integer.toUnsignedLong(tag));
+    Tray(int bins, Dealer dealer) {
+      this.dealer = dealer;
+      this.byBin = new byte[bins][0];
+      this.sizes = new int[bins];
+    }
+
+    @Override
+    public void visit(int tag, byte[] name, int from, int to) {
+      int bin = dealer.binOf(tag, name, from, to);
+      if (bin < 0) return;
+      int size = sizes[bin];
+      int needed = size + Long.BYTES + to - from;
+      if (needed > byBin[bin].length) byBin[bin] = Arrays.copyOf(byBin[bin], needed + needed / 2);
+      byte[] records = byBin[bin];
+      Packed.LONGS.set(records, size, (long) (to - from) << Integer.SIZE | tag);
       System.arraycopy(name, from, records, size + HEAD, to - from);
-      size += HEAD + to - from;
-      bins.add(bin);
+      sizes[bin] = size + HEAD + to - from;
     }
 
     /** Empties the tray, and fills {@code starts}. The bytes are only lent. */
     ByteBuffer takeByBin(int[] starts) {
-      int[] bin = bins.elements();
-      for (int i = 0, at = 0; at < size; at += length(records, at)) {
-        starts[bin[i++]] += length(records, at);
-      }
+      System.arraycopy(sizes, 0, starts, 0, sizes.length);
       int total = Counts.toStartsInPlace(starts);
-      int[] next = starts.clone();
-      if (sorted.length < total) sorted = new byte[records.length];
-      for (int i = 0, at = 0; at < size; i++) {
-        int length = length(records, at);
-        System.arraycopy(records, at, sorted, next[bin[i]], length);
-        next[bin[i]] += length;
-        at += length;
+      if (joined.length < total) joined = new byte[total + total / 8];
+      for (int bin = 0; bin < sizes.length; bin++) {
+        System.arraycopy(byBin[bin], 0, joined, starts[bin], sizes[bin]);
+        sizes[bin] = 0;
       }
-      size = 0;
-      bins.clear();
-      return ByteBuffer.wrap(sorted, 0, total);
+      return ByteBuffer.wrap(joined, 0, total);
     }
   }
 }

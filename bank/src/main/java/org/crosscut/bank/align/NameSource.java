@@ -1,5 +1,6 @@
 package org.crosscut.bank.align;
 
+import java.util.function.IntUnaryOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class NameSource implements AutoCloseable {
   /** Hears of a name. The bytes are only lent. */
   interface Visitor {
-    void visit(int id, byte[] name, int from, int to);
+    void visit(int tag, byte[] name, int from, int to);
   }
 
   private final IntFunction<byte[]> dictionary;
@@ -66,16 +67,31 @@ public final class NameSource implements AutoCloseable {
     return found < 0 ? -found - 2 : found;
   }
 
-  void forEach(int page, Visitor visitor) {
+  /** Visits the page's names whose tags are not negative. If there is none, it is not read. */
+  void forEach(int page, IntUnaryOperator tagOfId, Visitor visitor) {
     int first = firstId(page);
-    if (page < dictionaryPages) {
-      new NamePage(dictionary.apply(page))
-          .forEach((place, _, name, from, to) -> visitor.visit(first + place, name, from, to));
-    } else {
+    int[] places = new int[firstId(page + 1) - first];
+    int[] tags = new int[places.length];
+    int count = 0;
+    for (int place = 0; place < places.length; place++) {
+      int tag = tagOfId.applyAsInt(first + place);
+      places[count] = place;
+      tags[count] = tag;
+      count += ~tag >>> 31;
+    }
+    if (count > 0 && page < dictionaryPages) {
+      visit(new NamePage(dictionary.apply(page)), count, places, tags, visitor);
+    } else if (count > 0) {
       List<byte[]> names = Segments.read(new ByteReader(addedPage(page - dictionaryPages)));
-      for (int i = 0; i < names.size(); i++) {
-        visitor.visit(first + i, names.get(i), 0, names.get(i).length);
+      for (int i = 0; i < count; i++) {
+        visitor.visit(tags[i], names.get(places[i]), 0, names.get(places[i]).length);
       }
+    }
+  }
+
+  private static void visit(NamePage names, int count, int[] places, int[] tags, Visitor visitor) {
+    for (int i = 0; i < count; i++) {
+      visitor.visit(tags[i], names.bytes(), NamePage.NAME_FROM, names.read(places[i]));
     }
   }
 

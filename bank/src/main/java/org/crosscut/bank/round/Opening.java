@@ -114,8 +114,13 @@ final class Opening implements AutoCloseable {
     }
 
     @Override
-    public int[] order() {
-      return directory().order();
+    public boolean hasStrangers() {
+      return directory().hasStrangers();
+    }
+
+    @Override
+    public Order sort(int[] tagOfId) {
+      return directory().sort(tagOfId);
     }
 
     @Override

@@ -302,7 +302,8 @@ class AlignmentTest {
     int[] vertex = new int[directory.accounts()];
     int own = 0;
     int ghost = live.cardinality();
-    for (int id : directory.order()) {
+    Arrays.setAll(vertex, id -> live.get(id) ? 0 : -1);
+    for (int id : directory.sort(vertex).ids()) {
       vertex[id] = !live.get(id) ? -1 : directory.holder(id) == bank ? own++ : --ghost;
     }
     try (RowMap map = directory.align(vertex, new int[] {0, own}, (_, _) -> {}).await();

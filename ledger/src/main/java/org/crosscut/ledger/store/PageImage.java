@@ -7,13 +7,21 @@ import org.crosscut.base.codec.Packed;
 public record PageImage(long[] cells, byte[] stems) {
   public static final int RECORDS = Page.RECORDS;
 
+  /** The room that {@link #read} needs. */
+  public static final int BUFFER_BYTES = Page.MOST_RECORD_BYTES + Long.BYTES;
+
+  /** Copies one record, and returns its length, which is 0 for a hole. */
+  public int read(int place, byte[] into) {
+    long cell = cells[place];
+    return cell == Page.HOLE ? 0 : copy(stems, (int) (cell >>> Page.STEM_SHIFT), cell, into);
+  }
+
   /** Visits the records in order, and passes over holes. */
   public void forEach(Visitor visitor) {
-    byte[] record = new byte[Page.MOST_RECORD_BYTES + Long.BYTES];
+    byte[] record = new byte[BUFFER_BYTES];
     for (int place = 0; place < cells.length; place++) {
-      long cell = cells[place];
-      if (cell == Page.HOLE) continue;
-      visitor.visit(place, record, 0, copy(stems, (int) (cell >>> Page.STEM_SHIFT), cell, record));
+      int length = read(place, record);
+      if (length > 0) visitor.visit(place, record, 0, length);
     }
   }
 

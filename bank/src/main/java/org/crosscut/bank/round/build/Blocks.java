@@ -35,6 +35,7 @@ final class Blocks {
             .filter(size -> size.getIntValue() >= SMALLEST_BLOCK)
             .mapToLong(size -> (long) -size.getIntValue() << Integer.SIZE | size.getIntKey())
             .sorted()
+            .limit(Numbering.MOST_BLOCKS - 1)
             .toArray();
     int[] starts = new int[large.length + 1];
     for (int i = 0; i < large.length; i++) {

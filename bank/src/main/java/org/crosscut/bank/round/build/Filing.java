@@ -44,7 +44,7 @@ final class Filing {
     this.payees = payees;
     this.block = block;
     this.seen = Bits.below(source.accounts());
-    this.hasStrangers = source.order().length < source.accounts();
+    this.hasStrangers = source.hasStrangers();
   }
 
   static double lot(long hash) {

@@ -7,6 +7,14 @@ import org.crosscut.ledger.ShardReader;
  * Mirrors shift those, so no result may depend on them.
  */
 public interface ShareSource {
+  /**
+   * Some ids, each with a number of the caller's.
+   *
+   * @param bankStarts where each bank's begin, and then their number
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Order(int[] ids, int[] tags, int[] bankStarts) {}
+
   /** The place of the bank whose share it is. */
   int bank();
 
@@ -19,8 +27,14 @@ public interface ShareSource {
   /** Of the account's name, under its bank's key for this round. */
   long hash(int id);
 
-  /** The ids that have a holder, in order of that and then of their hashes. */
-  int[] order();
+  /** Whether any account is at a bank that takes no part. */
+  boolean hasStrangers();
+
+  /**
+   * The bank's own ids, and those at the round's other banks whose tags are not negative, in order
+   * of holder and then of hash. It is the last call.
+   */
+  Order sort(int[] tagOfId);
 
   /** Shows a shard's pairs. Several threads call it, once for each shard. */
   void read(int shard, ShardReader.PairVisitor visitor);

@@ -185,7 +185,7 @@ public final class RowMap implements AutoCloseable {
   /** -1 for a ghost too. Beyond the ledger's ids it takes those of {@link #names}. */
   public int rowOfId(int id) {
     int vertex = vertexOfId(id);
-    return vertex < 0 ? lateRowOfId.get(id) : vertex < own ? vertex : -1;
+    return vertex < 0 ? lateRowOfId.get(id) : vertex | (own - 1 - vertex) >> 31;
   }
 
   /** The ledger's id for each of a few seats, or -1 where it lacks the account. */

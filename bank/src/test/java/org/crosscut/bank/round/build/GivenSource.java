@@ -1,5 +1,7 @@
 package org.crosscut.bank.round.build;
 
+import org.crosscut.graph.Tables;
+import org.crosscut.base.Counts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,6 +56,20 @@ interface GivenSource extends ShareSource {
   }
 
   @Override
+  default boolean hasStrangers() {
+    return IntStream.range(0, accounts()).anyMatch(id -> holder(id) < 0);
+  }
+
+  @Override
+  default Order sort(int[] tagOfId) {
+    int[] ids = IntStream.of(order()).filter(id -> holder(id) == 0 || tagOfId[id] >= 0).toArray();
+    int[] starts = new int[SyntheticBank.BANKS + 1];
+    for (int id : ids) starts[holder(id)]++;
+    Counts.toStartsInPlace(starts);
+    return new Order(ids, Tables.select(tagOfId, ids), starts);
+  }
+
+  /** The ids that have a holder, in order of that and then of their hashes. */
   default int[] order() {
     return IntStream.range(0, accounts())
         .filter(id -> holder(id) >= 0)
