@@ -97,7 +97,6 @@ final class OpenRows implements RowSource, AutoCloseable {
   /** One thread's scratch space. Its arrays go by a vertex's place in the tile. */
   private final class Sieve {
     private final RowBatch ofTile = new RowBatch();
-    private final RowBatch some = new RowBatch();
     private final float[] pull = new float[Tile.CHUNK];
     private final int[] chosen = new int[Tile.CHUNK];
     private final boolean wantsFirmIfBusy;
@@ -130,8 +129,7 @@ final class OpenRows implements RowSource, AutoCloseable {
         copy(tile, tile.near, tile.far);
         if (tile.isInside()) copy(tile, tile.far, tile.near);
       }
-      // The long rows of the others are read only once, so they are stored apart.
-      return Stream.of(true, false).flatMap(isOpen -> store(isOpen).stream()).toList();
+      return store();
     }
 
     private static void weigh(
@@ -199,16 +197,11 @@ final class OpenRows implements RowSource, AutoCloseable {
       }
     }
 
-    private List<Batch> store(boolean isOpen) {
-      int[] rows = Indices.where(ofTile.rows, row -> Bits.has(open, ofTile.account[row]) == isOpen);
+    private List<Batch> store() {
       List<Batch> stored = new ArrayList<>();
-      for (int first = 0, end = 0; first < rows.length; first = end) {
-        for (int size = 0; end < rows.length && size < BATCH_PAIRS; end++) {
-          size += ofTile.start[rows[end] + 1] - ofTile.start[rows[end]];
-        }
-        some.select(ofTile, Arrays.copyOfRange(rows, first, end));
-        stored.add(
-            new Batch(Arrays.copyOf(some.account, some.rows), file.append(some, 0, some.rows)));
+      for (int first = 0, end = 0; first < ofTile.rows; first = end) {
+        while (end < ofTile.rows && ofTile.start[end] - ofTile.start[first] < BATCH_PAIRS) end++;
+        stored.add(new Batch(Arrays.copyOfRange(ofTile.account, first, end), file.append(ofTile, first, end)));
       }
       return stored;
     }

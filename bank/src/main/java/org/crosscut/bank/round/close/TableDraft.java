@@ -42,6 +42,7 @@ public final class TableDraft implements AutoCloseable {
   private final RowMap map;
   private final Voters voters;
   private final int[] lastingKeys;
+  private final byte[] partOfRow;
   private final int[] earlierLabels;
   private final Int2IntMap earlierRings = new Int2IntOpenHashMap();
   private final NameBins names;
@@ -58,6 +59,7 @@ public final class TableDraft implements AutoCloseable {
     this.map = post.map();
     this.voters = voters;
     this.lastingKeys = new int[map.rows()];
+    this.partOfRow = new byte[map.rows()];
     this.earlierLabels = new int[map.rows()];
     Arrays.fill(earlierLabels, -1);
     int count = LabelPart.count(map.rows());
@@ -69,8 +71,9 @@ public final class TableDraft implements AutoCloseable {
             map.names(),
             map::rowOfId,
             count,
-            (_, name, from, to) -> {
+            (row, name, from, to) -> {
               int part = Names.rangeOf(LabelTable.hash(name, from, to), count);
+              partOfRow[row] = (byte) part;
               return part >= first && part < end ? part : -1;
             });
     try {
@@ -135,21 +138,19 @@ public final class TableDraft implements AutoCloseable {
   }
 
   /**
-   * Starts to store the labels, which are by row and must not change any more. Returns all members
+   * Starts to store the labels, which are by row. Returns all members
    * of ring candidates, numbered and ordered by row. Collective.
    */
   List<LabelIndex.Member> label(int[] labels, Int2IntMap candidateOfRow) {
     int[] rows = candidateOfRow.keySet().toIntArray();
-    BitSet isMember = new BitSet(map.rows());
-    Arrays.stream(rows).forEach(isMember::set);
-    IntUnaryOperator candidate =
-        row -> isMember.get(row) ? candidateOfRow.get(row) : LabelTable.NO_CANDIDATE;
+    Int2IntMap idOfRow = new Int2IntOpenHashMap(rows, map.nameIdsOf(rows));
+    int[] marked = labels.clone();
+    for (int row : rows) marked[row] = ~labels[row];
     storingLabels =
         new Aside<>(
             "label-table",
-            () -> Parallel.map(parts.size(), i -> store(parts.get(i), labels, candidate)));
-    Int2IntMap idOfRow = new Int2IntOpenHashMap(rows, map.nameIdsOf(rows));
-    List<byte[]> found = Parallel.map(parts.size(), i -> namesOf(parts.get(i), isMember, idOfRow));
+            () -> Parallel.map(parts.size(), i -> store(parts.get(i), marked, candidateOfRow)));
+    List<byte[]> found = Parallel.map(parts.size(), i -> namesOf(parts.get(i).number, rows, idOfRow));
     ByteReader in =
         new ByteReader(
             Packed.join(Collectives.allGather(team, Packed.join(found.toArray(byte[][]::new)))));
@@ -162,23 +163,28 @@ public final class TableDraft implements AutoCloseable {
     return members;
   }
 
-  private String store(Part part, int[] labels, IntUnaryOperator candidateOfRow) {
-    int[] candidates = new int[part.rows.length];
-    for (int place = 0; place < candidates.length; place++)
-      candidates[place] = candidateOfRow.applyAsInt(part.rows[place]);
-    return voters.store(
-        part.number,
-        LabelPart.labelsFile(part.bucketEnds, Tables.select(labels, part.rows), candidates));
+  /** A member's label is {@code marked} by its complement. */
+  private String store(Part part, int[] marked, Int2IntMap candidateOfRow) {
+    int[] labels = Tables.select(marked, part.rows);
+    int[] candidates = new int[labels.length];
+    Arrays.fill(candidates, LabelTable.NO_CANDIDATE);
+    for (int place = 0; place < labels.length; place++) {
+      if (labels[place] < 0) {
+        labels[place] = ~labels[place];
+        candidates[place] = candidateOfRow.get(part.rows[place]);
+      }
+    }
+    return voters.store(part.number, LabelPart.labelsFile(part.bucketEnds, labels, candidates));
   }
 
-  /** Each chosen row of the part, and then its name. */
-  private byte[] namesOf(Part part, BitSet chosen, Int2IntMap idOfRow) {
+  /** Each of the chosen rows that is in the part, and then its name. */
+  private byte[] namesOf(int part, int[] chosen, Int2IntMap idOfRow) {
     ByteWriter out = new ByteWriter();
     NameBins.Bin some =
-        names.readAround(part.number, Arrays.stream(part.rows).filter(chosen::get).map(idOfRow));
+        names.readAround(part, Arrays.stream(chosen).filter(row -> partOfRow[row] == (byte) part).map(idOfRow));
     int[] rows = some.tags();
     for (int i = 0; i < rows.length; i++) {
-      if (chosen.get(rows[i])) some.names().write(i, out.writeVarInt(rows[i]));
+      if (idOfRow.containsKey(rows[i])) some.names().write(i, out.writeVarInt(rows[i]));
     }
     return out.toArray();
   }
