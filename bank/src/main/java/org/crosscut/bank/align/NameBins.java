@@ -1,16 +1,12 @@
 package org.crosscut.bank.align;
 
-import org.crosscut.base.Pool;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.Spill;
 import org.crosscut.ledger.Names;
@@ -53,12 +49,16 @@ public final class NameBins implements AutoCloseable {
     this.starts = new int[source.pages()][];
     Pool<Tray> trays = new Pool<>(() -> new Tray(bins, dealer));
     try {
-      var _ = Parallel.mapFewAtOnce(starts.length, page -> trays.lend(tray -> {
-        source.forEach(page, tagOfId, tray);
-        starts[page] = new int[bins + 1];
-        offsetOfPage[page] = file.append(tray.takeByBin(starts[page]));
-        return page;
-      }));
+      var _ =
+          Parallel.mapFewAtOnce(
+              starts.length,
+              page ->
+                  trays.lend(tray -> {
+                    source.forEach(page, tagOfId, tray);
+                    starts[page] = new int[bins + 1];
+                    offsetOfPage[page] = file.append(tray.takeByBin(starts[page]));
+                    return page;
+                  }));
     } catch (RuntimeException | Error e) {
       file.close();
       throw e;

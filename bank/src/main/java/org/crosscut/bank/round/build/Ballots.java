@@ -15,6 +15,7 @@ final class Ballots {
   private static final int HEAVIEST_OVER_HEAVY = 16;
 
   private final int[] start;
+  private final int[] end;
   private final int[] votes;
   private final float[] weight;
 
@@ -23,10 +24,14 @@ final class Ballots {
 
   /** Uses the rows up. */
   Ballots(RowBatch rows, int[] label) {
-    rows.lookUpInPlace(label);
     this.start = rows.start;
     this.votes = rows.target;
     this.weight = rows.weight;
+    this.end = Arrays.copyOfRange(start, 1, rows.rows + 1);
+    for (int row = 0; row < end.length; row++) {
+      if (end[row] - start[row] > MANY_PAYEES) end[row] = keepHeavy(start[row], end[row]);
+    }
+    rows.lookUpInPlace(label);
   }
 
   /**
@@ -35,8 +40,7 @@ final class Ballots {
    */
   int winner(int row, int likely) {
     int from = start[row];
-    int end =
-        start[row + 1] - from > MANY_PAYEES ? keepHeavy(from, start[row + 1]) : start[row + 1];
+    int end = this.end[row];
     int to = from;
     int others = 0;
     for (int i = from; i < end; i++) {
@@ -59,6 +63,8 @@ final class Ballots {
       votes[next] = votes[i];
       next += weight[i] >= heaviest / HEAVIEST_OVER_HEAVY ? 1 : 0;
     }
+    // Looking these up misses no cache.
+    Arrays.fill(votes, next, to, 0);
     return next;
   }
 

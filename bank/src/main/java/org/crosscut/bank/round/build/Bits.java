@@ -3,7 +3,6 @@ package org.crosscut.bank.round.build;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import org.crosscut.base.Hoist;
 
 /** Sets of numbers as the bits of an array. */
 public final class Bits {
@@ -25,14 +24,6 @@ public final class Bits {
   /** Several threads may add at once. */
   public static void add(long[] bits, int number) {
     var _ = (long) WORDS.getAndBitwiseOr(bits, number >>> 6, 1L << number);
-  }
-
-  /** Only for a set that no other thread is using. */
-  static void addAll(long[] bits, int[] numbers, int count) {
-    Hoist.arrays(bits, numbers);
-    for (int i = 0; i < count; i++) {
-      bits[numbers[i] >>> 6] |= 1L << numbers[i];
-    }
   }
 
   /** The places of those of the first numbers that are in the set. It takes no branch on a bit. */

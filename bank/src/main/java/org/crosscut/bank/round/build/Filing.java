@@ -18,6 +18,8 @@ import org.crosscut.ledger.Snapshot;
  */
 final class Filing {
   static final int THIRDS = 3;
+  static final int KEPT = 1 << 30;
+  static final int PAID = 1 << 29;
 
   /** The first band is the sample for {@link Degrees}, unless the bank is small. */
   private static final double[] LEAST_LOTS = {
@@ -30,21 +32,31 @@ final class Filing {
   record Batch(int band, RowFile.Stored stored) {}
 
   final Residue residue = new Residue();
-  final long[] seen;
 
   private final ShareSource source;
   private final int[] payees;
-  private final int[] block;
+  private final int[] state;
+  private final Raiser raiser;
   private final boolean hasStrangers;
   private final RowBatch rows = new RowBatch();
 
-  /** It notes by id how many payees each payer has. */
-  Filing(ShareSource source, int[] payees, int[] block) {
+  /**
+   * It notes by id how many payees each payer has.
+   *
+   * @param state by id, {@link #KEPT} and a block, or zero. One miss of the cache then marks a
+   *     payee {@link #PAID} and, if it has no block, gives it the highest of its payers'.
+   */
+  Filing(ShareSource source, int[] payees, int[] state) {
     this.source = source;
     this.payees = payees;
-    this.block = block;
-    this.seen = Bits.below(source.accounts());
+    this.state = state;
+    this.raiser = new Raiser(state, PAID);
     this.hasStrangers = source.hasStrangers();
+  }
+
+  /** Negative if it is only a payer's. */
+  static int blockOf(int state) {
+    return (state & PAID - 1) * (2 * (state / KEPT) - 1);
   }
 
   static double lot(long hash) {
@@ -109,8 +121,9 @@ final class Filing {
     int[] ends = layOut(payers(first, byLine), first, byLine);
     rows.reserve(0, size);
     deal(size, pairs.from(), pairs.to(), pairs.weight(), byLine);
-    Bits.addAll(seen, rows.account, rows.rows);
-    Bits.addAll(seen, rows.target, size);
+    int[] blocks = rows.ofAccounts(state);
+    for (int row = 0; row < blocks.length; row++) blocks[row] = Math.max(0, blockOf(blocks[row]));
+    raiser.raise(rows, blocks);
     return ends;
   }
 
@@ -190,12 +203,12 @@ final class Filing {
     int[] band = new int[payers.length];
     for (int i = 0; i < payers.length; i++) {
       hash[i] = source.hash(payers[i]);
-      band[i] = block[payers[i]];
+      band[i] = state[payers[i]];
     }
     for (int i = 0; i < payers.length; i++) {
       double lot = lot(hash[i]);
       int range = (int) (THIRDS * lot) + Math.min(1, (int) (Degrees.PAIRS_A_SAMPLED_ONE * lot));
-      band[i] = range + (band[i] == 0 ? RANGES : 0);
+      band[i] = range + (band[i] < KEPT ? RANGES : 0);
     }
     return band;
   }

@@ -41,8 +41,8 @@ public record KeptBlocks(long now, List<String> files, Function<String, byte[]> 
   private static final int IDS_A_FILE = 1 << 21;
 
   /**
-   * Reads them over zeros by id, unless they are too old. Returns the test of whether they still
-   * do, which is collective.
+   * Reads them over zeros as {@link Filing}'s states, unless they are too old. Returns the test of
+   * whether they still do, which is collective.
    */
   Predicate<Payments> load(int[] block) {
     if (files.isEmpty()) return _ -> false;
@@ -66,7 +66,7 @@ public record KeptBlocks(long now, List<String> files, Function<String, byte[]> 
     for (int shard = shards.first(file); shard < shards.first(file + 1); shard++) {
       for (long id = shard; id < end; id += SHARDS) {
         int value = in.readVarInt();
-        if (id < block.length) block[(int) id] = value;
+        if (id < block.length) block[(int) id] = value | Integer.signum(value) * Filing.KEPT;
       }
     }
   }

@@ -1,14 +1,14 @@
 package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 
 /**
@@ -27,8 +27,6 @@ import org.crosscut.bsp.Collectives;
 final class Neighbourhoods {
   /** The label of an account that has none. Any other is larger, and wins a tie. */
   static final int NONE = 0;
-
-  private static final VarHandle LABELS = MethodHandles.arrayElementVarHandle(int[].class);
 
   /** A step moves a third of the accounts, so that news travels within a sweep. */
   private static final int STEPS_BEFORE_MERGING = 5;
@@ -75,11 +73,21 @@ final class Neighbourhoods {
       if (step >= STEPS_BEFORE_MERGING) lastSweep.add(moves);
     }
     lastSweep.forEach(moves -> move(moves, id -> degree[id] > hubs));
-    join();
+    join(new int[label.length], body -> payments.forSample(1, body));
   }
 
-  /** Goes on from kept blocks as labels. Only the payers that they lack vote, once. Collective. */
+  /**
+   * Goes on from {@linkplain Filing#blockOf kept blocks} as labels. Only the payers that they lack
+   * vote, once. Collective.
+   */
   void resume() {
+    int[] highest = new int[label.length];
+    forIds((from, to) -> {
+      for (int id = from; id < to; id++) {
+        highest[id] = Math.max(NONE, -label[id]);
+        label[id] = Math.max(NONE, label[id]);
+      }
+    });
     int[] moves = everywhere(payments.ofNewcomers(this::voteAsNew));
     forIds((from, to) -> {
       for (int id = from; id < to; id++) {
@@ -89,7 +97,7 @@ final class Neighbourhoods {
       }
     });
     move(moves, _ -> true);
-    join();
+    join(highest, payments::forNewcomers);
   }
 
   private boolean isOwnVertex(int id) {
@@ -188,43 +196,27 @@ final class Neighbourhoods {
         });
   }
 
-  /** Each unsettled account takes the highest label among its payers. */
-  private void join() {
-    long[] joins = Bits.below(label.length);
+  /**
+   * Each unsettled account takes the highest label among its payers.
+   *
+   * @param others shows the rows that {@code highest} does not yet allow for
+   */
+  private void join(int[] highest, Consumer<Consumer<RowBatch>> others) {
     forIds((from, to) -> {
-      for (int id = from; id < to; id++) {
-        long bit = !settled[id] & degree[id] > 0 ? 1 : 0;
-        joins[id >>> 6] |= bit << id;
-      }
+      for (int id = from; id < to; id++) highest[id] |= settled[id] ? Integer.MAX_VALUE : 0;
     });
-    int[] highest = new int[label.length];
-    payments.forSample(1, rows -> raise(rows, joins, highest));
+    Pool<Raiser> raisers = new Pool<>(() -> new Raiser(highest, 0));
+    others.accept(rows -> raisers.use(raiser -> raiser.raise(rows, rows.ofAccounts(label))));
+    // Zeros cost little between ranks.
+    forIds((from, to) -> {
+      for (int id = from; id < to; id++) highest[id] = settled[id] ? NONE : highest[id];
+    });
     Combining.inPlace(payments.team(), highest, Math::max);
     forIds((from, to) -> {
       for (int id = from; id < to; id++) {
         label[id] = highest[id] == NONE ? label[id] : highest[id];
       }
     });
-  }
-
-  private void raise(RowBatch rows, long[] joins, int[] highest) {
-    int[] ofPayer = rows.ofAccounts(label);
-    int[] payee = rows.target;
-    int[] found = Bits.placesOfMembers(joins, payee, rows.pairs());
-    // An atomic step would wait for each cache miss in turn.
-    int[] seen = new int[found.length];
-    for (int i = 0; i < found.length; i++) {
-      seen[i] = highest[payee[found[i]]];
-    }
-    for (int i = 0, row = 0; i < found.length; i++) {
-      while (found[i] >= rows.start[row + 1]) {
-        row++;
-      }
-      int id = payee[found[i]];
-      while (seen[i] < ofPayer[row] && !LABELS.compareAndSet(highest, id, seen[i], ofPayer[row])) {
-        seen[i] = (int) LABELS.getVolatile(highest, id);
-      }
-    }
   }
 
   private void forIds(Parallel.Range body) {

@@ -25,11 +25,14 @@ final class Numbering {
   /** Replaces each id's block by its vertex, or by -1 if it has no pair. */
   Numbering(ShareSource source, byte[] degreeOfId, int[] byId, int blocks) {
     this.blocks = blocks;
-    Parallel.forRange(byId.length, LEAST_GRAIN, (from, to) -> toTags(source, degreeOfId, byId, from, to));
+    Parallel.forRange(
+        byId.length, LEAST_GRAIN, (from, to) -> toTags(source, degreeOfId, byId, from, to));
     ShareSource.Order order = source.sort(byId);
     int size = order.ids().length;
     int grain = Math.max(LEAST_GRAIN, 8 * blocks);
-    int[][] next = Parallel.mapRanges(size, grain, (from, to) -> count(order.tags(), from, to)).toArray(int[][]::new);
+    int[][] next =
+        Parallel.mapRanges(size, grain, (from, to) -> count(order.tags(), from, to))
+            .toArray(int[][]::new);
     this.runStarts = new int[2 * blocks + 1];
     for (int run = 0; run < 2 * blocks; run++) {
       runStarts[run + 1] = Counts.toStartsInPlace(next, run + 1, runStarts[run]);

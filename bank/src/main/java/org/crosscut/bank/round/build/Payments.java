@@ -24,6 +24,7 @@ final class Payments implements AutoCloseable {
   /** Each file is freed as soon as its pairs have gone into the share. */
   private static final int SHARDS_A_FILE = 32;
 
+  private static final int GRAIN = 1 << 16;
   private static final int[] NOTHING = {};
 
   private final Team team;
@@ -44,7 +45,7 @@ final class Payments implements AutoCloseable {
   /**
    * Reads this rank's shards, and returns by id how many payees each payer has. Collective.
    *
-   * @param block by id, the one that it was last in, or zero
+   * @param block by id, its state, which becomes its {@linkplain Filing#blockOf block}
    */
   int[] read(int[] block) {
     int[] payees = new int[block.length];
@@ -57,11 +58,15 @@ final class Payments implements AutoCloseable {
         Parallel.map(
             shards.length,
             i -> readers.lend(reader -> reader.read(shards[i], files.get(i / SHARDS_A_FILE)))));
-    for (Filing reader : readers.all()) {
-      for (int word = 0; word < live.length; word++) {
-        live[word] |= reader.seen[word];
-      }
-    }
+    Parallel.forRange(
+        block.length,
+        GRAIN,
+        (from, to) -> {
+          for (int id = from; id < to; id++) {
+            live[id >>> 6] |= (long) Integer.signum(payees[id] | block[id] & Filing.PAID) << id;
+            block[id] = Filing.blockOf(block[id]);
+          }
+        });
     live = Collectives.reduce(team, live, (a, b) -> a | b);
     pairs =
         Collectives.sum(
@@ -100,6 +105,11 @@ final class Payments implements AutoCloseable {
   /** The same for the payers that had no block. */
   int[] ofNewcomers(Function<RowBatch, int[]> body) {
     return map(batches(0, byShard.size(), Filing::isOfNewcomers), true, body);
+  }
+
+  /** Shows those rows without their weights. */
+  void forNewcomers(Consumer<RowBatch> body) {
+    var _ = map(batches(0, byShard.size(), Filing::isOfNewcomers), false, makingNothing(body));
   }
 
   /** The same for the rows whose lots are below {@code part}, without their weights. */

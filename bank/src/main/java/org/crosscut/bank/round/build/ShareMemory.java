@@ -17,8 +17,8 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
 
   private static final double LEAST_BYTES = 4e6;
 
-  /** While the blocks are found. */
-  private static final double BUILDING_AN_ID = 30;
+  /** While the accounts are sorted. */
+  private static final double BUILDING_AN_ID = 40;
 
   // While the sample is measured, which is the usual peak.
   private static final double LASTING_AN_ID = 4;

@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.crosscut.bank.round.build.Bits;
 import org.crosscut.bank.round.build.RowBatch;
 import org.crosscut.bank.round.build.RowFile;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
@@ -201,7 +199,9 @@ final class OpenRows implements RowSource, AutoCloseable {
       List<Batch> stored = new ArrayList<>();
       for (int first = 0, end = 0; first < ofTile.rows; first = end) {
         while (end < ofTile.rows && ofTile.start[end] - ofTile.start[first] < BATCH_PAIRS) end++;
-        stored.add(new Batch(Arrays.copyOfRange(ofTile.account, first, end), file.append(ofTile, first, end)));
+        stored.add(
+            new Batch(
+                Arrays.copyOfRange(ofTile.account, first, end), file.append(ofTile, first, end)));
       }
       return stored;
     }

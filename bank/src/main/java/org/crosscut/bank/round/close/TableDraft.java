@@ -4,11 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import org.crosscut.bank.align.NameBins;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.names.RowMap;
@@ -138,8 +136,8 @@ public final class TableDraft implements AutoCloseable {
   }
 
   /**
-   * Starts to store the labels, which are by row. Returns all members
-   * of ring candidates, numbered and ordered by row. Collective.
+   * Starts to store the labels, which are by row. Returns all members of ring candidates, numbered
+   * and ordered by row. Collective.
    */
   List<LabelIndex.Member> label(int[] labels, Int2IntMap candidateOfRow) {
     int[] rows = candidateOfRow.keySet().toIntArray();
@@ -150,7 +148,8 @@ public final class TableDraft implements AutoCloseable {
         new Aside<>(
             "label-table",
             () -> Parallel.map(parts.size(), i -> store(parts.get(i), marked, candidateOfRow)));
-    List<byte[]> found = Parallel.map(parts.size(), i -> namesOf(parts.get(i).number, rows, idOfRow));
+    List<byte[]> found =
+        Parallel.map(parts.size(), i -> namesOf(parts.get(i).number, rows, idOfRow));
     ByteReader in =
         new ByteReader(
             Packed.join(Collectives.allGather(team, Packed.join(found.toArray(byte[][]::new)))));
@@ -181,7 +180,8 @@ public final class TableDraft implements AutoCloseable {
   private byte[] namesOf(int part, int[] chosen, Int2IntMap idOfRow) {
     ByteWriter out = new ByteWriter();
     NameBins.Bin some =
-        names.readAround(part, Arrays.stream(chosen).filter(row -> partOfRow[row] == (byte) part).map(idOfRow));
+        names.readAround(
+            part, Arrays.stream(chosen).filter(row -> partOfRow[row] == (byte) part).map(idOfRow));
     int[] rows = some.tags();
     for (int i = 0; i < rows.length; i++) {
       if (idOfRow.containsKey(rows[i])) some.names().write(i, out.writeVarInt(rows[i]));

@@ -1,11 +1,8 @@
 package org.crosscut.bank.round.names;
 
-import org.crosscut.bank.round.build.ShareSource;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
@@ -15,16 +12,14 @@ import org.crosscut.bank.align.KeyedHash;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.bank.align.Roll;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.base.Aside;
-import org.crosscut.base.Counts;
-import org.crosscut.base.HashOrder;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.NamePage;
-import org.crosscut.ledger.Names;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every account of a bank's dictionary, hashed once under its own bank's key. It needs no pair,
@@ -67,7 +62,8 @@ public final class Directory {
     this.check = new int[accounts];
     this.placeOfNumber = IntStream.range(0, 1 << Byte.SIZE).map(spec::placeOf).toArray();
     KeyedHash[] hashers = greetings.stream().map(Greeting::hasher).toArray(KeyedHash[]::new);
-    this.hasStrangers = Parallel.map(NamePage.count(accounts), page -> hashPage(page, hashers)).contains(true);
+    this.hasStrangers =
+        Parallel.map(NamePage.count(accounts), page -> hashPage(page, hashers)).contains(true);
   }
 
   /** Greets the peers, waits for their keys and reads the dictionary. It needs no other rank. */

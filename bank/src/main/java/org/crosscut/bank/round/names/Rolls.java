@@ -35,7 +35,9 @@ final class Rolls {
   Rolls(int self, int banks, short[] holder, long[] hash, int[] check, int[] tag) {
     int grain = Math.max(LEAST_GRAIN, Math.ceilDiv(holder.length, MOST_CHUNKS));
     int[] sizes = new int[banks + 1];
-    for (int[] some : Parallel.mapRanges(holder.length, grain, (from, to) -> choose(self, banks, holder, tag, from, to))) {
+    for (int[] some :
+        Parallel.mapRanges(
+            holder.length, grain, (from, to) -> choose(self, banks, holder, tag, from, to))) {
       for (int bank = 0; bank < banks; bank++) sizes[bank] += some[bank + 1];
     }
     this.first = sizes.clone();
@@ -46,14 +48,19 @@ final class Rolls {
     this.bins = Arrays.stream(sizes).map(size -> Math.ceilDiv(size, ACCOUNTS_A_BIN)).toArray();
     this.firstBin = bins.clone();
     int[] starts = new int[Counts.toStartsInPlace(firstBin) + 1];
-    int[][] next = Parallel.mapRanges(holder.length, grain, (from, to) -> count(holder, hash, from, to)).toArray(int[][]::new);
+    int[][] next =
+        Parallel.mapRanges(holder.length, grain, (from, to) -> count(holder, hash, from, to))
+            .toArray(int[][]::new);
     int[] bankOfBin = new int[starts.length - 1];
     for (int bin = 0, bank = 0; bin < bankOfBin.length; bin++) {
       starts[bin + 1] = Counts.toStartsInPlace(next, bin, starts[bin]);
       while (firstBin[bank + 1] <= bin) bank++;
       bankOfBin[bin] = bank;
     }
-    Parallel.forRange(holder.length, grain, (from, to) -> deal(holder, hash, check, tag, from, to, next[from / grain]));
+    Parallel.forRange(
+        holder.length,
+        grain,
+        (from, to) -> deal(holder, hash, check, tag, from, to, next[from / grain]));
     Parallel.forEach(bankOfBin.length, bin -> sort(bankOfBin[bin], starts[bin], starts[bin + 1]));
   }
 
@@ -79,7 +86,8 @@ final class Rolls {
     return counts;
   }
 
-  private void deal(short[] holder, long[] hash, int[] check, int[] tag, int from, int to, int[] next) {
+  private void deal(
+      short[] holder, long[] hash, int[] check, int[] tag, int from, int to, int[] next) {
     for (int id = from; id < to; id++) {
       int bank = holder[id];
       if (bank < 0) continue;
@@ -97,7 +105,8 @@ final class Rolls {
     int[] check = checks[bank];
     long[] alongRange = new long[hash.length];
     for (int i = 0; i < hash.length; i++) alongRange[i] = hash[i] * bins[bank];
-    int[] order = HashOrder.sort(alongRange, (a, b) -> Integer.compare(check[at + a], check[at + b]));
+    int[] order =
+        HashOrder.sort(alongRange, (a, b) -> Integer.compare(check[at + a], check[at + b]));
     long[] sorted = hashes[bank];
     for (int i = 0; i < order.length; i++) sorted[at + i] = hash[order[i]];
     permute(check, at, order);
@@ -117,7 +126,9 @@ final class Rolls {
   List<Roll> byBank() {
     return Parallel.map(
         hashes.length,
-        bank -> new Roll(Arrays.copyOfRange(ids, first[bank], first[bank + 1]), hashes[bank], checks[bank]));
+        bank ->
+            new Roll(
+                Arrays.copyOfRange(ids, first[bank], first[bank + 1]), hashes[bank], checks[bank]));
   }
 
   /** The places in a bank's roll whose tags are not negative. */

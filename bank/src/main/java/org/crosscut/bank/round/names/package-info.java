@@ -3,7 +3,8 @@
  * all of it out.
  *
  * <ol>
- *   <li>{@link org.crosscut.bank.round.names.Directory} reads and hashes the dictionary, and sorts it into {@code Rolls}.
+ *   <li>{@link org.crosscut.bank.round.names.Directory} reads and hashes the dictionary, and sorts
+ *       it into {@code Rolls}.
  *   <li>It has the peers agree on the ghosts, starting from the {@code MirroredPayees}.
  *   <li>The {@link org.crosscut.bank.round.names.RowMap} then joins the share's vertices to the
  *       rows and lists of the messages. {@code AuditPseudonyms} records the rows' names.

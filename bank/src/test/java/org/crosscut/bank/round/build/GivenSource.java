@@ -1,18 +1,18 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.graph.Tables;
-import org.crosscut.base.Counts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.crosscut.base.Counts;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Tables;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.ledger.ShardReader;
 
