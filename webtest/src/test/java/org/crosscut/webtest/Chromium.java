@@ -38,10 +38,14 @@ final class Chromium implements AutoCloseable {
 
   /** Skips the calling test if there is no browser. None is ever downloaded. */
   Chromium(ClusterFile.Site site) {
+    this(site, 0);
+  }
+
+  Chromium(ClusterFile.Site site, int node) {
     Optional<Path> program = find();
     assumeTrue(
         program.isPresent(), "the console is not tested, as none of " + NAMES + " is on PATH");
-    origin = site.nodes().getFirst().url() + "/";
+    origin = site.nodes().get(node).url() + "/";
     playwright =
         Playwright.create(
             new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
@@ -97,6 +101,11 @@ final class Chromium implements AutoCloseable {
 
   Locator link(String name) {
     return page.getByRole(AriaRole.LINK, new Page.GetByRoleOptions().setName(name).setExact(true));
+  }
+
+  Locator button(String name) {
+    return page.getByRole(
+        AriaRole.BUTTON, new Page.GetByRoleOptions().setName(name).setExact(true));
   }
 
   Locator card(String title) {

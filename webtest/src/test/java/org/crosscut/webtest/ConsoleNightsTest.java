@@ -75,7 +75,7 @@ class ConsoleNightsTest {
     for (String site : List.of("north", "hub")) {
       try (Chromium browser = signIn(site)) {
         browser.open("#/candidates?bank=west&change=steady", "Ring candidates");
-        assertThat(browser.page().locator(".choices [aria-current]"))
+        assertThat(browser.page().locator(".choices:not([aria-label=Dismissed]) [aria-current]"))
             .hasText(new String[] {"With accounts at west", "Steady"});
       }
     }

@@ -52,10 +52,12 @@ record Description(JsonNode document) {
       if (method.equals("POST")) {
         return text.path("requestBody").path("content").has("text/csv")
             ? exampleBatch()
-            : Request.postJson(path.replaceAll("\\{(id|rank)}", "1"), Map.of());
+            : Request.postJson(
+                path.replaceAll("\\{(id|rank)}", "1").replace("{case}", "F9-9@9"), Map.of());
       }
       String filled =
           path.replaceAll("\\{(id|rank|cluster)}", "1")
+              .replace("{case}", Published.CASE)
               .replace("{file}", "main.js")
               .replace("{source}", Published.SOURCE)
               .replace("{account}", "007");

@@ -52,7 +52,8 @@ class OpenApiTest {
               case "POST /v1/rounds", "POST /v1/members/admit", "POST /v1/members/leave" -> 400;
               case "POST /v1/rounds/{id}/cancel", "POST /v1/accept-loss" -> 409;
               case "POST /v1/promote" -> 202;
-              case String route when route.matches("POST .*/(watchlist/.*|dismiss)") -> 400;
+              case String route when route.matches("POST .*/(watchlist/.*|dismiss|pin)") -> 400;
+              case "POST /v1/cases/{case}/unpin" -> 404;
               default -> 200;
             };
         cluster.at(site).expect(call.servedAt(site) ? usual : 404, call.example());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.client.http.Request;
@@ -24,6 +25,7 @@ final class Published extends Consortium {
   static final String LATEST = "/v1/clusterings/latest";
   static final int K = 8;
   static final int ISLANDS = 70;
+  static final String CASE = "F1-1@1";
   static final String SOURCE = "cards";
   static final String PROFILE = "{\"columns\": {\"transaction_id\": \"Nr\"}}";
   static final String MARKUP = "<img src=x onerror=alert(1)>";
@@ -90,6 +92,7 @@ final class Published extends Consortium {
     saveOddRing();
     saveFlow(payments);
     round(K);
+    save("bank0", Request.postJson(LATEST + "/flows/1/pin", Map.of("note", "seen")));
     save(
         "bank2",
         batch(

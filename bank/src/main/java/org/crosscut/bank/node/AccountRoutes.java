@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
@@ -26,20 +27,28 @@ final class AccountRoutes {
       boolean stale,
       @Nullable Integer candidate,
       @Nullable String ring,
-      @Nullable List<String> flows) {}
+      @Nullable List<String> flows,
+      @Nullable Boolean watched) {}
 
   private final String bank;
   private final FileStore files;
   private final ServedClusterings servedClusterings;
   private final LabelTables tables;
   private final FlowEvidenceRoutes flows;
+  private final Desk desk;
 
-  AccountRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, LabelTables tables) {
+  AccountRoutes(
+      Voter<?, ?, ?> voter,
+      ServedClusterings servedClusterings,
+      LabelTables tables,
+      FlowEvidenceRoutes flows,
+      Desk desk) {
     this.bank = voter.node().config().site();
     this.files = voter.files();
     this.servedClusterings = servedClusterings;
     this.tables = tables;
-    this.flows = new FlowEvidenceRoutes(voter, servedClusterings);
+    this.flows = flows;
+    this.desk = desk;
   }
 
   void add(Api api) {
@@ -57,8 +66,6 @@ final class AccountRoutes {
         Api.ADMIN,
         Action.DOWNLOAD_PSEUDONYMS,
         this::pseudonyms);
-    new MemberRoutes(bank, servedClusterings, tables).add(api);
-    flows.add(api);
   }
 
   private void labels(Context request) {
@@ -97,7 +104,8 @@ final class AccountRoutes {
             picked.stale(),
             rank.orElse(null),
             ring,
-            flows.idsWith(label.account(), picked.clustering())));
+            flows.idsWith(label.account(), picked.clustering()),
+            desk.watched().contains(Ids.canonical(label.account())) ? true : null));
   }
 
   private void pseudonyms(Context request) {

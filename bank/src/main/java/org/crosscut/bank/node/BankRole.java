@@ -69,6 +69,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private final Upgrade upgrade;
   private final Desk desk = new Desk();
+  private final Pins pins = new Pins();
   private @Nullable Briefed briefed;
   private volatile IntSupplier windowDays = () -> 0;
 
@@ -110,6 +111,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       desk.apply(Desk.Change.of(entry));
       return new byte[0];
     }
+    if (Pins.takes(entry)) {
+      pins.apply(Pins.open(entry));
+      return new byte[0];
+    }
     if (!RoundEntry.begins(entry)) {
       Ledger.checkFormat(entry);
       return ledger.apply(index, entry);
@@ -142,6 +147,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       var _ = RoundEntry.decode(entry);
     } else if (Desk.takes(entry)) {
       var _ = Desk.Change.of(entry);
+    } else if (Pins.takes(entry)) {
+      var _ = Pins.open(entry);
     } else if (!SharedCurrency.isWish(entry)) {
       Ledger.checkFormat(entry);
     }
@@ -152,6 +159,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     upgrade.checkpoint(emptyFolder);
     rounds.checkpoint(emptyFolder);
     desk.checkpoint(emptyFolder);
+    pins.checkpoint(emptyFolder);
   }
 
   @Override
@@ -169,6 +177,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     upgrade.restore(folder);
     rounds.restore(folder);
     desk.restore(folder);
+    pins.restore(folder);
     seat(rounds.get());
   }
 
@@ -224,6 +233,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             nowMillis)
         .sharing(currency)
         .witnessed(marks.of(tenure));
+  }
+
+  Pins pins() {
+    return pins;
   }
 
   Desk desk() {

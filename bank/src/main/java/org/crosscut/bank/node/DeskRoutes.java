@@ -11,6 +11,8 @@ import java.util.concurrent.CompletionException;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -28,12 +30,17 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** The calls by which analysts change the {@link Desk}. */
-record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Desk desk) {
+record DeskRoutes(
+    Voter<?, ?, ?> voter,
+    ServedClusterings servedClusterings,
+    Desk desk,
+    FlowEvidenceRoutes flows) {
   private static final int MOST_NOTE_CHARS = 500;
 
-  private record Watched(String account, @JsonUnwrapped @Nullable Note note) {}
+  private record Watched(
+      String account, @JsonUnwrapped @Nullable Note note, @Nullable List<String> flows) {}
 
-  private record Watching(int limit, List<Watched> accounts) {}
+  private record Watching(int limit, @Nullable Long clustering, List<Watched> accounts) {}
 
   private record Decided(String id, @Nullable Note dismissed) {}
 
@@ -49,9 +56,18 @@ record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Des
 
   private void watchlist(Context request) {
     voter.log().awaitCurrent();
+    Clustering latest = voter.served().flatMap(SiteState::latest).orElse(null);
     List<Watched> all =
-        desk.watchlist().stream().map(one -> new Watched(one.name(), one.note())).toList();
-    Api.json(request, new Watching(Desk.MOST_WATCHED, all));
+        desk.watchlist().stream()
+            .map(one ->
+                new Watched(
+                    one.name(),
+                    one.note(),
+                    latest == null ? null : flows.idsWith(one.name(), latest)))
+            .toList();
+    Api.json(
+        request,
+        new Watching(Desk.MOST_WATCHED, latest == null ? null : latest.manifest().id(), all));
   }
 
   private void watch(Context request) {
@@ -79,18 +95,24 @@ record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Des
     Trail trail =
         isFlow
             ? outcome.flows().trails().get(rank - 1)
-            : outcome
-                .trail(rank)
-                .orElseThrow(() ->
-                    new ApiError(404, "a release before 0.3 stored this clustering, with no ids"));
+            : outcome.trail(rank).orElseThrow(DeskRoutes::noIds);
     String id = isFlow ? outcome.flows().id(rank) : trail.id();
     log(new Desk.Change(id, trail.revision(), note));
     Api.json(request, new Decided(id, note));
   }
 
+  static ApiError noIds() {
+    return new ApiError(404, "a release before 0.3 stored this clustering, with no ids");
+  }
+
   private void log(Desk.Change change) {
+    log(voter, change.entry());
+  }
+
+  /** Returns once this voter has applied the entry. */
+  static void log(Voter<?, ?, ?> voter, byte[] entry) {
     try {
-      voter.log().appendControl(change.entry()).join();
+      voter.log().appendControl(entry).join();
     } catch (CompletionException e) {
       throw new Unavailable("the bank could not log this; it may yet take effect", e);
     }
@@ -105,7 +127,7 @@ record DeskRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Des
     return account;
   }
 
-  private static Note note(Context request) {
+  static Note note(Context request) {
     JsonNode note;
     try {
       note = Json.MAPPER.readTree(request.bodyAsBytes()).path("note");

@@ -28,17 +28,22 @@ final class FlowEvidenceRoutes {
   private record Evidence(
       long clustering, boolean stale, int rank, String id, @JsonUnwrapped FlowCase flow) {}
 
+  private record Current(@JsonUnwrapped Evidence evidence, List<String> watched) {}
+
   private final String bank;
+  private final Desk desk;
   private final ServedClusterings servedClusterings;
   private final Opened<String, FlowFile> files;
 
-  FlowEvidenceRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings) {
+  FlowEvidenceRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Desk desk) {
+    this.desk = desk;
     this.bank = voter.node().config().site();
     this.servedClusterings = servedClusterings;
     this.files = new Opened<>(name -> voter.files().read(name, FlowFile::decode));
   }
 
-  void add(Api api) {
+  void add(Api api, CaseRoutes cases) {
+    cases.addPin(api, FlowRoutes.PATH, this::subject);
     String all = ServedClusterings.PATH;
     api.get(FlowRoutes.PATH + "/evidence", Api.ANALYSIS, Action.READ_FLOW, this::evidence);
     api.get(all + "/flow-members", Api.ANALYSIS, Action.DOWNLOAD_FLOWS, this::members);
@@ -61,12 +66,25 @@ final class FlowEvidenceRoutes {
   }
 
   private void evidence(Context request) {
-    Picked picked = servedClusterings.pick(request);
+    Evidence evidence = evidence(request, servedClusterings.pick(request));
+    List<String> watched =
+        evidence.flow.accounts().stream().filter(desk.watched()::contains).toList();
+    Api.json(request, new Current(evidence, watched));
+  }
+
+  private Evidence evidence(Context request, Picked picked) {
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     int rank = FlowRoutes.rank(request, outcome);
     FlowCase flow = fileOf(picked.clustering()).get(rank);
-    Api.json(
-        request, new Evidence(picked.id(), picked.stale(), rank, outcome.flows().id(rank), flow));
+    return new Evidence(picked.id(), picked.stale(), rank, outcome.flows().id(rank), flow);
+  }
+
+  private CaseRoutes.Subject subject(Context request) {
+    Picked picked = servedClusterings.pick(request);
+    Evidence evidence = evidence(request, picked);
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
+    return new CaseRoutes.Subject(
+        picked, FlowRoutes.listing(picked, outcome, evidence.rank), evidence);
   }
 
   private void members(Context request) {

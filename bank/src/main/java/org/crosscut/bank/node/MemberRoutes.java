@@ -59,8 +59,9 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     }
   }
 
-  void add(Api api) {
+  void add(Api api, CaseRoutes cases) {
     String one = CandidateRoutes.PATH;
+    cases.addPin(api, one, this::subject);
     api.get(one + "/members", Api.ANALYSIS, Action.READ_MEMBERS, this::ofOne);
     api.get(one + "/members.csv", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::membersCsv);
     api.get(one + "/payments.csv", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::paymentsCsv);
@@ -135,7 +136,17 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
   }
 
   private void ofOne(Context request) {
+    Api.json(request, evidence(asked(request)));
+  }
+
+  private CaseRoutes.Subject subject(Context request) {
     Asked asked = asked(request);
+    Outcome outcome = servedClusterings.outcome(asked.picked.clustering());
+    return new CaseRoutes.Subject(
+        asked.picked, CandidateRoutes.listing(asked.picked, outcome, asked.rank), evidence(asked));
+  }
+
+  private static Members evidence(Asked asked) {
     CaseFile file = asked.file;
     List<String> accounts = file.accounts();
     List<Pair> pairs =
@@ -143,17 +154,15 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
             .map(
                 pair -> new Pair(accounts.get(pair.from()), accounts.get(pair.to()), pair.weight()))
             .toList();
-    Api.json(
-        request,
-        new Members(
-            asked.picked.id(),
-            asked.picked.stale(),
-            accounts,
-            pairs,
-            asked.hasAmounts ? file.totals() : null,
-            asked.hasAmounts ? file.payments() : null,
-            file.joined(),
-            file.left()));
+    return new Members(
+        asked.picked.id(),
+        asked.picked.stale(),
+        accounts,
+        pairs,
+        asked.hasAmounts ? file.totals() : null,
+        asked.hasAmounts ? file.payments() : null,
+        file.joined(),
+        file.left());
   }
 
   private void membersCsv(Context request) {

@@ -37,17 +37,24 @@ final class Copies {
           "banks",
           "pairs",
           "cross_bank_pairs",
-          "from_node",
-          "to_node");
+          "clustering");
   private static final Set<String> REAL_NUMBERS =
       Set.of("volume", "cut", "conductance", "cross_bank_share", "links", "score");
 
   /** These may be empty, which is null in Parquet. */
   private static final Set<String> WHOLE_IF_KNOWN =
-      Set.of("first_clustering", "earlier_rank", "joined", "left", "transfers");
+      Set.of(
+          "first_clustering",
+          "earlier_rank",
+          "joined",
+          "left",
+          "transfers",
+          "node",
+          "from_node",
+          "to_node");
 
   private static final String AMOUNT = "amount";
-  private static final String MOMENT = "first_at";
+  private static final Set<String> MOMENTS = Set.of("first_at", "at");
   private static final String DAY = "date";
 
   private Copies() {}
@@ -126,13 +133,13 @@ final class Copies {
     if (column.equals(AMOUNT)) {
       return Types.optional(PrimitiveTypeName.DOUBLE).named(name);
     }
-    if (column.equals(MOMENT)) {
+    if (MOMENTS.contains(column)) {
       return Types.optional(PrimitiveTypeName.INT64)
           .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS))
           .named(name);
     }
     if (column.equals(DAY)) {
-      return Types.required(PrimitiveTypeName.INT32)
+      return Types.optional(PrimitiveTypeName.INT32)
           .as(LogicalTypeAnnotation.dateType())
           .named(name);
     }
@@ -147,7 +154,7 @@ final class Copies {
   }
 
   private static Object valueOf(String column, String text) {
-    if (column.equals(MOMENT)) {
+    if (MOMENTS.contains(column)) {
       return Instant.parse(text).toEpochMilli();
     }
     if (column.equals(DAY)) {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
@@ -47,9 +49,15 @@ public final class Export {
   static final String FLOW_MEMBERS = "flow_members";
   static final String FLOW_PAYMENTS = "flow_payments";
 
+  /** The banks' pinned cases, which belong to no one clustering. */
+  private static final List<String> CASE_TABLES = List.of("cases", "case_members", "case_payments");
+
   /** The tables that name accounts, which only banks have. */
   private static final List<String> ACCOUNT_TABLES =
-      List.of(LABELS, MEMBERS, PAYMENTS, FLOW_MEMBERS, FLOW_PAYMENTS);
+      Stream.concat(
+              Stream.of(LABELS, MEMBERS, PAYMENTS, FLOW_MEMBERS, FLOW_PAYMENTS),
+              CASE_TABLES.stream())
+          .toList();
 
   private static final List<String> TABLES =
       Stream.concat(ACCOUNT_TABLES.stream(), Stream.of(CLUSTERS, CANDIDATES, FLOWS)).toList();
@@ -143,7 +151,9 @@ public final class Export {
       flows.get().write(csv(FLOWS));
       counts.put(FLOW_MEMBERS, flows.get());
     }
-    Set<String> absent = flows.isPresent() ? Set.of() : Set.of(FLOWS, FLOW_MEMBERS, FLOW_PAYMENTS);
+    Set<String> absent = new HashSet<>();
+    if (flows.isEmpty()) absent.addAll(List.of(FLOWS, FLOW_MEMBERS, FLOW_PAYMENTS));
+    if (!Tasks.map(banks, this::hasCases).contains(true)) absent.addAll(CASE_TABLES);
     for (String table : ACCOUNT_TABLES) {
       if (absent.contains(table)) continue;
       gatherFromBanks(table, counts.get(table));
@@ -201,6 +211,24 @@ public final class Export {
         .orElse(first);
   }
 
+  private boolean hasCases(String bank) {
+    return cluster
+            .site(bank)
+            .send(Request.get("/v1/cases?limit=0"))
+            .orFail()
+            .json()
+            .path("total")
+            .asInt()
+        > 0;
+  }
+
+  private String pathOf(String table) {
+    String name = table.replace('_', '-');
+    return CASE_TABLES.contains(table)
+        ? "/v1/" + name + ".csv"
+        : "/v1/clusterings/" + id + "/" + name;
+  }
+
   private Path csv(String table) {
     return draft.resolve(table + ".csv");
   }
@@ -215,10 +243,7 @@ public final class Export {
             banks,
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
-              cluster
-                  .site(bank)
-                  .download("/v1/clusterings/" + id + "/" + table.replace('_', '-'), part)
-                  .orFail();
+              cluster.site(bank).download(pathOf(table), part).orFail();
               if (counts != null) requireRows(part, counts.accountsAt(bank));
               return part;
             });

@@ -57,7 +57,7 @@ public final class Call {
     round = id;
   }
 
-  void aboutCandidate(int rank) {
+  public void aboutCandidate(int rank) {
     candidate = rank;
   }
 

@@ -227,7 +227,20 @@ public final class CandidateRoutes {
     Api.json(request, new One(picked.id(), picked.stale(), Summary.since(outcome), row));
   }
 
+  /** A candidate's row, as every site lists it. */
+  public static Object listing(ServedClusterings.Picked picked, Outcome outcome, int rank) {
+    return row(picked, outcome, rank, null);
+  }
+
   private Row row(ServedClusterings.Picked picked, Outcome outcome, int rank) {
+    return row(picked, outcome, rank, noteOn(outcome, rank));
+  }
+
+  private static Row row(
+      ServedClusterings.Picked picked,
+      Outcome outcome,
+      int rank,
+      Dismissals.@Nullable Note dismissed) {
     Candidate candidate = outcome.candidates().get(rank - 1);
     return new Row(
         rank,
@@ -244,7 +257,7 @@ public final class CandidateRoutes {
         candidate.cluster(),
         candidate.foundAs().name().toLowerCase(Locale.ROOT),
         candidate.reason(Weighting.parse(picked.clustering().manifest().weights())),
-        noteOn(outcome, rank),
+        dismissed,
         outcome.trail(rank).map(trail -> Past.of(outcome, trail)).orElse(null));
   }
 }

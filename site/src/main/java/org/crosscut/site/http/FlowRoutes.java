@@ -138,7 +138,17 @@ public final class FlowRoutes {
     return dismissals.noteOn(table.id(rank), table.trails().get(rank - 1));
   }
 
+  /** A flow's row, as every site lists it. */
+  public static Object listing(ServedClusterings.Picked picked, Outcome outcome, int rank) {
+    return row(outcome.flows(), picked.banks(), rank, null);
+  }
+
   private Row row(FlowTable table, List<String> banks, int rank) {
+    return row(table, banks, rank, noteOn(table, rank));
+  }
+
+  private static Row row(
+      FlowTable table, List<String> banks, int rank, Dismissals.@Nullable Note dismissed) {
     Flow flow = table.flows().get(rank - 1);
     Trail trail = table.trails().get(rank - 1);
     return new Row(
@@ -159,6 +169,6 @@ public final class FlowRoutes {
         trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
         trail.joined(),
         trail.left(),
-        noteOn(table, rank));
+        dismissed);
   }
 }

@@ -1,7 +1,8 @@
 /** @fileoverview A bank's account search. Ids are kept in this tab's memory and nowhere else. */
 
 import { findInClustering } from './api.js';
-import { candidateLink, clusterLink } from './columns.js';
+import { candidateLink, clusterLink, flowLinks } from './columns.js';
+import { markWatched, watchControl } from './decisions.js';
 import { el, fill } from './dom.js';
 import { accountId, card, empty, heading, note, oneFieldForm } from './parts.js';
 import { fitTables, table } from './table.js';
@@ -19,6 +20,7 @@ export function accountsPage(view) {
   const results = el('div', { 'aria-live': 'polite' }, resultsOf(view));
   const submit = async (account, field) => {
     const label = await findInClustering(`${view.base}/accounts`, { account });
+    if (label) markWatched(account, label.watched);
     const earlier = lookUps.filter((other) => other.account !== account).slice(0, REMEMBERED - 1);
     lookUps = [{ account, manifest: view.manifest, label }, ...earlier];
     fill(results, resultsOf(view));
@@ -27,7 +29,7 @@ export function accountsPage(view) {
   };
   const input = { type: 'text', spellcheck: 'false', class: 'account', 'data-first': true };
   return [
-    heading('Find an account', `Its cluster and ring candidate in clustering ${view.manifest.id}.`),
+    heading('Find an account', `Its flows, ring candidate and cluster in clustering ${view.manifest.id}.`),
     el(
       'div',
       { class: 'card' },
@@ -42,7 +44,7 @@ export function accountsPage(view) {
 }
 
 function resultsOf(view) {
-    if (lookUps.length === 0) return empty('Nothing has been looked up yet.');
+  if (lookUps.length === 0) return empty('Nothing has been looked up yet.');
   const cluster = ({ account, manifest, label }) => {
     if (label !== null) return clusterLink({ manifest }, label.cluster);
     const hint = account === account.trim() ? '' : ' The id as typed begins or ends with a space.';
@@ -55,17 +57,19 @@ function resultsOf(view) {
     (label.candidate === undefined
       ? note('none')
       : [candidateLink({ manifest }, label.candidate), label.ring && ` · ${label.ring}`]);
-    const where = { title: 'In clustering', numeric: true, cell: (row) => String(row.manifest.id) };
+  const flows = ({ manifest, label }) =>
+    label && (label.flows ? flowLinks(manifest.id, label.flows) : note('none'));
+  const where = { title: 'In clustering', numeric: true, cell: (row) => String(row.manifest.id) };
   const areAllHere = lookUps.every((row) => row.manifest.id === view.manifest.id);
   return table(
-
     [
       { title: 'Account', cell: (row) => accountId(row.account) },
       ...(areAllHere ? [] : [where]),
       { title: 'Cluster', cell: cluster },
       { title: 'Ring candidate', cell: candidate },
+      { title: 'Flows', cell: flows },
+      { title: 'Watchlist', cell: (row) => row.label && watchControl(row.account) },
     ],
-        lookUps,
-
+    lookUps,
   );
 }

@@ -18,13 +18,19 @@ export function isRingId(text) {
   return /^R\d+-\d+$/i.test(text);
 }
 
+/** The page of the ring or the flow with this id, or null if it is neither's. */
+export function pathOfId(text) {
+  if (!/^[FR]\d+-\d+$/i.test(text)) return null;
+  return `${isRingId(text) ? 'candidates' : 'flows'}/${text.toUpperCase()}`;
+}
+
 export function href(path, query = {}) {
   return `#/${path}${queryOf(query)}`;
 }
 
 /** A link that stays in the view's clustering, since ranks and sizes differ in the next. */
 export function hrefIn(view, path, query = {}) {
-  return href(path, { in: view.manifest.id, ...query });
+  return href(path, { in: view.manifest?.id, ...query });
 }
 
 /** This page with another query, from its first row unless an offset is given. */

@@ -3,6 +3,7 @@
 const storage = window.sessionStorage;
 const TOKEN = 'crosscut.token';
 const PATIENCE_MILLIS = 20000;
+const AMOUNTS = ['amount', 'paid_here', 'received_here', 'paid_abroad', 'received_abroad'];
 
 /** A call that failed. The status is 0 if the node did not answer. */
 export class ApiError extends Error {
@@ -54,11 +55,11 @@ export async function get(path, query = {}, patienceMillis = PATIENCE_MILLIS) {
   return reply.json();
 }
 
-/** Like `get`, but the numbers in these fields are their digits, of which a float keeps only 15. */
-export async function getExactly(path, fields) {
+/** Like `get`, but amounts are their digits, of which a float keeps only 15. */
+export async function getExactly(path) {
   const reply = await call(path, { signal: AbortSignal.timeout(PATIENCE_MILLIS) });
   return JSON.parse(await reply.text(), (field, value, ...[context]) =>
-    typeof value === 'number' && fields.includes(field) ? (context?.source ?? value) : value,
+    typeof value === 'number' && AMOUNTS.includes(field) ? (context?.source ?? value) : value,
   );
 }
 

@@ -4,30 +4,19 @@ import { href, hrefIn, isRingId } from './address.js';
 import { get } from './api.js';
 import { bankLegend, bankMix } from './bars.js';
 import { candidateColumns, clusterLink, clusterName, groupFigures, unitOf } from './columns.js';
+import { decisions, dismissedColumn } from './decisions.js';
 import { el } from './dom.js';
 import { evidence } from './evidence.js';
-import { amount, capitalized, count, moment, percent, plural } from './format.js';
-import {
-  card,
-  columns,
-  empty,
-  figures,
-  filter,
-  heading,
-  link,
-  linkIfKept,
-    note,
-  oneFieldForm,
-
-  tag,
-} from './parts.js';
-import { PAGE_ROWS, pagedTable, pageQuery } from './table.js';
+import { amount, count, moment, percent, plural } from './format.js';
+import { bankFilter, changeFilter, dismissedFilter, idForm, neighbours } from './leads.js';
+import { card, columns, empty, figures, filter, heading, link, linkIfKept, note, tag } from './parts.js';
+import { pagedTable, pageQuery } from './table.js';
 import { findUnlisted, mergeNotice, unlistedRingPage } from './unlisted.js';
 
 /** The list's filters and order. A candidate's address has them too, and its place as `at`. */
 function listOf(view) {
-  const { bank, cluster, change, sort, order } = view.address.query;
-  return { bank, cluster, change, sort, order };
+  const { bank, cluster, change, dismissed, sort, order } = view.address.query;
+  return { bank, cluster, change, dismissed, sort, order };
 }
 
 export async function candidatesPage(view) {
@@ -41,15 +30,15 @@ export async function candidatesPage(view) {
     ...row,
     from: { ...list, at: Number(query.offset) + i },
   }));
+  const shown = [...Object.values(candidateColumns(view, page)), ...(list.dismissed ? [dismissedColumn] : [])];
   const compared = page.since !== undefined && rows.every((row) => row.id !== undefined);
   return [
     heading(
       'Ring candidates',
       `Small groups that span banks and keep their ${unitOf(view)} among themselves. `,
-            'A rank is a reason to look, not a finding. ',
+      'A rank is a reason to look, not a finding. ',
       unlisted.total > 0 &&
         link(hrefIn(view, 'unlisted', { bank: list.bank }), `${count(unlisted.total)} no longer listed`),
-
     ),
     filters(view, compared && page.since),
     el(
@@ -59,35 +48,21 @@ export async function candidatesPage(view) {
         ? empty('This clustering has no such candidate.')
         : [
             bankLegend(view),
-            pagedTable(view, Object.values(candidateColumns(view, page)), rows, page.total, query),
+            pagedTable(view, shown, rows, page.total, query),
           ],
     ),
   ];
 }
 
 function filters(view, since) {
-  const at = (bank) => `With accounts at ${bank}`;
-  const news = [
-    [`New or changed since clustering ${since}`, 'new_or_changed'],
-    ['New', 'new'],
-  ];
   return el(
     'div',
     { class: 'filters' },
-    filter(view, 'bank', [['All banks'], ...(view.atBank ? [[at(view.site), view.site]] : [])], at),
-    filter(view, 'change', [['Any'], ...(since ? news : [])], (change) =>
-      capitalized(change.replaceAll('_', ' ')),
-    ),
+    bankFilter(view),
+    changeFilter(view, since && `New or changed since clustering ${since}`),
+    dismissedFilter(view),
     filter(view, 'cluster', [['Anywhere']], (cluster) => clusterName(view, cluster)),
-    oneFieldForm({
-      label: 'Ring id',
-      input: { type: 'text', placeholder: 'R12-7', spellcheck: 'false' },
-      button: 'Open',
-      submit: (text) => {
-        if (!isRingId(text.trim())) throw new Error('a ring’s id looks like R12-7');
-        location.hash = hrefIn(view, `candidates/${text.trim().toUpperCase()}`);
-      },
-    }),
+    idForm(view, 'ring', 'R12-7'),
   );
 }
 
@@ -105,11 +80,12 @@ export async function candidatePage(view) {
   const lasting = candidate.id && `candidates/${candidate.id}`;
   view.sameInNewer ??= lasting;
   const mergedId = asked === candidate.id ? null : asked;
-  const [pager, own] = await Promise.all([
-    neighbours(view, candidate),
+  const [pager, bar, own] = await Promise.all([
+    neighbours(view, 'candidates', listOf(view), candidate),
+    decisions(view, 'candidates', candidate),
     evidence(view, candidate, mergedId),
   ]);
-    const nonMembers = ['Non-members', amount(candidate.non_members), 'paid and received'];
+  const nonMembers = ['Non-members', amount(candidate.non_members), 'paid and received'];
   return [
     pager,
     heading(
@@ -118,6 +94,7 @@ export async function candidatePage(view) {
       candidate.id && ['Its lasting id is ', link(href(lasting), candidate.id), '.'],
     ),
     mergedId && mergeNotice(mergedId, unlisted, candidate, clusterings),
+    bar,
     figures(
       ['Score', amount(candidate.score), 'what it is ranked by'],
       ...groupFigures(candidate),
@@ -129,32 +106,8 @@ export async function candidatePage(view) {
   ];
 }
 
-/** Previous and Next go through the list that the reader came from. */
-async function neighbours(view, candidate) {
-  const { at: given } = view.address.query;
-  const list = given === undefined ? {} : listOf(view);
-  const at = Number(given ?? candidate.rank - 1);
-  const offset = Math.max(0, at - 1);
-  const page = await get(`${view.base}/candidates`, { ...list, offset, limit: 3 });
-  const step = (label, to) => {
-    const row = page.candidates[to - offset];
-    const target = row && hrefIn(view, `candidates/${row.rank}`, { ...list, at: to });
-    return row && el('a', { href: target, 'data-focus': label }, label);
-  };
-  return el(
-    'nav',
-    { class: 'pager beside', 'aria-label': 'Ranks' },
-    link(
-      hrefIn(view, 'candidates', { ...list, offset: at - (at % PAGE_ROWS) }),
-      `${count(at + 1)} of ${count(page.total)} in the list`,
-    ),
-    step('Previous', at - 1),
-    step('Next', at + 1),
-  );
-}
-
 function reason(view, candidate, kept) {
-    const place = clusterLink(view, candidate.cluster);
+  const place = clusterLink(view, candidate.cluster);
   const ring = (id, i = 0) => [i > 0 && ', ', link(hrefIn(view, `candidates/${id}`), id)];
 
   return card(

@@ -1,15 +1,17 @@
-/** @fileoverview The columns and headline figures of clusters and candidates, for every page. */
+/** @fileoverview The columns and headline figures of clusters, candidates and flows. */
 
-import { hrefIn } from './address.js';
+import { href, hrefIn } from './address.js';
 import { bankStrip } from './bars.js';
 import { el } from './dom.js';
 import { amount, count, percent, plural, ratio } from './format.js';
 import { link, tag } from './parts.js';
+import { shapeName } from './picture.js';
 
 const VOLUME = 'The weight of all its accounts’ edges';
 const CUT = 'The weight of the edges that leave it';
 const CONDUCTANCE = 'The share of its volume that leaves it; lower is more closed';
 const CROSSING = 'Of the weight inside it, the share that goes between banks';
+const FLOW_SCORE = 'It orders the flows of one list, and is no probability';
 const UNITS = { amount: 'money', count: 'payments', log: 'weight' };
 
 /** What the view's weights measure. */
@@ -106,4 +108,26 @@ export function groupFigures(group) {
     ['Cut', amount(group.cut), 'weight that leaves it'],
     ['Conductance', ratio(group.conductance), 'lower is more closed'],
   ];
+}
+
+/** A row's `from` is the list that its link remembers. `since` is the clustering before, if any. */
+export function flowColumns(view, since) {
+  const number = (title, field, help = null) => ({ title, help, numeric: true, cell: (row) => count(row[field]) });
+  return {
+    id: { title: 'Flow', cell: (row) => link(hrefIn(view, `flows/${row.id}`, row.from), row.id) },
+    rank: number('Rank', 'rank'),
+    shape: { title: 'Shape', cell: (row) => shapeName(row.shape) },
+    ...(since !== undefined && { change: { title: 'Change', cell: ringChange } }),
+    score: { title: 'Score', help: FLOW_SCORE, numeric: true, cell: (row) => row.score.toFixed(2) },
+    accounts: number('Accounts', 'accounts'),
+    pairs: number('Pairs', 'pairs', 'Payers with a payee'),
+    banks: number('Banks', 'banks'),
+    mix: common(view).mix,
+    list: { title: 'List', cell: (row) => row.list },
+  };
+}
+
+export function flowLinks(clustering, ids) {
+  const one = (id, i) => [i > 0 && ', ', link(href(`flows/${id}`, { in: clustering }), id)];
+  return el('span', { class: 'wrap' }, ids.map(one));
 }

@@ -9,8 +9,6 @@ import { accountId, card, columns, downloadButton, empty, link, note, tag } from
 import { ringDrawing } from './ring.js';
 import { table } from './table.js';
 
-const AMOUNTS = ['amount', 'paid_here', 'received_here', 'paid_abroad', 'received_abroad'];
-
 /** Money received from another bank is unknown if this bank was sent no copy of the transfers. */
 const ifKnown = (value, format) => (value === undefined ? 'unknown' : format(value));
 
@@ -28,11 +26,16 @@ export async function evidence(view, candidate, mergedId) {
     return noneHere(view, []);
   }
   const path = `${view.base}/candidates/${mergedId ?? candidate.rank}`;
-  const part = await getExactly(`${path}/members`, AMOUNTS);
-  if (part.accounts.length === 0) return noneHere(view, part.left ?? []);
+  const part = await getExactly(`${path}/members`);
   const name = `${candidate.id ?? `candidate-${candidate.rank}`}-clustering-${candidate.clustering}`;
   const save = (what) =>
     downloadButton(`Download ${what}`, `${path}/${what}.csv`, {}, `${name}-${view.site}-${what}.csv`);
+  return ringEvidence(view, candidate, part, save);
+}
+
+/** Also that of a pinned case. `save` makes the button for its members or its payments. */
+export function ringEvidence(view, candidate, part, save) {
+  if (part.accounts.length === 0) return noneHere(view, part.left ?? []);
   const payments = part.payments ?? weightsAsPayments(view, part.pairs);
   return [
     members(view, candidate, part, save('members')),
@@ -112,8 +115,7 @@ function members(view, candidate, part, download) {
     ),
     el('div', { class: 'tall', tabindex: 0 }, table([account, ...(part.totals ? amounts : [])], rows)),
     departed(part.left ?? []),
-        candidate.joined + candidate.left > 0 &&
-
+    candidate.joined + candidate.left > 0 &&
       part.joined === undefined &&
       note(`Clustering ${candidate.earlier_clustering} is no longer kept, so who joined or left is not known.`),
     note(

@@ -16,17 +16,32 @@ const MOMENT = new Intl.DateTimeFormat('en-GB', {
   timeZoneName: 'short',
 });
 
+const DAY = new Intl.DateTimeFormat('en-GB', { dateStyle: 'medium', timeZone: 'UTC' });
+const SHORT_DAY = new Intl.DateTimeFormat('en-GB', { day: 'numeric', month: 'short', timeZone: 'UTC' });
+
 export const count = (value) => WHOLE.format(value);
 export const compact = (value) => COMPACT.format(value);
 export const ratio = (value) => value.toFixed(3);
 export const percent = (share) => `${Math.round(100 * share)}%`;
 export const moment = (instant) => MOMENT.format(new Date(instant));
 
+/** A booking day is the same in every time zone. */
+export const day = (date) => DAY.format(new Date(date));
+export const shortDay = (date) => SHORT_DAY.format(new Date(date));
+
 /** Sums are rounded before they leave a bank, so further digits would be noise. */
 export const amount = (value) => THREE_DIGITS.format(value);
 
 /** A bank’s own amounts, with every digit. */
 export const exact = (value) => EXACT.format(value);
+
+/** The exact sum of amounts that are given as their digits, in the same form. */
+export function sumOf(amounts) {
+  const parts = amounts.map((digits) => String(digits).split('.'));
+  const scale = Math.max(0, ...parts.map(([, fraction = '']) => fraction.length));
+  const units = parts.map(([whole, fraction = '']) => BigInt(whole + fraction.padEnd(scale, '0')));
+  return `${units.reduce((sum, value) => sum + value, BigInt(0))}e-${scale}`;
+}
 
 /** A bank’s own weights are not rounded, but are held in single precision. */
 export const weight = (value) => SIX_DIGITS.format(value);

@@ -9,6 +9,11 @@ const TYPED = 'input:not([type=password])';
 /** The address of the page that is shown. */
 let shownAt = null;
 
+/** A question belongs to the page that asked it. */
+export function closeDialog() {
+  document.querySelector('dialog')?.close();
+}
+
 function brand() {
   return el(
     'a',
@@ -56,7 +61,7 @@ export function showPage(content, site) {
   const { scroll, link } = visit();
   const main = byId('main');
   const held = document.activeElement?.getAttribute('data-focus');
-    const typed = shownAt === location.hash && main.querySelector(TYPED);
+  const typed = shownAt === location.hash && main.querySelector(TYPED);
   fill(main, content).removeAttribute('aria-busy');
   shownAt = location.hash;
   const field = main.querySelector(TYPED);

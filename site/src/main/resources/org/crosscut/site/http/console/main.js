@@ -3,8 +3,11 @@
  * watches the node's status.
  *
  *   pages                                      which page an address shows
- *   overview, candidates, evidence, clusters,
- *   unlisted, accounts, rounds, clusterings    the pages
+ *   overview, flows, candidates, evidence,
+ *   unlisted, clusters, accounts, watchlist,
+ *   cases, rounds, clusterings                 the pages
+ *   leads, decisions                           what flows and candidates share
+ *   picture, layers                            the drawing of a flow
  *   frame, notices                             what surrounds them
  *   parts, table, columns, bars, scatter, ring what they are made of
  *   api, address, dom, format                  plumbing
@@ -13,7 +16,8 @@
 import { forgetLookUps } from './accounts.js';
 import { currentAddress, href, remember, rewrite, takeLinkedToken, visit } from './address.js';
 import { find, forgetToken, get, hasToken, keepToken } from './api.js';
-import { isBusy, showBareHeader, showBusy, showHeader, showPage } from './frame.js';
+import { forgetWatched } from './decisions.js';
+import { closeDialog, isBusy, showBareHeader, showBusy, showHeader, showPage } from './frame.js';
 import { clearNotices, showNotices } from './notices.js';
 import { homeOf, isGeneral, pageOf, signInPage, tabsOf, troublePage } from './pages.js';
 import { roundsHaveChanged } from './rounds.js';
@@ -33,7 +37,9 @@ let turn = 0;
 function dropSession() {
   turn++;
   session = status = view = null;
+  closeDialog();
   forgetLookUps();
+  forgetWatched();
   clearNotices();
   showBareHeader();
 }
@@ -68,11 +74,10 @@ async function load(loaded, isCurrent) {
     rewrite(href(address.path, { ...address.query, in: manifest.id }));
   }
   loaded.view = { ...loaded.session, address, manifest, base: `clusterings/${manifest?.id}` };
-    const content = await pageOf(loaded.view);
+  const content = await pageOf(loaded.view);
   const { sameInNewer } = loaded.view;
   if (isCurrent() && sameInNewer) rewrite(href(sameInNewer, currentAddress().query));
   return content;
-
 }
 
 /** An address that names no clustering shows the newest. So does a visit that follows the rounds. */
@@ -108,6 +113,7 @@ async function draw() {
 async function isOutdated(before, now) {
   const address = currentAddress();
   const hasClustering = Boolean(view?.manifest);
+  if (document.querySelector('dialog')) return false;
   if (before === null) return !hasClustering;
   const follows = isGeneral(address) || visit().follows;
   if (before.latest !== now.latest && (follows || !hasClustering)) return true;
@@ -143,6 +149,7 @@ async function watch() {
 }
 
 function navigate() {
+  closeDialog();
   const linked = takeLinkedToken();
   if (linked !== null) signIn(linked);
   else if (hasToken()) draw();
@@ -150,7 +157,7 @@ function navigate() {
 }
 
 function searchOnSlash(event) {
-  if (event.key === '/' && session?.atBank && !event.target.matches('input')) {
+  if (event.key === '/' && session?.atBank && !event.target.closest('input, dialog')) {
     event.preventDefault();
     location.hash = href('accounts', { in: view?.manifest?.id });
     document.querySelector('[data-first]')?.focus();

@@ -3,7 +3,7 @@
 import { hrefIn } from './address.js';
 import { get } from './api.js';
 import { bankColour, bankLegend, bankName, bar, bars } from './bars.js';
-import { candidateColumns, clusterName, unitOf } from './columns.js';
+import { candidateColumns, clusterName, flowColumns, unitOf } from './columns.js';
 import { el } from './dom.js';
 import {
   ago,
@@ -29,10 +29,11 @@ const CHANGES = ['new', 'grown', 'shrunk', 'split', 'merged', 'steady'];
 export async function overviewPage(view) {
   const { manifest } = view;
   const largest = { kind: 'cluster', sort: 'accounts', order: 'desc', limit: PLOTTED_CLUSTERS };
-  const [summary, { clusters }, rings] = await Promise.all([
+  const [summary, { clusters }, rings, flows] = await Promise.all([
     get(`${view.base}/summary`),
     get(`${view.base}/clusters`, largest),
     get(`${view.base}/candidates`, { limit: PLOTTED_CANDIDATES }),
+    get(`${view.base}/flows`, { limit: LISTED_CANDIDATES }),
   ]);
   return [
     heading(
@@ -42,6 +43,7 @@ export async function overviewPage(view) {
     ),
     headline(manifest, summary),
     manifest.solver && soundness(manifest),
+    flows.total > 0 && topFlows(view, flows, summary),
     columns(topCandidates(view, rings, summary), plot(view, clusters, rings.candidates)),
     changes(view, summary),
     columns(cuts(view), traffic(view)),
@@ -80,6 +82,11 @@ function soundness({ k, solver }) {
   );
 }
 
+function topFlows(view, { flows, total }, { since }) {
+  const shown = Object.values(flowColumns(view, since));
+  return card('Top flows', link(hrefIn(view, 'flows'), `All ${plural(total, 'flow')}`), table(shown, flows));
+}
+
 function topCandidates(view, page, summary) {
   const { candidates } = page;
   const title = 'Top ring candidates';
@@ -87,7 +94,9 @@ function topCandidates(view, page, summary) {
     return card(
       title,
       null,
-      empty(`No small group that spans banks keeps its ${unitOf(view)} among itself.`),
+      summary.candidates > 0
+        ? empty('All have been dismissed.')
+        : empty(`No small group that spans banks keeps its ${unitOf(view)} among itself.`),
     );
   }
   const { rank, id, change, accounts, mix } = candidateColumns(view, page);
@@ -100,7 +109,7 @@ function topCandidates(view, page, summary) {
       'span',
       {},
       change && news > 0 && [link(toNews, `${count(news)} new or changed`), ' · '],
-      link(hrefIn(view, 'candidates'), `All ${count(summary.candidates)}`),
+      link(hrefIn(view, 'candidates'), `All ${count(page.total)}`),
     ),
     table(
       [rank, id, change, accounts, mix, score].filter(Boolean),

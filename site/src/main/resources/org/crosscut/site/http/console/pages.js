@@ -6,29 +6,35 @@
  */
 
 import { accountsPage } from './accounts.js';
-import { currentAddress, href, isRingId } from './address.js';
+import { currentAddress, href, pathOfId } from './address.js';
 import { candidatePage, candidatesPage } from './candidates.js';
+import { casePage, casesPage } from './cases.js';
 import { clusteringsPage } from './clusterings.js';
 import { clusterPage, clustersPage } from './clusters.js';
 import { el } from './dom.js';
+import { flowPage, flowsPage } from './flows.js';
 import { sentence } from './format.js';
 import { overviewPage } from './overview.js';
 import { heading, link, oneFieldForm } from './parts.js';
 import { roundsPage } from './rounds.js';
 import { unlistedPage } from './unlisted.js';
+import { watchlistPage } from './watchlist.js';
 
 /**
- * A general page belongs to no one clustering, and an admin token may see it too. A page with no
- * label has no tab of its own.
+ * A general page belongs to no one clustering, and an `early` one is shown before the first. A page
+ * with no label has no tab of its own.
  */
 const SECTIONS = [
   { page: '', label: 'Overview', list: overviewPage },
+  { page: 'flows', label: 'Flows', list: flowsPage, one: flowPage },
   { page: 'candidates', label: 'Ring candidates', list: candidatesPage, one: candidatePage },
   { page: 'unlisted', list: unlistedPage },
   { page: 'clusters', label: 'Clusters', list: clustersPage, one: clusterPage },
   { page: 'accounts', label: 'Accounts', list: accountsPage, atBank: true },
-  { page: 'rounds', label: 'Rounds', list: roundsPage, atBank: false, general: true },
-  { page: 'clusterings', label: 'Clusterings', list: clusteringsPage, general: true },
+  { page: 'watchlist', label: 'Watchlist', list: watchlistPage, atBank: true, general: true, early: true },
+  { page: 'cases', label: 'Cases', list: casesPage, one: casePage, atBank: true, general: true, early: true },
+  { page: 'rounds', label: 'Rounds', list: roundsPage, atBank: false, general: true, early: true, admin: true },
+  { page: 'clusterings', label: 'Clusterings', list: clusteringsPage, general: true, admin: true },
 ];
 
 const TROUBLES = { 0: 'No answer', 403: 'Not allowed', 404: 'Not found', 503: 'Not available' };
@@ -39,7 +45,7 @@ function sectionsAt({ atBank }) {
 
 function allowedAt(session) {
   const may = (role) => session.roles.includes(role);
-  return sectionsAt(session).filter(({ general }) => may('analysis') || (general && may('admin')));
+  return sectionsAt(session).filter(({ admin }) => may('analysis') || (admin && may('admin')));
 }
 
 export function isGeneral({ page }) {
@@ -66,7 +72,7 @@ export function pageOf(view) {
   const page = view.address.item ? section?.one : section?.list;
   if (!page)
     return troublePage({ status: 404, message: 'the console has no such page' }, view.refresh);
-  return view.manifest === null && page !== roundsPage ? nothingYetPage(view) : page(view);
+  return view.manifest === null && !section.early ? nothingYetPage(view) : page(view);
 }
 
 function nothingYetPage(view) {
@@ -78,9 +84,8 @@ function nothingYetPage(view) {
 }
 
 export function troublePage(error, retry) {
-  const { page, item = '', path, query } = currentAddress();
-  const leadsOn = page === 'candidates' && isRingId(item) && error.status === 404 && !error.inClustering;
-
+  const { item = '', path, query } = currentAddress();
+  const leadsOn = pathOfId(item) !== null && error.status === 404 && !error.inClustering;
   return [
     heading(TROUBLES[error.status] ?? 'Something went wrong', sentence(error.message)),
     el(

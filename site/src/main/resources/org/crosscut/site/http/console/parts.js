@@ -92,27 +92,32 @@ export function linkIfKept(kept, clustering, path, text) {
   return kept.some(({ id }) => id === clustering) ? link(href(path, { in: clustering }), text) : text;
 }
 
-/** Saves a reply under this name. A plain link could not carry the token. */
-export function downloadButton(label, path, query, name) {
+/** What `act` throws is shown beside the button. */
+export function actionButton(label, act, attributes) {
   const problem = el('span', { class: 'problem', role: 'alert' });
-  const save = async ({ target: button }) => {
+  // A button that is really disabled would lose the focus.
+  const click = async ({ target: button }) => {
+    if (button.hasAttribute('aria-disabled')) return;
     problem.textContent = '';
-    button.disabled = true;
+    button.setAttribute('aria-disabled', 'true');
     try {
-      const url = URL.createObjectURL(await getFile(path, query));
-      el('a', { href: url, download: name }).click();
-      setTimeout(() => URL.revokeObjectURL(url), SAVING_MILLIS);
+      await act();
     } catch (error) {
       problem.textContent = `That did not work: ${error.message}.`;
     }
-    button.disabled = false;
+    button.removeAttribute('aria-disabled');
   };
-  return el(
-    'span',
-    { class: 'download' },
-    problem,
-    el('button', { class: 'quiet', on: { click: save } }, label),
-  );
+  return el('span', { class: 'action' }, problem, el('button', { ...attributes, on: { click } }, label));
+}
+
+/** Saves a reply under this name. A plain link could not carry the token. */
+export function downloadButton(label, path, query, name) {
+  const save = async () => {
+    const url = URL.createObjectURL(await getFile(path, query));
+    el('a', { href: url, download: name }).click();
+    setTimeout(() => URL.revokeObjectURL(url), SAVING_MILLIS);
+  };
+  return actionButton(label, save, { class: 'quiet' });
 }
 
 /** A form with one field and one button. What `submit` throws is shown under them. */

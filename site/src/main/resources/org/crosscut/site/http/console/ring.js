@@ -65,7 +65,7 @@ function arrow(pair, angles, heaviest) {
 }
 
 /** Keeps the end of a long id, where ids differ. */
-function shortened(account) {
+export function shortened(account) {
   const characters = Array.from(account);
   if (characters.length <= MOST_NAME_CHARS) return account;
   return `…${characters.slice(1 - MOST_NAME_CHARS).join('')}`;
@@ -93,7 +93,7 @@ function member({ name: account, isBank, colour }, angle, named) {
   );
 }
 
-function arrowhead() {
+export function arrowhead() {
   const size = { markerWidth: 9, markerHeight: 9, markerUnits: 'userSpaceOnUse' };
   return svg(
     'marker',

@@ -5,7 +5,8 @@ import { get } from './api.js';
 import { bankMix } from './bars.js';
 import { el } from './dom.js';
 import { count, plural } from './format.js';
-import { card, empty, filter, heading, link, linkIfKept, note } from './parts.js';
+import { bankFilter } from './leads.js';
+import { card, empty, heading, link, linkIfKept, note } from './parts.js';
 import { PAGE_ROWS, pagedTable } from './table.js';
 
 /** Null if the clustering lists the ring, or does not know it. */
@@ -25,7 +26,6 @@ export async function unlistedPage(view) {
     get('clusterings'),
   ]);
   const ring = (id) => link(hrefIn(view, `candidates/${id}`), id);
-  const at = (name) => `With accounts at ${name}`;
   const columns = [
     { title: 'Id', cell: (row) => ring(row.id) },
     { title: 'Last listed at', cell: (row) => lastListing(row, clusterings) },
@@ -39,11 +39,7 @@ export async function unlistedPage(view) {
       `Rings of earlier rounds that clustering ${page.clustering} does not list. `,
       'One that is listed again has its old id.',
     ),
-    el(
-      'div',
-      { class: 'filters' },
-      filter(view, 'bank', [['All banks'], ...(view.atBank ? [[at(view.site), view.site]] : [])], at),
-    ),
+    el('div', { class: 'filters' }, bankFilter(view)),
     el(
       'div',
       { class: 'card' },

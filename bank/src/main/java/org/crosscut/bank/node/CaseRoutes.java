@@ -1,0 +1,144 @@
+package org.crosscut.bank.node;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import org.crosscut.protocol.Json;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ApiError;
+import org.crosscut.site.http.Call;
+import org.crosscut.site.http.Dismissals.Note;
+import org.crosscut.site.http.Paging;
+import org.crosscut.site.http.ServedClusterings;
+import org.crosscut.site.http.ServedClusterings.Picked;
+import org.crosscut.site.node.Voter;
+import tools.jackson.databind.JsonNode;
+
+/** The calls that pin a case, and read the {@link Pins}. Reads need no quorum. */
+record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
+  private static final String ONE = "/v1/cases/{case}";
+
+  /** What a request to pin names: two replies of one clustering. */
+  record Subject(Picked picked, Object listing, Object evidence) {}
+
+  private record Row(String name, String id, long clustering, Note pinned, JsonNode listing) {
+    Row(PinnedCase one) {
+      this(one.name(), one.id(), one.clustering(), one.pinned(), one.listing());
+    }
+  }
+
+  private record Page(int limit, int total, List<Row> cases) {}
+
+  private record Whole(String name, @JsonUnwrapped PinnedCase rest) {}
+
+  void add(Api api) {
+    api.get("/v1/cases", Api.ANALYSIS, this::page);
+    api.get(ONE, Api.ANALYSIS, Action.READ_CASE, this::one);
+    api.post(ONE + "/unpin", Api.ANALYSIS, Action.UNPIN, this::unpin);
+    for (CaseTable table : CaseTable.values()) {
+      api.get("/v1/" + table.file, Api.ANALYSIS, Action.DOWNLOAD_CASES, r -> csv(r, table));
+    }
+  }
+
+  /** Lets what is under the path be pinned. */
+  void addPin(Api api, String path, Function<Context, Subject> subject) {
+    api.post(
+        path + "/pin", Api.ANALYSIS, Action.PIN, r -> pin(r, DeskRoutes.note(r), subject.apply(r)));
+  }
+
+  private void pin(Context request, Note note, Subject subject) {
+    Picked picked = subject.picked;
+    JsonNode listing = Json.MAPPER.valueToTree(subject.listing);
+    if (!listing.has("id")) throw DeskRoutes.noIds();
+    PinnedCase asked =
+        new PinnedCase(
+            listing.path("id").asString(),
+            picked.id(),
+            picked.manifest().requestedAt(),
+            picked.banks(),
+            note,
+            listing,
+            Json.MAPPER.valueToTree(subject.evidence));
+    byte[] json = Json.write(asked);
+    if (json.length > Pins.MOST_BYTES_A_CASE) {
+      throw new ApiError(
+          409,
+          "its evidence is over the %d MiB that a case may have; download it instead"
+              .formatted(Pins.MOST_BYTES_A_CASE >> 20));
+    }
+    DeskRoutes.log(voter, Pins.pinning(asked.name(), json));
+    PinnedCase kept = pins.get(asked.name()).orElseThrow(CaseRoutes::full);
+    Note first = kept.pinned();
+    if (!first.note().equals(note.note()) || !first.by().equals(note.by())) {
+      throw new ApiError(
+          409, "%s has already pinned %s, with another note".formatted(first.by(), kept.name()));
+    }
+    Api.json(request, new Row(kept));
+  }
+
+  private static ApiError full() {
+    return new ApiError(
+        409,
+        "a bank keeps at most %d cases, of %d MiB together; export and unpin some first"
+            .formatted(Pins.MOST_CASES, Pins.MOST_BYTES >> 20));
+  }
+
+  private void unpin(Context request) {
+    voter.log().awaitCurrent();
+    PinnedCase gone = named(request, request.pathParam("case"));
+    DeskRoutes.log(voter, Pins.unpinning(gone.name()));
+    Api.json(request, new Row(gone));
+  }
+
+  private void page(Context request) {
+    Paging paging = Paging.of(request);
+    catchUp(request);
+    String id = request.queryParam("of");
+    String start = id == null ? "" : id.toUpperCase(Locale.ROOT) + "@";
+    List<String> names = pins.names().stream().filter(name -> name.startsWith(start)).toList();
+    List<Row> rows =
+        paging.rows(names.size(), i -> pins.get(names.get(i)).map(Row::new)).stream()
+            .flatMap(Optional::stream)
+            .toList();
+    Api.page(request, rows.size(), new Page(Pins.MOST_CASES, names.size(), rows));
+  }
+
+  private void one(Context request) {
+    catchUp(request);
+    PinnedCase found = named(request, request.pathParam("case"));
+    Api.json(request, new Whole(found.name(), found));
+  }
+
+  private void csv(Context request, CaseTable table) {
+    catchUp(request);
+    String only = request.queryParam("case");
+    List<String> names = only == null ? pins.names() : List.of(named(request, only).name());
+    String bank = voter.node().config().site();
+    MemberRoutes.csv(
+        request,
+        table.header(),
+        csv -> {
+          for (String name : names) {
+            pins.get(name).ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
+          }
+        });
+  }
+
+  private PinnedCase named(Context request, String name) {
+    PinnedCase found =
+        pins.get(name.toUpperCase(Locale.ROOT))
+            .orElseThrow(() -> new ApiError(404, "this bank has no pinned case of that name"));
+    Call.of(request).aboutRound(found.clustering());
+    Call.of(request).aboutCandidate(found.rank());
+    return found;
+  }
+
+  private void catchUp(Context request) {
+    voter.tryToCatchUp();
+    ServedClusterings.sayIfBehind(request, !voter.ready());
+  }
+}

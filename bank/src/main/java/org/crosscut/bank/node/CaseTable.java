@@ -1,0 +1,92 @@
+package org.crosscut.bank.node;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.ledger.rows.Cells;
+import org.crosscut.protocol.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The files of pinned cases. Flows and rings share them; a ring has no nodes and no dates. */
+enum CaseTable {
+  CASES("cases.csv", "id,clustering,rank,shape,accounts,banks,score,reason,note,by,at"),
+  MEMBERS("case-members.csv", "account,node"),
+  PAYMENTS(
+      "case-payments.csv",
+      "from_bank,from_account,from_node,to_bank,to_account,to_node,date,amount,transfers");
+
+  final String file;
+  private final String columns;
+
+  CaseTable(String file, String columns) {
+    this.file = file;
+    this.columns = columns;
+  }
+
+  String header() {
+    return "bank,case," + columns;
+  }
+
+  Stream<List<String>> rows(String bank, PinnedCase pinned) {
+    Stream<? extends JsonNode> rows =
+        switch (this) {
+          case CASES -> Stream.of(summary(pinned));
+          case MEMBERS -> members(pinned.evidence());
+          case PAYMENTS -> payments(pinned.evidence());
+        };
+    return rows.map(row ->
+        Stream.concat(
+                Stream.of(bank, pinned.name()),
+                Stream.of(columns.split(",")).map(column -> cell(row.path(column))))
+            .toList());
+  }
+
+  private static JsonNode summary(PinnedCase pinned) {
+    return copyOf(pinned.listing())
+        .put("clustering", pinned.clustering())
+        .setAll(Json.MAPPER.<ObjectNode>valueToTree(pinned.pinned()));
+  }
+
+  private static Stream<JsonNode> members(JsonNode evidence) {
+    JsonNode nodes = evidence.path("nodes");
+    return Stream.concat(
+        evidence
+            .path("accounts")
+            .valueStream()
+            .map(account -> Json.MAPPER.createObjectNode().set("account", account)),
+        IntStream.range(0, nodes.size())
+            .filter(node -> nodes.path(node).has("account"))
+            .mapToObj(node -> copyOf(nodes.path(node)).put("node", node)));
+  }
+
+  private static Stream<JsonNode> payments(JsonNode evidence) {
+    return Stream.concat(
+        evidence.path("payments").valueStream(),
+        evidence
+            .path("arrows")
+            .valueStream()
+            .flatMap(arrow -> along(arrow, evidence.path("nodes"))));
+  }
+
+  private static Stream<JsonNode> along(JsonNode arrow, JsonNode nodes) {
+    ObjectNode ends = Json.MAPPER.createObjectNode();
+    for (String end : List.of("from", "to")) {
+      ends.set(end + "_node", arrow.path(end));
+      nodes
+          .path(arrow.path(end).asInt())
+          .forEachEntry((key, value) -> ends.set(end + "_" + key, value));
+    }
+    return arrow.path("payments").valueStream().map(payment -> copyOf(payment).setAll(ends));
+  }
+
+  private static ObjectNode copyOf(JsonNode object) {
+    return (ObjectNode) object.deepCopy();
+  }
+
+  private static String cell(JsonNode value) {
+    return value.isNumber()
+        ? value.decimalValue().toPlainString()
+        : Cells.inert(value.asString(""));
+  }
+}

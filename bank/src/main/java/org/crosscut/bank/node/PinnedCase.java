@@ -1,0 +1,34 @@
+package org.crosscut.bank.node;
+
+import java.time.Instant;
+import java.util.List;
+import org.crosscut.site.http.Dismissals.Note;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A flow or a ring candidate as this bank saw it in one clustering. It holds the replies that the
+ * clustering gave, and so needs nothing else to be shown.
+ *
+ * @param id the flow's or the ring's
+ * @param requestedAt the clustering's, as are the {@code banks}
+ * @param listing its row in the list
+ * @param evidence this bank's accounts and payments in it
+ */
+record PinnedCase(
+    String id,
+    long clustering,
+    Instant requestedAt,
+    List<String> banks,
+    Note pinned,
+    JsonNode listing,
+    JsonNode evidence) {
+
+  /** As in {@code F12-7@14}. Evidence changes from night to night, so each may be pinned. */
+  String name() {
+    return id + "@" + clustering;
+  }
+
+  int rank() {
+    return listing.path("rank").asInt();
+  }
+}

@@ -1,0 +1,108 @@
+package org.crosscut.bank.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.UnsupportedFormat;
+import org.crosscut.protocol.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bank's {@linkplain PinnedCase pinned cases}, which are part of the state of its log. None ever
+ * lapses: a pin that does not fit does nothing. Nor does a second pin replace the first one's note.
+ *
+ * <pre>
+ * Entry = 83:u8 Envelope("pin", 1, Pin)
+ * File  = Envelope("pins", 1, Pin*)        absent if there are none
+ * Pin   = name:string JSON:bytes           no bytes unpin it
+ * </pre>
+ */
+final class Pins {
+  static final int MOST_CASES = 2000;
+
+  /** Voters hold them in their heaps, and write them into each checkpoint. */
+  static final int MOST_BYTES = 16 << 20;
+
+  static final int MOST_BYTES_A_CASE = 2 << 20;
+
+  private static final byte ENTRY = 83;
+  private static final String PIN = "pin";
+  private static final String FILE = "pins";
+
+  /** The oldest first. */
+  private final SequencedMap<String, byte[]> cases = new LinkedHashMap<>();
+
+  private long bytes;
+
+  static boolean takes(byte[] entry) {
+    return entry[0] == ENTRY;
+  }
+
+  static byte[] pinning(String name, byte[] json) {
+    byte[] pin = new ByteWriter().writeString(name).writeBytes(json).toArray();
+    return Packed.join(new byte[] {ENTRY}, Envelope.seal(PIN, 1, pin));
+  }
+
+  static byte[] unpinning(String name) {
+    return pinning(name, new byte[0]);
+  }
+
+  static ByteReader open(byte[] entry) {
+    return Envelope.read(PIN, 1, Arrays.copyOfRange(entry, 1, entry.length));
+  }
+
+  synchronized void apply(ByteReader pin) {
+    String name = pin.readString();
+    byte[] json = pin.readBytes();
+    if (json.length == 0) {
+      byte[] gone = cases.remove(name);
+      if (gone != null) bytes -= gone.length;
+    } else if (!cases.containsKey(name)
+        && cases.size() < MOST_CASES
+        && bytes + json.length <= MOST_BYTES) {
+      cases.put(name, json);
+      bytes += json.length;
+    }
+  }
+
+  /** The newest first. */
+  synchronized List<String> names() {
+    return new ArrayList<>(cases.sequencedKeySet().reversed());
+  }
+
+  Optional<PinnedCase> get(String name) {
+    return json(name).map(json -> Json.readStored(json, PinnedCase.class));
+  }
+
+  private synchronized Optional<byte[]> json(String name) {
+    return Optional.ofNullable(cases.get(name));
+  }
+
+  synchronized void checkpoint(Path folder) throws IOException {
+    if (cases.isEmpty()) return;
+    ByteWriter out = new ByteWriter();
+    cases.forEach((name, json) -> out.writeString(name).writeBytes(json));
+    Files.write(folder.resolve(FILE), Envelope.seal(FILE, 1, out.toArray()));
+  }
+
+  synchronized void restore(@Nullable Path folder) throws IOException {
+    ByteReader in = new ByteReader(new byte[0]);
+    if (folder != null && Files.exists(folder.resolve(FILE))) {
+      Path file = folder.resolve(FILE);
+      in = UnsupportedFormat.at(file, () -> Envelope.read(FILE, 1, Files.readAllBytes(file)));
+    }
+    cases.clear();
+    bytes = 0;
+    while (in.remaining() > 0) apply(in);
+  }
+}

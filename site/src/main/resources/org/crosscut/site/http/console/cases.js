@@ -1,0 +1,76 @@
+/** @fileoverview A bank's pinned cases, and the page of one, which needs no clustering. */
+
+import { href, isRingId, pathOfId } from './address.js';
+import { get, getExactly, post } from './api.js';
+import { bankMix } from './bars.js';
+import { groupFigures } from './columns.js';
+import { askingButton, signed } from './decisions.js';
+import { el } from './dom.js';
+import { ringEvidence } from './evidence.js';
+import { flowBody } from './flows.js';
+import { count, moment } from './format.js';
+import { card, columns, downloadButton, empty, figures, heading, link } from './parts.js';
+import { shapeName } from './picture.js';
+import { PAGE_ROWS, pagedTable } from './table.js';
+
+export async function casesPage(view) {
+  const query = { offset: view.address.query.offset ?? 0, limit: PAGE_ROWS };
+  const { cases, total, limit } = await get('cases', query);
+  const shown = [
+    { title: 'Case', cell: ({ name }) => link(href(`cases/${name}`), name) },
+    { title: 'Shape', cell: ({ listing }) => (listing.shape ? shapeName(listing.shape) : 'ring candidate') },
+    { title: 'Accounts', numeric: true, cell: ({ listing }) => count(listing.accounts) },
+    { title: 'Banks', numeric: true, cell: ({ listing }) => count(listing.banks) },
+    { title: 'Note', cell: ({ pinned }) => signed(pinned) },
+  ];
+  return [
+    heading(
+      'Cases',
+      `Flows and ring candidates that were pinned at ${view.site}, which keeps up to ${count(limit)}. `,
+      'Each has its evidence until it is unpinned.',
+    ),
+    el(
+      'div',
+      { class: 'card' },
+      total === 0
+        ? empty('Nothing is pinned. Open a flow or a ring candidate, and press “Pin as a case”.')
+        : pagedTable(view, shown, cases, total, query),
+    ),
+  ];
+}
+
+export async function casePage(view) {
+  const path = `cases/${encodeURIComponent(view.address.item.replace('%40', '@'))}`;
+  const { name, id, clustering, requested_at, banks, pinned, listing, evidence } = await getExactly(path);
+  const then = { ...view, manifest: { id: clustering, cuts: Object.fromEntries(banks.map((bank) => [bank, {}])) } };
+  const save = (what) =>
+    downloadButton(`Download ${what}`, `case-${what}.csv`, { case: name }, `${name}-${view.site}-${what}.csv`);
+  const unpin = askingButton({
+    label: 'Unpin',
+    title: `Unpin ${name}`,
+    text: `Its note and evidence are deleted. It can be pinned again only while clustering ${clustering} is kept.`,
+    plain: true,
+    submit: () => post(`${path}/unpin`, {}),
+    then: () => location.replace(href('cases')),
+  });
+  return [
+    heading(
+      `Case ${name}`,
+      `As it stood at rank ${count(listing.rank)} in clustering ${clustering}, of ${moment(requested_at)}. `,
+      link(href(pathOfId(id)), `Open ${id} in the newest clustering`),
+    ),
+    el(
+      'section',
+      { class: 'card decisions', 'aria-label': 'Decisions' },
+      el('div', {}, el('p', {}, el('strong', {}, 'Pinned: '), signed(pinned))),
+      el('div', { class: 'actions' }, unpin),
+    ),
+    isRingId(id)
+      ? [
+          figures(...groupFigures(listing)),
+          columns(card('Why it was listed', null, el('p', {}, listing.reason)), bankMix(then, listing)),
+          ringEvidence(then, listing, evidence, save),
+        ]
+      : flowBody(then, listing, evidence, save),
+  ];
+}

@@ -1,0 +1,48 @@
+/** @fileoverview The accounts that a bank watches, with their flows in the newest clustering. */
+
+import { href } from './address.js';
+import { get, post, queryOf } from './api.js';
+import { flowLinks } from './columns.js';
+import { askingButton, forgetWatched, markWatched, signed } from './decisions.js';
+import { count } from './format.js';
+import { accountId, card, empty, heading, link, note } from './parts.js';
+import { table } from './table.js';
+
+export async function watchlistPage(view) {
+  const { accounts, limit, clustering } = await get('watchlist');
+  forgetWatched();
+  accounts.forEach(({ account }) => markWatched(account, true));
+  const flows = (row) => {
+    if (row.flows) return flowLinks(clustering, row.flows);
+    const isNew = !(Date.parse(row.at) < Date.parse(view.manifest?.requested_at));
+    return note(isNew ? 'awaits the next round' : 'none');
+  };
+  const remove = ({ account }) =>
+    askingButton({
+      label: 'Remove',
+      title: ['Stop watching ', accountId(account)],
+      text: 'Its note is deleted. Its flows are then listed only if they score highly enough.',
+      plain: true,
+      submit: () => post(`watchlist/remove${queryOf({ account })}`, {}),
+      then: view.refresh,
+    });
+  const shown = [
+    { title: 'Account', cell: (row) => accountId(row.account) },
+    { title: 'Flows', cell: flows },
+    { title: 'Note', cell: signed },
+    { title: 'Watchlist', cell: remove },
+  ];
+  return [
+    heading(
+      'Watchlist',
+      'Each round lists the flows around these accounts, however they score. To add one, ',
+      link(href('accounts'), 'look it up'),
+      '.',
+    ),
+    card(
+      'Watched accounts',
+      note(`${count(accounts.length)} of at most ${count(limit)}`),
+      accounts.length === 0 ? empty('No account is watched.') : table(shown, accounts.reverse()),
+    ),
+  ];
+}
