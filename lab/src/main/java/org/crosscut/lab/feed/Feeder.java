@@ -25,6 +25,7 @@ import org.crosscut.lab.bench.OpenLoop;
 import org.crosscut.lab.generate.Batches;
 import org.crosscut.lab.generate.Batches.Batch;
 import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,10 +103,11 @@ public final class Feeder {
     Tasks.map(
         Collections.nCopies(BATCHES_IN_FLIGHT * banks.length, new AtomicInteger()),
         next -> {
+          Batches batches = newBatches();
           for (int group = next.getAndIncrement(); group < groups; group = next.getAndIncrement()) {
             List<Runnable> calls;
             try {
-              List<Made> made = make(group * chunksAGroup, chunksAGroup, transfersABatch);
+              List<Made> made = make(batches, group * chunksAGroup, chunksAGroup, transfersABatch);
               long[] sent = offsets.get(group).join();
               calls = place(made, transfersABatch, sent);
               offsets.get(group + 1).complete(sent);
@@ -142,7 +144,7 @@ public final class Feeder {
       Duration span = Collections.min(List.of(left, REPORTED_SPAN));
       // Made beforehand, so that making them is not timed.
       while (ready.size() < callsASecond * span.toSeconds() && chunk.get() < dataset.chunks()) {
-        List<Made> made = make(chunk.getAndIncrement(), 1, LIVE_TRANSFERS_A_BATCH);
+        List<Made> made = make(newBatches(), chunk.getAndIncrement(), 1, LIVE_TRANSFERS_A_BATCH);
         ready.addAll(place(made, LIVE_TRANSFERS_A_BATCH, sent));
       }
       LocalTime began = LocalTime.now().truncatedTo(ChronoUnit.SECONDS);
@@ -153,13 +155,19 @@ public final class Feeder {
     return owned.sum();
   }
 
+  private Batches newBatches() {
+    return new Batches(dataset, graph.ids(), banks, further(""));
+  }
+
+  private Batches.Further further(String idPrefix) {
+    return new Batches.Further(columns.day, columns.transactionIds ? idPrefix : null);
+  }
+
   /** The batches of some chunks, cut after every {@code transfersABatch} of all banks. */
-  private List<Made> make(int firstChunk, int chunks, int transfersABatch) {
+  private List<Made> make(Batches batches, int firstChunk, int chunks, int transfersABatch) {
     String idPrefix =
         "N%d-%x-%d-%d-".formatted(night, name.hashCode(), transfersABatch, firstChunk);
-    Batches.Further further =
-        new Batches.Further(columns.day, columns.transactionIds ? idPrefix : null);
-    Batches batches = new Batches(dataset, graph.ids(), banks, further);
+    batches.restart(further(idPrefix));
     List<Made> all = new ArrayList<>();
     Runnable cut =
         () -> {
@@ -167,17 +175,36 @@ public final class Feeder {
           batches.take().forEach(batch -> all.add(new Made(key, batch)));
         };
     int[] made = {0};
-    for (int chunk = firstChunk; chunk < Math.min(dataset.chunks(), firstChunk + chunks); chunk++) {
-      dataset.transfers(
-          chunk,
-          (payer, payee, amount) -> {
+    Flow.Sink cutting =
+        new Flow.Sink() {
+          @Override
+          public void transfer(int payer, int payee, double amount) {
             batches.transfer(payer, payee, amount);
-            if (++made[0] % transfersABatch == 0) {
+            count();
+          }
+
+          @Override
+          public boolean needs(int bank) {
+            return batches.needs(bank);
+          }
+
+          @Override
+          public void pass() {
+            batches.pass();
+            count();
+          }
+
+          private void count() {
+            if (++made[0] == transfersABatch) {
+              made[0] = 0;
               cut.run();
             }
-          });
+          }
+        };
+    for (int chunk = firstChunk; chunk < Math.min(dataset.chunks(), firstChunk + chunks); chunk++) {
+      dataset.transfers(chunk, cutting);
     }
-    if (made[0] % transfersABatch != 0) {
+    if (made[0] > 0) {
       cut.run();
     }
     return all;

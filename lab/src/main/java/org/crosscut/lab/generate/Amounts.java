@@ -12,14 +12,28 @@ public interface Amounts {
 
   double draw(SplittableRandom random);
 
+  /** Takes the same random numbers. */
+  default void skip(SplittableRandom random) {
+    var _ = draw(random);
+  }
+
   /** Whole cents. A {@code spread} of 0 makes all amounts equal. */
   static Amounts logNormal(double spread, double cap) {
     if (!(spread >= 0 && spread <= 5 && cap > 0)) {
       throw new IllegalArgumentException(
           "the spread must be from 0 to 5 and the cap positive, got " + spread + " and " + cap);
     }
-    return random ->
-        toCents(Math.min(cap, MEDIAN * StrictMath.exp(spread * random.nextGaussian())));
+    return new Amounts() {
+      @Override
+      public double draw(SplittableRandom random) {
+        return toCents(Math.min(cap, MEDIAN * StrictMath.exp(spread * random.nextGaussian())));
+      }
+
+      @Override
+      public void skip(SplittableRandom random) {
+        random.nextGaussian();
+      }
+    };
   }
 
   /** Evenly spread over the orders of magnitude between two powers of ten. */

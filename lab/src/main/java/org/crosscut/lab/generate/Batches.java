@@ -47,7 +47,7 @@ public final class Batches implements Flow.Sink {
   private final boolean mirrors;
   private final String header;
   private final @Nullable CsvRows[] rows;
-  private final String furtherText;
+
   private final boolean numbered;
   private final long[] counts;
   private final long[] owned;
@@ -55,6 +55,8 @@ public final class Batches implements Flow.Sink {
   private final int[] ends = new int[2 * WAITING];
   private final int[] bankOfEnd = new int[2 * WAITING];
   private final double[] amounts = new double[WAITING];
+  private final long[] numbers = new long[WAITING];
+  private String furtherText;
   private int waiting;
   private long dealt;
 
@@ -88,10 +90,27 @@ public final class Batches implements Flow.Sink {
   public void transfer(int payer, int payee, double amount) {
     ends[2 * waiting] = payer;
     ends[2 * waiting + 1] = payee;
+    numbers[waiting] = dealt++;
     amounts[waiting++] = amount;
     if (waiting == WAITING) {
       dealWaiting();
     }
+  }
+
+  @Override
+  public boolean needs(int bank) {
+    return rows[bank] != null;
+  }
+
+  @Override
+  public void pass() {
+    dealt++;
+  }
+
+  /** After {@link #take}: the same columns with other values, and transfers that count from 0. */
+  public void restart(Further further) {
+    furtherText = further.text();
+    dealt = 0;
   }
 
   private void dealWaiting() {
@@ -99,7 +118,7 @@ public final class Batches implements Flow.Sink {
     for (int end = 0; end < 2 * waiting; end++) {
       bankOfEnd[end] = dataset.bank(ends[end]);
     }
-    for (int i = 0; i < waiting; i++, dealt++) {
+    for (int i = 0; i < waiting; i++) {
       int bank = bankOfEnd[2 * i];
       CsvRows owner = rows[bank];
       CsvRows mirror = mirrors ? rows[bankOfEnd[2 * i + 1]] : null;
@@ -118,7 +137,7 @@ public final class Batches implements Flow.Sink {
   private void write(CsvRows into, int bank, int transfer) {
     into.transfer(dataset, ends[2 * transfer], ends[2 * transfer + 1], amounts[transfer]);
     into.text(furtherText);
-    if (numbered) into.number(dealt, 1);
+    if (numbered) into.number(numbers[transfer], 1);
     into.text("\n");
     counts[bank]++;
   }
@@ -137,7 +156,8 @@ public final class Batches implements Flow.Sink {
   }
 
   private void begin(int bank) {
-    CsvRows fresh = new CsvRows(ids);
+    CsvRows fresh = Objects.requireNonNullElseGet(rows[bank], () -> new CsvRows(ids));
+    fresh.clear();
     fresh.text(header);
     rows[bank] = fresh;
     counts[bank] = 0;

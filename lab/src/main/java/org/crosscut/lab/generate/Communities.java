@@ -1,6 +1,7 @@
 package org.crosscut.lab.generate;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import org.crosscut.base.Hashing;
 
@@ -21,6 +22,9 @@ final class Communities {
   /** Places start here, not at 0, which keeps the busiest account near its typical size. */
   private static final double FIRST_PLACE = 0.5;
 
+  private static final int MOVED_BITS = 1 << 18;
+
+  private final BitSet moved = new BitSet();
   private final int[] start;
   private final double[] leastDraw;
   private final int[] home;
@@ -28,6 +32,11 @@ final class Communities {
   /** The first community of each bank, and the count at the end. */
   private final int[] firstOfBank;
 
+  /** The community of every 2^{@link #stride}th account. */
+  private final int[] landmarks;
+
+  private final int stride;
+  private final int[] away;
   private final long seed;
 
   /** Gives each bank a number of communities in proportion to its share. */
@@ -48,6 +57,18 @@ final class Communities {
     for (int bank = 0; bank < bankShares.length; bank++) {
       Arrays.fill(home, firstOfBank[bank], firstOfBank[bank + 1], bank);
     }
+    int banks = bankShares.length;
+    away = new int[count];
+    for (int community = 0; community < count; community++) {
+      int step = 1 + Math.floorMod(Hashing.mix(seed, community, 0), Math.max(1, banks - 1));
+      away[community] = (home[community] + step) % banks;
+    }
+    stride = Integer.numberOfTrailingZeros(Integer.highestOneBit(accounts / count / 8 + 1));
+    landmarks = new int[(accounts >> stride) + 1];
+    for (int at = 0, community = 0; at < landmarks.length; at++) {
+      while (community + 1 < count && start[community + 1] <= at << stride) community++;
+      landmarks[at] = community;
+    }
   }
 
   int count() {
@@ -55,20 +76,32 @@ final class Communities {
   }
 
   int of(int account) {
-    int found = Arrays.binarySearch(start, account);
-    return found >= 0 ? found : -found - 2;
+    if (account >= start[count()]) return count();
+    int community = landmarks[account >> stride];
+    while (start[community + 1] <= account) community++;
+    return community;
+  }
+
+  /** Notes that an account is no longer at one of its community's two {@link #banks}. */
+  void move(int account) {
+    moved.set(account % MOVED_BITS);
+  }
+
+  /** False only if the sink does not need the account's bank. It misses no cache. */
+  boolean mayConcern(Flow.Sink sink, int community, int account) {
+    return sink.needs(home[community])
+        || sink.needs(away[community])
+        || moved.get(account % MOVED_BITS);
   }
 
   /** Each account's bank: its community's home, or for a share of them its one other bank. */
   byte[] banks(double awayShare) {
-    int banks = firstOfBank.length - 1;
+
     byte[] bankOf = new byte[start[count()]];
     for (int community = 0; community < count(); community++) {
-      int step = 1 + Math.floorMod(Hashing.mix(seed, community, 0), Math.max(1, banks - 1));
-      int away = (home[community] + step) % banks;
       for (int account = start[community]; account < start[community + 1]; account++) {
         boolean isAway = Hashing.unit(Hashing.mix(seed, account, 1)) < awayShare;
-        bankOf[account] = (byte) (isAway ? away : home[community]);
+        bankOf[account] = (byte) (isAway ? away[community] : home[community]);
       }
     }
     return bankOf;

@@ -4,11 +4,13 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.crosscut.base.codec.Packed;
 
 /** A growing buffer of CSV. Generated fields never need quotes, and formatting is the main cost. */
 final class CsvRows {
   static final String TRANSFER_HEADER = "from_bank,from_account,to_bank,to_account,amount\n";
 
+  private static final long EIGHT_DIGITS = 100_000_000;
   private static final MathContext SIX_DIGITS = new MathContext(6);
 
   private byte[] bytes = new byte[64];
@@ -59,18 +61,29 @@ final class CsvRows {
   }
 
   void number(long value, int leastDigits) {
-    int digits = 1;
-    for (long limit = 10; digits < 19 && value >= limit; limit *= 10) {
-      digits++;
+    if (value >= EIGHT_DIGITS || leastDigits > Long.BYTES) {
+      number(value / EIGHT_DIGITS, leastDigits - Long.BYTES);
+      digits(value % EIGHT_DIGITS, Long.BYTES);
+    } else {
+      digits(value, Math.max(1, leastDigits));
     }
-    digits = Math.max(digits, leastDigits);
-    reserve(digits);
-    long rest = value;
-    for (int at = size + digits - 1; at >= size; at--) {
-      bytes[at] = (byte) ('0' + rest % 10);
-      rest /= 10;
-    }
-    size += digits;
+  }
+
+  /** Up to eight. One word is split into two fours, then four pairs and then eight digits. */
+  private void digits(long value, int least) {
+    long fours = value / 10_000 | value % 10_000 << Integer.SIZE;
+    long hundreds = (fours * 10_486 >>> 20) & 0x0000007f0000007fL;
+    long pairs = hundreds | (fours - 100 * hundreds) << Short.SIZE;
+    long tens = (pairs * 103 >>> 10) & 0x000f000f000f000fL;
+    long digits = tens | (pairs - 10 * tens) << Byte.SIZE;
+    int unwritten = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - least);
+    reserve(Long.BYTES);
+    Packed.LONGS.set(bytes, size, (digits | 0x3030303030303030L) >>> Byte.SIZE * unwritten);
+    size += Long.BYTES - unwritten;
+  }
+
+  void clear() {
+    size = 0;
   }
 
   private void reserve(int count) {

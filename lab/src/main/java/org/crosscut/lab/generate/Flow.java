@@ -8,6 +8,13 @@ public record Flow(long draws, Rule rule) {
   @FunctionalInterface
   public interface Sink {
     void transfer(int payer, int payee, double amount);
+
+    /** A rule may {@link #pass} a transfer that has no end at a bank that is needed. */
+    default boolean needs(int bank) {
+      return true;
+    }
+
+    default void pass() {}
   }
 
   /** Makes one draw's transfers from its index and the random numbers alone. */

@@ -237,8 +237,16 @@ public final class Payments {
     } else if (familySize > 1 && random.nextDouble() < FAMILY_SHARE) {
       to = communities.inSameFamily(from, familySize, random);
     }
-    sink.transfer(
-        communities.member(from, random), communities.member(to, random), amounts.draw(random));
+    int payer = communities.member(from, random);
+    int payee = communities.member(to, random);
+    if (market.freeChoice() > 0
+        || communities.mayConcern(sink, from, payer)
+        || communities.mayConcern(sink, to, payee)) {
+      sink.transfer(payer, payee, amounts.draw(random));
+    } else {
+      amounts.skip(random);
+      sink.pass();
+    }
   }
 
   static void require(boolean holds, String message) {

@@ -47,6 +47,7 @@ final class Rings {
         }
         members[ring][place] = account;
         base.bankOf()[account] = (byte) banks[place % bankCount];
+        communities.move(account);
       }
       shapeOfCluster.put(cluster, shapes.get(ring % shapes.size()));
     }
