@@ -19,11 +19,15 @@ import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.RowShape;
 import org.crosscut.ledger.rows.WrittenAmount;
 import org.crosscut.ledger.store.Prefix;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one batch of CSV and encodes it, or names the first line that is wrong. */
 final class BatchParser {
   private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount";
   private static final int OUTSIDER = -1;
+
+  /** Under the log's limit for an entry. Only a full batch of tiny rows with names is over it. */
+  private static final int MAX_ENCODED_BYTES = 8_000_000;
 
   /** A file's batches name their currency in a header, and their rows say who paid. */
   private static final Profile OF_FILES =
@@ -54,21 +58,32 @@ final class BatchParser {
   private final boolean isPlain;
   private final boolean named;
   private final boolean skips;
-  private final ByteWriter rows;
+  private final boolean[] hasLeft;
+  private final @Nullable KnownAccounts known;
+  private final ByteWriter encoded;
+
+  /** The latest few, with their ids spelled out. */
+  private final ByteWriter rows = new ByteWriter(1 << 10);
+
   private final IntList lines = new IntArrayList();
   private final Currencies currencies = new Currencies();
   private final Transfer transfer = new Transfer();
   private final AccountId from = new AccountId();
   private final AccountId to = new AccountId();
   private boolean hasRow;
+  private int spelledBytes;
 
   /** Reads the header, and stops at the first row. */
-  private BatchParser(Members members, byte[] csv, Terms terms, Profile stored) {
+  private BatchParser(
+      Members members, byte[] csv, Terms terms, Profile stored, @Nullable KnownAccounts known) {
     this.members = members;
+    this.known = known;
+    hasLeft = new boolean[members.names().size()];
+    members.left().forEach(bank -> hasLeft[bank] = true);
     bankNames = new BankIndex(members.names());
     profile = (terms.file() == null ? stored : OF_FILES).with(terms.declared());
     row = new CsvScanner(csv);
-    rows = new ByteWriter(csv.length);
+    encoded = new ByteWriter(csv.length / 2);
     if (!nextRow()) {
       throw new BadBatch(1, "the batch is empty; it needs the header " + HEADER);
     }
@@ -102,14 +117,21 @@ final class BatchParser {
 
   /**
    * @param stored the profile that the bank keeps for the batch's source
+   * @param known null to leave all ids spelled out
    * @throws BadBatch if it is wrong
    */
-  static Parsed parse(Members members, String key, byte[] csv, Terms terms, Sources.Stored stored) {
+  static Parsed parse(
+      Members members,
+      String key,
+      byte[] csv,
+      Terms terms,
+      Sources.Stored stored,
+      @Nullable KnownAccounts known) {
     if (members.left().contains(members.self())) {
       throw new BadBatch("this bank has left the consortium, and saves no more transfers");
     }
     try {
-      BatchParser parser = new BatchParser(members, csv, terms, stored.profile());
+      BatchParser parser = new BatchParser(members, csv, terms, stored.profile(), known);
       parser.readRows();
       return parser.finish(key, csv, terms, stored.position());
     } catch (Misread misread) {
@@ -147,9 +169,24 @@ final class BatchParser {
         Transfer.writeVoid(rows);
       }
       lineEnds = row.hasLineEnd();
+      if (lines.size() % KnownAccounts.MOST_ROWS == 0) encodeRows();
     }
+    encodeRows();
     shape.finish(lineEnds);
     meaning.finish(currencies);
+    if (spelledBytes > MAX_ENCODED_BYTES) {
+      throw new BadBatch("the batch has too many rows to name; send it in two halves");
+    }
+  }
+
+  private void encodeRows() {
+    if (known == null) {
+      encoded.writeRaw(rows.lendArray(), 0, rows.size());
+    } else {
+      known.copy(rows.lendArray(), rows.size(), encoded);
+    }
+    spelledBytes += rows.size();
+    rows.clear();
   }
 
   private Parsed finish(String key, byte[] csv, Terms terms, long profileAt) {
@@ -177,8 +214,8 @@ final class BatchParser {
             terms.file(),
             members.names().size(),
             lines.size(),
-            Prefix.EMPTY,
-            rows.toArray());
+            known == null ? Prefix.EMPTY : known.prefix(),
+            encoded.toArray());
     return new Parsed(batch, lines, currencies.firstLine());
   }
 
@@ -307,7 +344,7 @@ final class BatchParser {
 
   /** A feed goes on naming a bank that has left, so that needs no declaration. */
   private int unlessLeft(int bank) {
-    return members.left().contains(bank) ? OUTSIDER : bank;
+    return hasLeft[bank] ? OUTSIDER : bank;
   }
 
   private void readAmount() {

@@ -13,6 +13,7 @@ import org.crosscut.ledger.BatchParser.Parsed;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.store.Decimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes clients' batches into a bank's log. Any number of threads may submit at once, and each does
@@ -29,9 +30,6 @@ public final class Intake {
 
   /** A small batch counts as this large, which bounds the number of waiting threads. */
   private static final int LEAST_CHARGE_BYTES = 8_000;
-
-  /** Under the log's limit for an entry. Only a full batch of tiny rows with names is over it. */
-  private static final int MAX_ENCODED_BYTES = 8_000_000;
 
   private static final int MAX_PROFILE_CHARS = 1 << 18;
 
@@ -103,7 +101,7 @@ public final class Intake {
    * @param checkReversals whether to fill {@link Preview#unmatched}, which reads the sums
    */
   public Preview preview(byte[] csv, Terms terms, boolean checkReversals) {
-    return withRoom(csv, () -> DryRun.of(ledger, parse("", csv, terms), checkReversals));
+    return withRoom(csv, () -> DryRun.of(ledger, parse("", csv, terms, null), checkReversals));
   }
 
   /**
@@ -153,7 +151,7 @@ public final class Intake {
   private Receipt save(String key, byte[] csv, Terms terms) {
     Sources.Stored source = ledger.source(terms.source());
     try {
-      return commit(parse(key, csv, terms));
+      return commit(key, csv, terms);
     } catch (BadBatch bad) {
       catchUp.run();
       // It may have been saved under another profile, or by an earlier release.
@@ -172,7 +170,7 @@ public final class Intake {
     return save(key, csv, terms);
   }
 
-  private Parsed parse(String key, byte[] csv, Terms terms) {
+  private Parsed parse(String key, byte[] csv, Terms terms, @Nullable KnownAccounts known) {
     Sources.Stored source = ledger.source(terms.source());
     if (source.position() == 0
         && terms.file() == null
@@ -182,24 +180,21 @@ public final class Intake {
           "no source is called %1$s. Declare it with PUT /v1/sources/%1$s"
               .formatted(terms.source()));
     }
-    Parsed parsed = BatchParser.parse(ledger.members(), key, csv, terms, source);
-    if (parsed.batch().rows().length > MAX_ENCODED_BYTES) {
-      throw new BadBatch("the batch has too many rows to name; send it in two halves");
-    }
-    return parsed;
+    return BatchParser.parse(ledger.members(), key, csv, terms, source, known);
   }
 
-  private Receipt commit(Parsed parsed) {
+  private Receipt commit(String key, byte[] csv, Terms terms) {
+    Parsed parsed = parse(key, csv, terms, ledger.knownAccounts());
     Batch batch = parsed.batch();
     if (!batch.currency().isEmpty()
         && ledger.currency().isEmpty()
         && ledger.find(batch.keyDigest()) == null) {
       agree.accept(batch.currency());
     }
-    Verdict verdict = log.commit(ledger.numbered(batch).encode());
+    Verdict verdict = log.commit(batch.encode());
     if (verdict instanceof Verdict.Unsaved(Refusal refusal)
         && refusal.cause().equals(Refusal.OTHER_NUMBERS)) {
-      verdict = log.commit(batch.encode());
+      verdict = log.commit(parse(key, csv, terms, null).batch().encode());
     }
     return switch (verdict) {
       case Verdict.Unsaved(Refusal refusal) -> throw parsed.locate(refusal);

@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
-import java.util.BitSet;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.rows.Digests;
@@ -13,38 +14,60 @@ import org.crosscut.ledger.store.Prefix;
  * them after a sweep or in another history.
  */
 final class KnownAccounts {
-  private KnownAccounts() {}
+  /** So few that they are still in the nearest cache, where the parser has left them. */
+  static final int MOST_ROWS = 128;
 
-  static Batch numbered(Batch batch, Books books) {
-    byte[] rows = batch.rows();
-    int[] ranges = new int[4 * batch.count()];
-    BitSet crossingPayees = new BitSet(2 * batch.count());
-    int count = 0;
-    ByteReader in = new ByteReader(rows);
-    Transfer row = new Transfer();
-    for (int index = 0; index < batch.count(); index++) {
-      if (row.read(rows, in, index).isVoid || row.role.isOutside()) continue;
-      if (row.role.knowsPayer()) row.mark(row.payerAt, ranges, count++);
-      if (row.bank(row.payerAt) != row.bank(row.payeeAt)) crossingPayees.set(count);
-      row.mark(row.payeeAt, ranges, count++);
+  private final Books books;
+  private final Prefix known;
+  private final Transfer row = new Transfer();
+  private final Digests digests = new Digests();
+  private final int[] ranges = new int[4 * MOST_ROWS];
+  private final boolean[] isCrossingPayee = new boolean[2 * MOST_ROWS];
+
+  KnownAccounts(Books books) {
+    this.books = books;
+    known = books.prefix();
+  }
+
+  Prefix prefix() {
+    return known;
+  }
+
+  /** Copies some of a batch's rows. If the ids cannot be read now, they stay spelled out. */
+  void copy(byte[] rows, int length, ByteWriter out) {
+    int count = list(rows, length);
+    int[] numbers;
+    try {
+      numbers = books.findMost(rows, ranges, count, known);
+    } catch (Aborted | Unavailable _) {
+      numbers = new int[0];
     }
-    Prefix known = books.prefix();
-    int[] numbers = books.findMost(rows, ranges, count, known);
-
-    ByteWriter out = new ByteWriter(rows.length);
-    Digests digests = new Digests();
     int copied = 0;
-    for (int account = 0; account < count; account++) {
+    for (int account = 0; account < numbers.length; account++) {
       int at = ranges[2 * account];
       int end = ranges[2 * account + 1];
-      boolean digested = crossingPayees.get(account);
-      // A batch must not grow, since it was held against the log's limit.
+      boolean digested = isCrossingPayee[account];
+      // A batch must not grow, since it is held against the log's limit as it is spelled.
       if (numbers[account] < 0 || end - at < Transfer.numberedBytes(digested)) continue;
-      out.writeRaw(rows, copied, at - 1);
+      if (copied < at - 1) out.writeRaw(rows, copied, at - 1);
       Transfer.writeNumbered(out, rows[at], numbers[account], digested);
       if (digested) out.writeLong(digests.of(rows, at + 1, end));
       copied = end;
     }
-    return batch.withRows(out.writeRaw(rows, copied, rows.length).toArray(), known);
+    out.writeRaw(rows, copied, length);
+  }
+
+  private int list(byte[] rows, int length) {
+    int count = 0;
+    for (ByteReader in = new ByteReader(rows, 0, length); in.remaining() > 0; ) {
+      if (row.read(rows, in, 0).isVoid || row.role.isOutside()) continue;
+      if (row.role.knowsPayer()) {
+        isCrossingPayee[count] = false;
+        row.mark(row.payerAt, ranges, count++);
+      }
+      isCrossingPayee[count] = row.bank(row.payerAt) != row.bank(row.payeeAt);
+      row.mark(row.payeeAt, ranges, count++);
+    }
+    return count;
   }
 }

@@ -122,15 +122,9 @@ public final class Ledger implements AutoCloseable {
     return members;
   }
 
-  /**
-   * With its {@link KnownAccounts} as numbers, unless the ids cannot be read now. It never waits.
-   */
-  Batch numbered(Batch batch) {
-    try {
-      return KnownAccounts.numbered(batch, state.books);
-    } catch (Aborted | Unavailable _) {
-      return batch;
-    }
+  /** For one batch. It never waits. */
+  KnownAccounts knownAccounts() {
+    return new KnownAccounts(state.books);
   }
 
   Sources.Stored source(String name) {

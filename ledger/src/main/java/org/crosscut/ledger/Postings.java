@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * out, and keeps every count and total in step with that.
  */
 final class Postings {
-  /** Accounts are numbered a block at a time, which the dictionary shares among threads. */
-  private static final int BLOCK_ROWS = 1 << 14;
+  /** Enough for the cache misses of their accounts to overlap, and few enough to stay in it. */
+  private static final int BLOCK_ROWS = 1 << 9;
 
   /** Registers for one block, which the ledger keeps from batch to batch. */
   static final class Block {
@@ -28,6 +28,9 @@ final class Postings {
 
     /** The start and end of each account that is to be numbered. */
     private final int[] ranges = new int[4 * BLOCK_ROWS];
+
+    /** The accounts that are yet to be marked as in use. */
+    private final int[] unmarked = new int[2 * BLOCK_ROWS];
   }
 
   /** Hears of each row that is added, with the number or the tag of each account. */
@@ -61,6 +64,7 @@ final class Postings {
   private final Int2ObjectMap<Day> days = new Int2ObjectLinkedOpenHashMap<>();
   private final Peers.Changes peers;
   private final Digests digests = new Digests();
+  private int unmarked;
   private @Nullable Day lastDay;
   private @Nullable Shelf lastShelf;
 
@@ -90,6 +94,7 @@ final class Postings {
 
   private Day day(int day) {
     if (lastDay == null || lastDay.day != day) {
+      markAccounts();
       lastDay = days.computeIfAbsent(day, this::open);
     }
     return lastDay;
@@ -119,23 +124,35 @@ final class Postings {
           row.mark(row.payeeAt, ranges, accounts++);
         }
       }
-      int[] numbers = books.intern(batch.rows(), ranges, accounts);
-      for (int at = 0, next = 0; at < rows; at++) {
-        Transfer row = block[at];
-        int payer = row.role.knowsPayer() ? row.number(row.payerAt) : row.tag(row.payerAt);
-        int payee = row.role.knowsPayee() ? row.number(row.payeeAt) : row.tag(row.payeeAt);
-        if (row.role.knowsPayer() && payer < 0) payer = numbers[next++];
-        if (row.role.knowsPayee() && payee < 0) payee = numbers[next++];
-        amend.accept(row);
-        Day day = day(row.day);
-        if (row.role.knowsPayer()) day.accounts.set(payer);
-        if (row.role.knowsPayee()) day.accounts.set(payee);
-        for (int left = copies[row.index]; left > 0; left--) {
-          add(row, day, payer, payee);
-        }
-        added.added(row, day.bin, payer, payee);
-      }
+      addBlock(rows, books.intern(batch.rows(), ranges, accounts), copies, amend, added);
+      markAccounts();
     }
+  }
+
+  private void addBlock(
+      int rows, int[] numbers, int[] copies, Consumer<Transfer> amend, Added added) {
+    for (int at = 0, next = 0; at < rows; at++) {
+      Transfer row = state.block.rows[at];
+      int payer = row.role.knowsPayer() ? row.number(row.payerAt) : row.tag(row.payerAt);
+      int payee = row.role.knowsPayee() ? row.number(row.payeeAt) : row.tag(row.payeeAt);
+      if (row.role.knowsPayer() && payer < 0) payer = numbers[next++];
+      if (row.role.knowsPayee() && payee < 0) payee = numbers[next++];
+      amend.accept(row);
+      Day day = day(row.day);
+      if (row.role.knowsPayer()) state.block.unmarked[unmarked++] = payer;
+      if (row.role.knowsPayee()) state.block.unmarked[unmarked++] = payee;
+      for (int left = copies[row.index]; left > 0; left--) {
+        add(row, day, payer, payee);
+      }
+      added.added(row, day.bin, payer, payee);
+    }
+  }
+
+  /** In a loop of its own, since each mark misses the cache. */
+  private void markAccounts() {
+    Day day = lastDay;
+    for (int at = 0; day != null && at < unmarked; at++) day.accounts.set(state.block.unmarked[at]);
+    unmarked = 0;
   }
 
   private void add(Transfer row, Day day, int payer, int payee) {

@@ -116,12 +116,13 @@ final class Transfer {
 
   /** Takes the next row from {@code in}, which reads {@code rows}. */
   Transfer read(byte[] rows, ByteReader in, int rowIndex) {
-    bytes = rows;
+    // Storing a reference in a register that has grown old costs the collector's barrier.
+    if (bytes != rows) bytes = rows;
     index = rowIndex;
     int flags = in.readByte();
     isVoid = flags == VOID;
     if (isVoid) return this;
-    role = Role.of(flags);
+    if (role != Role.of(flags)) role = Role.of(flags);
     day = (flags & DATED) == 0 ? Bins.UNDATED : (int) in.readSignedVarLong();
     int marks = 0;
     if ((flags & NAMED) != 0) {

@@ -113,6 +113,17 @@ public final class ByteWriter {
     return size;
   }
 
+  /** Has the bytes so far at its start, until the next write. */
+  public byte[] lendArray() {
+    return buffer;
+  }
+
+  /** Begins again in the same room. */
+  public ByteWriter clear() {
+    size = 0;
+    return this;
+  }
+
   public byte[] toArray() {
     return Arrays.copyOf(buffer, size);
   }

@@ -126,11 +126,7 @@ final class Ibans {
 
   /** One range, with no space or small letter in it, covers digits and capitals. */
   private static boolean isCompact(byte[] text, int from, int to) {
-    int outside = 0;
-    for (int at = from; at < to; at++) {
-      outside |= (text[at] - '0') | ('Z' - text[at]);
-    }
-    return outside >= 0;
+    return Ids.isAllBetween(text, from, to, '0', 'Z');
   }
 
   private static boolean isDigit(int character) {

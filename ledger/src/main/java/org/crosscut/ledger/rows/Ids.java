@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ public final class Ids {
           "#value!",
           "#name?",
           "#null!");
+  private static final long EACH_BYTE = 0x0101010101010101L;
   private static final int LONGEST_PLACEHOLDER = 11;
   private static final Predicate<String> NUMBER =
       Pattern.compile("\\d+\\.0+|\\d[.,]\\d+[eE]\\+?\\d+|\\d[eE]\\+\\d+").asMatchPredicate();
@@ -71,11 +73,7 @@ public final class Ids {
 
   /** A few characters grow as they are composed. An id that would be too long stays as it is. */
   private static byte @Nullable [] composed(byte[] text, int from, int to) {
-    int allBits = 0;
-    for (int at = from; at < to; at++) {
-      allBits |= text[at];
-    }
-    if (allBits >= 0) {
+    if (isAllBetween(text, from, to, 0, Byte.MAX_VALUE)) {
       return null;
     }
     byte[] composed = Normalizer.normalize(of(text, from, to), Normalizer.Form.NFC).getBytes(UTF_8);
@@ -83,6 +81,21 @@ public final class Ids {
             || Arrays.equals(composed, 0, composed.length, text, from, to)
         ? null
         : composed;
+  }
+
+  /** Both limits are ASCII, and included. It takes eight bytes at a time. */
+  static boolean isAllBetween(byte[] text, int from, int to, int lowest, int highest) {
+    long outside = 0;
+    if (to - from < Long.BYTES) {
+      for (int at = from; at < to; at++) outside |= (text[at] - lowest) | (highest - text[at]);
+      return outside >= 0;
+    }
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = (long) Packed.LONGS.get(text, Math.min(at, to - Long.BYTES));
+      outside |=
+          word | (word - lowest * EACH_BYTE) | (word + (Byte.MAX_VALUE - highest) * EACH_BYTE);
+    }
+    return (outside & (EACH_BYTE << 7)) == 0;
   }
 
   /**

@@ -62,6 +62,16 @@ public final class Decimal {
   }
 
   public void add(Decimal other) {
+    long sum = units + other.units;
+    boolean fits = ((units ^ sum) & (other.units ^ sum)) >= 0;
+    if (fits && scale == other.scale && wide == null && other.wide == null) {
+      units = sum;
+    } else {
+      addUnlike(other);
+    }
+  }
+
+  private void addUnlike(Decimal other) {
     int common = Math.max(scale, other.scale);
     if (fitsHalfALongAt(common) && other.fitsHalfALongAt(common)) {
       set(units * TENS[common - scale] + other.units * TENS[common - other.scale], common);
@@ -101,12 +111,19 @@ public final class Decimal {
   }
 
   public void write(ByteWriter out, boolean flag) {
-    out.writeByte((scale - MIN_SCALE) | (wide == null ? 0 : WIDE_BIT) | (flag ? FLAG_BIT : 0));
     if (wide == null) {
-      out.writeSignedVarLong(units);
+      write(out, units, scale, flag);
     } else {
-      out.writeBytes(wide.unscaledValue().toByteArray());
+      out.writeByte(head(scale, flag) | WIDE_BIT).writeBytes(wide.unscaledValue().toByteArray());
     }
+  }
+
+  static void write(ByteWriter out, long units, int scale, boolean flag) {
+    out.writeByte(head(scale, flag)).writeSignedVarLong(units);
+  }
+
+  private static int head(int scale, boolean flag) {
+    return (scale - MIN_SCALE) | (flag ? FLAG_BIT : 0);
   }
 
   /** Takes the next number from {@code in} and returns its flag. */

@@ -133,24 +133,45 @@ final class HashFile implements HashRun {
   }
 
   @Override
-  public long touch(long hash) {
-    return slot(HashRun.home(hash, homeLines), 0);
+  public long touch(long[] hashes, int[] places, int count) {
+    MemorySegment all = lines;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum +=
+          all.get(
+              LONG, (long) HashRun.home(hashes[places[i]], homeLines) * LINE_LONGS * Long.BYTES);
+    }
+    return sum;
   }
 
+  /** Two lines are nearly always enough. Where an entry lies is a coin toss, so no branch asks. */
   @Override
-  public int guess(long hash) {
-    int number = -1;
-    int line = HashRun.home(hash, homeLines);
-    // Two lines are nearly always enough.
-    for (int end = Math.min(line + 2, homeLines); line < end; line++) {
-      for (int at = 0; at < LINE_ENTRIES; at++) {
-        number = Math.max(number, HashRun.numberIf(hash, slot(line, at)));
-      }
-      if (number >= 0 || !goesOn(hash, slot(line, LINE_ENTRIES - 1))) {
-        break;
-      }
+  public void guess(long[] hashes, int[] places, int count, int[] numbers) {
+    int[] further = new int[count];
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int place = places[i];
+      long hash = hashes[place];
+      int line = HashRun.home(hash, homeLines);
+      int number = guess(hash, line);
+      numbers[place] = number;
+      further[left] = place;
+      long last = slot(line, LINE_ENTRIES - 1);
+      long isPassed = (hash >> NUMBER_BITS) - (last >> NUMBER_BITS);
+      left += (int) ((number & (last | -last) & ~isPassed) >>> (Long.SIZE - 1));
     }
-    return number;
+    for (int i = 0; i < left; i++) {
+      long hash = hashes[further[i]];
+      numbers[further[i]] = guess(hash, Math.min(HashRun.home(hash, homeLines) + 1, homeLines - 1));
+    }
+  }
+
+  private int guess(long hash, int line) {
+    long sought = (hash & ~NUMBER_MASK) ^ Long.MIN_VALUE;
+    long nearest = Long.MAX_VALUE;
+    for (int at = 0; at < LINE_ENTRIES; at++) nearest = Math.min(nearest, slot(line, at) ^ sought);
+    long difference = nearest ^ Long.MIN_VALUE;
+    return ((int) difference - 1) | (int) (-(difference >>> NUMBER_BITS) >> (Long.SIZE - 1));
   }
 
   @Override

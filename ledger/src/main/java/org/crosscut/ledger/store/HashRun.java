@@ -15,11 +15,11 @@ sealed interface HashRun permits HashTable, HashFile {
 
   int size();
 
-  /** Brings a hash's entries into the cache, for as long as the caller uses the result. */
-  long touch(long hash);
+  /** Brings the entries of the hashes at the first places into the cache, if the result is used. */
+  long touch(long[] hashes, int[] places, int count);
 
-  /** Most likely the hash's record, if it is here, or else -1. Not checked for damage. */
-  int guess(long hash);
+  /** Sets what is most likely the record of each of them, or -1. Not checked for damage. */
+  void guess(long[] hashes, int[] places, int count, int[] numbers);
 
   /** The first of the hash's records that passes the test, or -1. Checked for damage. */
   int find(long hash, IntPredicate test);

@@ -31,14 +31,22 @@ final class HashTable implements HashRun {
   }
 
   @Override
-  public long touch(long hash) {
+  public long touch(long[] hashes, int[] places, int count) {
     long[] table = slots;
-    return table[HashRun.home(hash, table.length)];
+    long sum = 0;
+    for (int i = 0; i < count; i++) sum += table[HashRun.home(hashes[places[i]], table.length)];
+    return sum;
   }
 
   @Override
-  public int guess(long hash) {
-    return find(hash, _ -> true);
+  public void guess(long[] hashes, int[] places, int count, int[] numbers) {
+    long[] table = slots;
+    for (int i = 0; i < count; i++) {
+      long hash = hashes[places[i]];
+      int at = HashRun.home(hash, table.length);
+      while (table[at] != 0 && HashRun.numberIf(hash, table[at]) < 0) at = next(at, table);
+      numbers[places[i]] = HashRun.numberIf(hash, table[at]);
+    }
   }
 
   @Override

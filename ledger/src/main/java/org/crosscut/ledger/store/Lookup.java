@@ -34,9 +34,12 @@ final class Lookup {
 
   /** Sets each record's number, or -1, for a range of the records. */
   void find(long[] hashes, int from, int to, int[] numbers) {
-    findMost(hashes, from, to, numbers);
-    for (int i = from; i < to; i++) {
-      if (numbers[i] < 0) numbers[i] = search(hashes[i], ranges[2 * i], ranges[2 * i + 1]);
+    for (int first = from; first < to; first += STAGE) {
+      int end = Math.min(to, first + STAGE);
+      findMost(hashes, first, end, numbers);
+      for (int i = first; i < end; i++) {
+        if (numbers[i] < 0) numbers[i] = search(hashes[i], ranges[2 * i], ranges[2 * i + 1]);
+      }
     }
   }
 
@@ -71,17 +74,13 @@ final class Lookup {
     }
     long touched = 0;
     for (HashRun run : runs) {
-      for (int i = 0; i < left; i++) {
-        touched += run.touch(hashes[open[i]]);
-      }
+      touched += run.touch(hashes, open, left);
+      run.guess(hashes, open, left, numbers);
       int asked = left;
       left = 0;
       for (int i = 0; i < asked; i++) {
-        int record = open[i];
-        int number = run.guess(hashes[record]);
-        numbers[record] = number;
-        open[left] = record;
-        left += number >>> 31;
+        open[left] = open[i];
+        left += numbers[open[i]] >>> 31;
       }
     }
     return touched;

@@ -58,11 +58,22 @@ final class Memtable {
     return bins;
   }
 
-  /** Sorts and sums one partition. */
-  byte[] toRun(int partition) {
-    int used = usedLongs[partition];
-    long[] sorted = sort(Arrays.copyOf(rows[partition], used));
-    Run.Writer run = new Run.Writer(used / LONGS_A_ROW);
+  /** Sorts and sums each partition. */
+  byte[][] toRuns() {
+    int most = Arrays.stream(usedLongs).max().orElseThrow();
+    long[] room = new long[most];
+    long[] spare = new long[most];
+    byte[][] runs = new byte[rows.length][];
+    for (int partition = 0; partition < runs.length; partition++) {
+      int used = usedLongs[partition];
+      System.arraycopy(rows[partition], 0, room, 0, used);
+      runs[partition] = toRun(sort(room, spare, used), used);
+    }
+    return runs;
+  }
+
+  private byte[] toRun(long[] sorted, int used) {
+    Run.Writer run = new Run.Writer(4 * used);
     Decimal amount = new Decimal();
     for (int at = 0; at < used; at += LONGS_A_ROW) {
       int bin = (int) (sorted[at + 2] >>> Integer.SIZE);
@@ -79,17 +90,17 @@ final class Memtable {
   }
 
   /** Radix sort by key, lowest byte first, skipping bits that no key uses. */
-  private static long[] sort(long[] unsorted) {
+  private static long[] sort(long[] unsorted, long[] room, int used) {
     long unsortedBits = 0;
-    for (int at = 0; at < unsorted.length; at += LONGS_A_ROW) {
+    for (int at = 0; at < used; at += LONGS_A_ROW) {
       unsortedBits |= unsorted[at];
     }
     long[] from = unsorted;
-    long[] to = new long[from.length];
+    long[] to = room;
     while (unsortedBits != 0) {
       int shift = Long.numberOfTrailingZeros(unsortedBits);
       unsortedBits &= ~(0xffL << shift);
-      distribute(from, to, shift);
+      distribute(from, to, used, shift);
       long[] spare = from;
       from = to;
       to = spare;
@@ -97,15 +108,15 @@ final class Memtable {
     return from;
   }
 
-  private static void distribute(long[] from, long[] to, int shift) {
+  private static void distribute(long[] from, long[] to, int used, int shift) {
     int[] next = new int[257];
-    for (int at = 0; at < from.length; at += LONGS_A_ROW) {
+    for (int at = 0; at < used; at += LONGS_A_ROW) {
       next[digit(from[at], shift) + 1] += LONGS_A_ROW;
     }
     for (int digit = 1; digit < next.length; digit++) {
       next[digit] += next[digit - 1];
     }
-    for (int at = 0; at < from.length; at += LONGS_A_ROW) {
+    for (int at = 0; at < used; at += LONGS_A_ROW) {
       int digit = digit(from[at], shift);
       int place = next[digit];
       to[place] = from[at];

@@ -42,10 +42,6 @@ public final class Run {
     return (int) key & Integer.MAX_VALUE;
   }
 
-  static int keys(byte[] run) {
-    return new ByteReader(run).readVarInt();
-  }
-
   static int sums(byte[] run) {
     ByteReader in = new ByteReader(run);
     in.readVarInt();
@@ -57,24 +53,46 @@ public final class Run {
    */
   static final class Writer {
     private final ByteWriter out;
-
-    private final KeySums open = new KeySums();
     private long key = -1;
+
+    // Most keys have one row, which waits here. From the second on, all are in the sums.
+    private boolean isAlone;
+    private int bin;
+    private long units;
+    private int scale;
+    private long tally;
+    private final KeySums open = new KeySums();
+    private final Decimal first = new Decimal();
+
     private long writtenKey;
     private int writtenBin;
     private int keys;
     private int sums;
 
-    Writer(int expectedSums) {
-      out = new ByteWriter(8 * expectedSums);
+    Writer(int expectedBytes) {
+      out = new ByteWriter(expectedBytes + LONGEST_SHORT_SUM_BYTES);
     }
 
-    void add(long rowKey, int bin, Decimal amount, long tally) {
-      if (rowKey != key) {
-        writeKey();
-        key = rowKey;
+    void add(long rowKey, int rowBin, Decimal amount, long rowTally) {
+      if (rowKey == key || amount.isWide() || rowTally == 0) {
+        addToSums(rowKey, rowBin, amount, rowTally);
+        return;
       }
-      open.add(bin, amount, tally);
+      writeKey();
+      isAlone = true;
+      key = rowKey;
+      bin = rowBin;
+      units = amount.units();
+      scale = amount.scale();
+      tally = rowTally;
+    }
+
+    private void addToSums(long rowKey, int rowBin, Decimal amount, long rowTally) {
+      if (rowKey != key) writeKey();
+      if (isAlone) open.add(bin, first.set(units, scale), tally);
+      isAlone = false;
+      key = rowKey;
+      open.add(rowBin, amount, rowTally);
     }
 
     byte[] finish() {
@@ -84,28 +102,34 @@ public final class Run {
     }
 
     private void writeKey() {
+      if (isAlone) {
+        boolean spellTally = tally != Long.signum(units);
+        writeStep(bin);
+        Decimal.write(out, units, scale, spellTally);
+        if (spellTally) out.writeSignedVarLong(tally);
+        keys++;
+        isAlone = false;
+      } else {
+        writeSums();
+      }
+    }
+
+    private void writeSums() {
       for (int i = 0; i < open.size(); i++) {
-        writeSum(open.bin(i), open.amount(i), open.tally(i));
+        boolean spellTally = open.tally(i) != open.amount(i).signum();
+        writeStep(open.bin(i));
+        open.amount(i).write(out, spellTally);
+        if (spellTally) out.writeSignedVarLong(open.tally(i));
       }
       keys += Integer.signum(open.size());
       open.clear();
     }
 
-    private void writeSum(int bin, Decimal amount, long tally) {
-      if (tally == 0 && amount.signum() == 0) {
-        return;
-      }
-      out.writeVarLong((key - writtenKey) << 1 | (bin == writtenBin ? 0 : 1));
-      if (bin != writtenBin) {
-        out.writeSignedVarLong((long) bin - writtenBin);
-      }
-      boolean spellTally = tally != amount.signum();
-      amount.write(out, spellTally);
-      if (spellTally) {
-        out.writeSignedVarLong(tally);
-      }
+    private void writeStep(int toBin) {
+      out.writeVarLong((key - writtenKey) << 1 | (toBin == writtenBin ? 0 : 1));
+      if (toBin != writtenBin) out.writeSignedVarLong((long) toBin - writtenBin);
       writtenKey = key;
-      writtenBin = bin;
+      writtenBin = toBin;
       sums++;
     }
   }

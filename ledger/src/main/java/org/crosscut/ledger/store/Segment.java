@@ -111,8 +111,7 @@ final class Segment {
 
   synchronized IntFunction<byte[]> sort() {
     if (unsorted != null) {
-      byte[][] sorted = new byte[PairStore.PARTITIONS][];
-      Arrays.setAll(sorted, unsorted::toRun);
+      byte[][] sorted = unsorted.toRuns();
       runs = partition -> sorted[partition];
       unsorted = null;
     }

@@ -21,7 +21,7 @@ public final class Sums {
   public record Runs(List<RunPieces> pieces, BinMap map) {}
 
   private final Supplier<Run.Reader[]> opener;
-  private final int mostKeysInARun;
+  private final int bytes;
   private final Decimal amount = new Decimal();
   private Run.Reader[] readers = {};
 
@@ -37,14 +37,14 @@ public final class Sums {
 
   public Sums(List<byte[]> runs, BinMap map) {
     opener = () -> runs.stream().map(run -> new Run.Reader(run, map)).toArray(Run.Reader[]::new);
-    mostKeysInARun = runs.stream().mapToInt(Run::keys).max().orElse(0);
+    bytes = runs.stream().mapToInt(run -> run.length).sum();
     openAt(0);
   }
 
   /** It asks for the runs again if they are {@linkplain RunPieces.Gone gone}. */
   public Sums(Supplier<Runs> source, long leastKey) {
     opener = () -> readersOf(source.get());
-    mostKeysInARun = 0;
+    bytes = 0;
     openAt(leastKey);
   }
 
@@ -192,7 +192,7 @@ public final class Sums {
 
   /** All that is left, as one run whose bins are the map's numbers. */
   byte[] toRun() {
-    Run.Writer run = new Run.Writer(mostKeysInARun);
+    Run.Writer run = new Run.Writer(bytes);
     while (tournament[1] != FINISHED) {
       Run.Reader reader = readers[places[1]];
       key = reader.key;
