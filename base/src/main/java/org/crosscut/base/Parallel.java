@@ -28,6 +28,7 @@ public final class Parallel {
   private static final int THREADS =
       Math.max(
           1, Integer.getInteger("crosscut.threads", Runtime.getRuntime().availableProcessors()));
+  private static final int MOST_WAITING = 12;
   private static final ForkJoinPool POOL =
       new ForkJoinPool(THREADS, Parallel::newThread, null, false);
   private static final ThreadLocal<@Nullable Boolean> ALONE = new InheritableThreadLocal<>();
@@ -87,10 +88,17 @@ public final class Parallel {
 
   /** Runs tasks 0 to {@code tasks - 1} and returns when all have ended. */
   public static void forEach(int tasks, IntConsumer task) {
+    forEach(tasks, 0, task);
+  }
+
+  private static void forEach(int tasks, int furtherThreads, IntConsumer task) {
     Loop loop = new Loop(tasks, task);
     int threads = ALONE.get() == null ? THREADS : 1;
     for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
       if (!ThreadSupply.attempt(() -> POOL.execute(Halt.passOn(loop)))) break;
+    }
+    for (int helper = Math.min(furtherThreads, tasks - threads); helper > 0; helper--) {
+      if (!ThreadSupply.attempt(Background.unstarted("waiting", Halt.passOn(loop))::start)) break;
     }
     loop.run();
     loop.finish();
@@ -106,6 +114,14 @@ public final class Parallel {
         .stream()
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** As {@link #map}, on a few more threads, for tasks that wait for a disk or another process. */
+  public static <T> List<T> mapWithWaits(int tasks, IntFunction<T> task) {
+    List<T> results = new ArrayList<>(Collections.nCopies(tasks, null));
+    int further = ALONE.get() == null ? Math.clamp(MOST_WAITING - THREADS, 0, THREADS) : 0;
+    forEach(tasks, further, index -> results.set(index, task.apply(index)));
+    return results;
   }
 
   /** The tasks' results, in order. */

@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import java.nio.ByteBuffer;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -34,7 +36,11 @@ public final class NamePage {
   /** Reads what {@link Snapshot#namePage} gave. */
   public NamePage(byte[] bytes) {
     ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-    image = new PageImage(in.readLongs(), in.readRaw(in.remaining()));
+    int length = in.readVarInt();
+    in.skip(length);
+    long[] cells = new long[length / Long.BYTES];
+    ByteBuffer.wrap(bytes, in.position() - length, length).order(LITTLE_ENDIAN).asLongBuffer().get(cells);
+    image = new PageImage(cells, in.readRaw(in.remaining()));
   }
 
   static byte[] encode(PageImage image) {

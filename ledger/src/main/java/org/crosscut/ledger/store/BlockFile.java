@@ -168,13 +168,18 @@ public final class BlockFile {
     if (to - from == length(number)) return block(number);
     int[] expected = pageChecksums.computeIfAbsent(number, this::checkPages);
     byte[] part = new byte[to - from];
-    byte[] buffer = new byte[PAGE_BYTES];
+    byte[] buffer = {};
     for (int at = from; at < to; ) {
       int page = at / PAGE_BYTES;
-      int size = readPage(number, page, buffer);
-      check(number, checksum(buffer, 0, size), expected[page]);
-      int taken = Math.min(size - at % PAGE_BYTES, to - at);
-      System.arraycopy(buffer, at % PAGE_BYTES, part, at - from, taken);
+      int taken = Math.min(PAGE_BYTES - at % PAGE_BYTES, to - at);
+      if (taken == PAGE_BYTES) {
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, starts[number] + at, part, at - from, taken);
+        check(number, checksum(part, at - from, at - from + taken), expected[page]);
+      } else {
+        if (buffer.length == 0) buffer = new byte[PAGE_BYTES];
+        check(number, checksum(buffer, 0, readPage(number, page, buffer)), expected[page]);
+        System.arraycopy(buffer, at % PAGE_BYTES, part, at - from, taken);
+      }
       at += taken;
     }
     return part;

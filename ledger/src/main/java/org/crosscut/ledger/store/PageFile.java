@@ -92,7 +92,8 @@ final class PageFile implements Page {
 
   @Override
   public PageImage image(int records) {
-    return new PageImage(Arrays.copyOf(Packed.longs(blocks.block(0)), records), blocks.block(1));
+    long[] all = Packed.longs(blocks.block(0));
+    return new PageImage(records == all.length ? all : Arrays.copyOf(all, records), blocks.block(1));
   }
 
   @Override

@@ -55,7 +55,7 @@ final class Payments implements AutoCloseable {
     }
     Pool<Filing> readers = new Pool<>(() -> new Filing(source, payees, block));
     byShard.addAll(
-        Parallel.map(
+        Parallel.mapWithWaits(
             shards.length,
             i -> readers.lend(reader -> reader.read(shards[i], files.get(i / SHARDS_A_FILE)))));
     Parallel.forRange(
