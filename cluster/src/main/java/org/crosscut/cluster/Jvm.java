@@ -1,5 +1,6 @@
 package org.crosscut.cluster;
 
+import org.crosscut.base.files.SpareMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +51,7 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
     command.add("-XX:ParallelGCThreads=" + Math.min(MOST_GC_THREADS, CORES));
     List<String> own = ownOptions();
     command.add("-Xms" + Math.min(leastHeapMib(), mostHeapMib(own)) + "m");
+    command.add("-D" + SpareMemory.LENDERS_PROPERTY + "=" + computing);
     boolean crowded = CORES < AMPLE_CORES * computing;
     if (small || crowded) {
       command.add("-D" + Preparation.CROWDED_PROPERTY + "=true");

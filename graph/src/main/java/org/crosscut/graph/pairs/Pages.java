@@ -1,5 +1,6 @@
 package org.crosscut.graph.pairs;
 
+import java.lang.foreign.MemorySegment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -8,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.crosscut.base.files.Spill;
+import org.crosscut.base.files.MemorySpill;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,6 @@ final class Pages {
 
   private static final int FREED = -1;
   private static final int MOST_HEAP_INTS = 1 << 17;
-  private static final ThreadLocal<ByteBuffer> BUFFER =
-      ThreadLocal.withInitial(
-          () -> ByteBuffer.allocateDirect(BYTES).order(ByteOrder.nativeOrder()));
 
   private final List<int[]> inHeap = new ArrayList<>();
   // By page: its bytes, and its place in the file.
@@ -34,7 +32,7 @@ final class Pages {
 
   private final BitSet taken = new BitSet();
   private int heapInts;
-  private @Nullable Spill file;
+  private @Nullable MemorySpill file;
 
   /** Stores the first ints of an array, and returns the page. */
   int write(int[] words, int size) {
@@ -45,34 +43,30 @@ final class Pages {
         return -inHeap.size();
       }
     }
-    ByteBuffer bytes = BUFFER.get().clear().limit(size * Integer.BYTES);
-    bytes.asIntBuffer().put(words, 0, size);
-    return store(bytes);
+    return store(MemorySegment.ofArray(words).asSlice(0, (long) size * Integer.BYTES));
   }
 
   /** Stores a full page until it is taken. */
   int put(long[] words) {
-    ByteBuffer bytes = BUFFER.get().clear();
-    bytes.asLongBuffer().put(words);
-    return store(bytes);
+    return store(MemorySegment.ofArray(words));
   }
 
   /** Reads a full page and frees it. */
   void take(int page, long[] into, int offset) {
-    load(page).asLongBuffer().get(into, offset, LONGS);
+    load(page, MemorySegment.ofArray(into).asSlice((long) offset * Long.BYTES));
     synchronized (this) {
       taken.clear(slots.set(page, FREED));
     }
   }
 
-  private int store(ByteBuffer bytes) {
+  private int store(MemorySegment bytes) {
     int page;
     int slot;
     synchronized (this) {
       page = slots.size();
       slot = takeSlot();
       slots.add(slot);
-      sizes.add(bytes.limit());
+      sizes.add((int) bytes.byteSize());
     }
     file().write((long) slot * BYTES, bytes);
     return page;
@@ -84,15 +78,16 @@ final class Pages {
     return slot;
   }
 
-  private ByteBuffer load(int page) {
-    ByteBuffer bytes = BUFFER.get().clear();
+  /** Returns the part of the room that it has filled. */
+  private MemorySegment load(int page, MemorySegment room) {
+    MemorySegment bytes;
     int slot;
     synchronized (this) {
-      bytes.limit(sizes.getInt(page));
+      bytes = room.asSlice(0, sizes.getInt(page));
       slot = slots.getInt(page);
     }
     file().read((long) slot * BYTES, bytes);
-    return bytes.flip();
+    return bytes;
   }
 
   /**
@@ -100,10 +95,11 @@ final class Pages {
    */
   synchronized void shrink() {
     int needed = taken.cardinality();
+    MemorySegment room = MemorySegment.ofArray(new long[taken.length() > needed ? LONGS : 0]);
     for (int page = 0; page < slots.size(); page++) {
       if (slots.getInt(page) >= needed) {
         int slot = takeSlot();
-        file().write((long) slot * BYTES, load(page));
+        file().write((long) slot * BYTES, load(page, room));
         taken.clear(slots.set(page, slot));
       }
     }
@@ -112,9 +108,9 @@ final class Pages {
     }
   }
 
-  private synchronized Spill file() {
+  private synchronized MemorySpill file() {
     if (file == null) {
-      file = new Spill();
+      file = new MemorySpill();
     }
     return file;
   }
@@ -139,8 +135,7 @@ final class Pages {
       }
       if (page != loaded) {
         words = words.length == 0 ? new int[INTS] : words;
-        IntBuffer stored = load(page).asIntBuffer();
-        stored.get(words, 0, stored.remaining());
+        load(page, MemorySegment.ofArray(words));
         loaded = page;
       }
       return words;

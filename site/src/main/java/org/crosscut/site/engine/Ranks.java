@@ -1,5 +1,6 @@
 package org.crosscut.site.engine;
 
+import org.crosscut.base.files.SpareMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -119,6 +120,7 @@ public final class Ranks {
     Exertion exertion = new Exertion();
     long beganMillis = Gauges.cpuMillis();
     try (StageLog stages = new StageLog(task.title(), team, node);
+        var _ = SpareMemory.OF_PROCESS.open();
         Vitals vitals = new Vitals(stages::noteHeap);
         Periodic _ = Threads.repeat("condition", Condition.EVERY, () -> tell(exertion, vitals))) {
       byte[] result =
