@@ -1,11 +1,11 @@
 package org.crosscut.cluster;
 
-import org.crosscut.base.files.SpareMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.crosscut.base.files.SpareMemory;
 import org.crosscut.node.JvmOptions;
 import org.crosscut.node.Preparation;
 import org.crosscut.node.ProcessMain;

@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.nio.ByteBuffer;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -39,7 +40,10 @@ public final class NamePage {
     int length = in.readVarInt();
     in.skip(length);
     long[] cells = new long[length / Long.BYTES];
-    ByteBuffer.wrap(bytes, in.position() - length, length).order(LITTLE_ENDIAN).asLongBuffer().get(cells);
+    ByteBuffer.wrap(bytes, in.position() - length, length)
+        .order(LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(cells);
     image = new PageImage(cells, in.readRaw(in.remaining()));
   }
 

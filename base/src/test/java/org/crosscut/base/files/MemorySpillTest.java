@@ -27,10 +27,12 @@ class MemorySpillTest {
   }
 
   private void fill(MemorySpill spill) {
-    Parallel.forEach(PARTS, i -> {
-      offsets[i] = spill.reserve(4L * part(i, 0).length);
-      spill.write(offsets[i], MemorySegment.ofArray(part(i, 0)));
-    });
+    Parallel.forEach(
+        PARTS,
+        i -> {
+          offsets[i] = spill.reserve(4L * part(i, 0).length);
+          spill.write(offsets[i], MemorySegment.ofArray(part(i, 0)));
+        });
   }
 
   private void check(MemorySpill spill, int number, int version) {
@@ -53,10 +55,12 @@ class MemorySpillTest {
           int version = turn;
           spareBytes.set(turn * 7L % 10 * LOAN_BYTES);
           memory.open().close();
-          Parallel.forEach(PARTS, i -> {
-            check(spill, i, version);
-            spill.write(offsets[i], MemorySegment.ofArray(part(i, version + 1)));
-          });
+          Parallel.forEach(
+              PARTS,
+              i -> {
+                check(spill, i, version);
+                spill.write(offsets[i], MemorySegment.ofArray(part(i, version + 1)));
+              });
           awaitAtMost(spareBytes.get());
         }
       }

@@ -173,7 +173,8 @@ public final class BlockFile {
       int page = at / PAGE_BYTES;
       int taken = Math.min(PAGE_BYTES - at % PAGE_BYTES, to - at);
       if (taken == PAGE_BYTES) {
-        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, starts[number] + at, part, at - from, taken);
+        MemorySegment.copy(
+            bytes, ValueLayout.JAVA_BYTE, starts[number] + at, part, at - from, taken);
         check(number, checksum(part, at - from, at - from + taken), expected[page]);
       } else {
         if (buffer.length == 0) buffer = new byte[PAGE_BYTES];

@@ -93,7 +93,8 @@ final class PageFile implements Page {
   @Override
   public PageImage image(int records) {
     long[] all = Packed.longs(blocks.block(0));
-    return new PageImage(records == all.length ? all : Arrays.copyOf(all, records), blocks.block(1));
+    return new PageImage(
+        records == all.length ? all : Arrays.copyOf(all, records), blocks.block(1));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.crosscut.site.engine;
 
-import org.crosscut.base.files.SpareMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -18,6 +17,7 @@ import org.crosscut.base.Halt;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.ThreadSupply;
+import org.crosscut.base.files.SpareMemory;
 import org.crosscut.bsp.SteppedTeam;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;

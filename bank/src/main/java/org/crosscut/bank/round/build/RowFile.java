@@ -1,8 +1,6 @@
 package org.crosscut.bank.round.build;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.crosscut.base.files.MemorySpill;
 

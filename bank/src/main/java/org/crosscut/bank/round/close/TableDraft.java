@@ -69,9 +69,8 @@ public final class TableDraft implements AutoCloseable {
             map.names(),
             map::rowOfId,
             count,
-            (row, name, from, to) -> {
+            (_, name, from, to) -> {
               int part = Names.rangeOf(LabelTable.hash(name, from, to), count);
-              partOfRow[row] = (byte) part;
               return part >= first && part < end ? part : -1;
             });
     try {
@@ -89,6 +88,7 @@ public final class TableDraft implements AutoCloseable {
     int[] rows = Tables.select(bin.tags(), part.order());
     for (int place = 0; place < rows.length; place++)
       lastingKeys[rows[place]] = (int) part.hash(place);
+    for (int row : rows) partOfRow[row] = (byte) number;
     if (earlier != null) {
       Int2IntMap inRings = new Int2IntOpenHashMap();
       int[] clusters = part.clustersIn((one, of) -> voters.excerpt(earlier, one, of), inRings);

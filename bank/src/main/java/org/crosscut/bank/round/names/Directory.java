@@ -63,7 +63,8 @@ public final class Directory {
     this.placeOfNumber = IntStream.range(0, 1 << Byte.SIZE).map(spec::placeOf).toArray();
     KeyedHash[] hashers = greetings.stream().map(Greeting::hasher).toArray(KeyedHash[]::new);
     this.hasStrangers =
-        Parallel.mapWithWaits(NamePage.count(accounts), page -> hashPage(page, hashers)).contains(true);
+        Parallel.mapWithWaits(NamePage.count(accounts), page -> hashPage(page, hashers))
+            .contains(true);
   }
 
   /** Greets the peers, waits for their keys and reads the dictionary. It needs no other rank. */
