@@ -1,5 +1,6 @@
 package org.crosscut.base;
 
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
@@ -7,11 +8,12 @@ import java.util.function.Supplier;
 /** Work on a {@link Background} thread of its own, for a caller that has other things to do. */
 public final class Aside<T> implements AutoCloseable {
   private final FutureTask<T> task;
+  private final Thread thread;
 
   /** Starts the work. It must not use a {@code Team}, which belongs to the caller's thread. */
   public Aside(String name, Supplier<T> work) {
     task = new FutureTask<>(work::get);
-    Background.start(name, task);
+    thread = Background.start(name, task);
   }
 
   /** The result, or else what the work threw. */
@@ -25,6 +27,11 @@ public final class Aside<T> implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new Aborted("interrupted", e);
     }
+  }
+
+  /** Interrupts work that is still running, and waits until it has ended. */
+  public void stop() {
+    Background.stop(List.of(thread));
   }
 
   /** Interrupts work that is still running. */

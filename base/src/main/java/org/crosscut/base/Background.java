@@ -70,6 +70,24 @@ public final class Background {
     return ThreadSupply.start(() -> unstarted(name, passed));
   }
 
+  /** Interrupts the threads, and waits for them even if the caller is interrupted. */
+  public static void stop(List<Thread> threads) {
+    threads.forEach(Thread::interrupt);
+    boolean interrupted = false;
+    for (Thread thread : threads) {
+      while (thread.isAlive()) {
+        try {
+          thread.join();
+        } catch (InterruptedException e) {
+          interrupted = true;
+        }
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** A daemon thread that will run in the background. */
   public static Thread unstarted(String name, Runnable task) {
     return Thread.ofPlatform()

@@ -93,8 +93,7 @@ public final class AuditGraph {
         (parts, reader) ->
             Parallel.forEach(
                 parts.size(), i -> reader.accept(layers.apply(parts.get(i)).getFirst(), i));
-    int[] ghosts = new int[layout.ghosts().total()];
-    new Ghosts(Team.SOLO, layout, tiling, rosters).fill(ghosts);
+    int[][] ghosts = new Ghosts(Team.SOLO, layout, tiling, rosters).tables(tiling);
     Lines lines = new Lines(banks, layout, tiling.banks(), ghosts, layers);
     out.write("from_bank,from_pseudonym,to_bank,to_pseudonym,weight\n".getBytes(UTF_8));
     List<Page> pages = tiling.pages(0);
@@ -123,7 +122,7 @@ public final class AuditGraph {
       List<String> banks,
       Layout layout,
       Partition ids,
-      int[] ghosts,
+      int[][] ghosts,
       Function<Parts.Part, List<byte[]>> layers) {
     byte[] of(Page page) {
       int bank = page.bank();
@@ -142,7 +141,7 @@ public final class AuditGraph {
 
     private int vertex(int bank, int target) {
       int ghost = target - ids.count(bank);
-      return ghost < 0 ? ids.first(bank) + target : ghosts[layout.ghosts().first(bank) + ghost];
+      return ghost < 0 ? ids.first(bank) + target : ghosts[bank][ghost];
     }
 
     private void name(int vertex, StringBuilder text) {

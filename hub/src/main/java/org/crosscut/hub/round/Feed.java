@@ -101,22 +101,9 @@ final class Feed<T> implements AutoCloseable {
     }
   }
 
-  /** Even an interrupted caller waits, or a source could take a message of the next attempt. */
+  /** It waits, or a source could take a message of the next attempt. */
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
-    boolean interrupted = false;
-    for (Thread thread : threads) {
-      while (thread.isAlive()) {
-        try {
-          thread.join();
-        } catch (InterruptedException e) {
-          interrupted = true;
-        }
-      }
-    }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
+    Background.stop(threads);
   }
 }

@@ -4,14 +4,18 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Column;
@@ -20,10 +24,12 @@ import org.crosscut.graph.Tables;
 
 /**
  * The vertex that each ghost stands for. Each page of a roster stays, packed, on the rank that read
- * it, and only the ghosts that a kept edge names are ever asked for.
+ * it. A payer's ghosts stand in the order of the rosters' pages, so each rank holds one range of
+ * them.
  *
- * <p>A payer's ghosts stand in the order of the rosters' pages, so each rank holds one range of
- * them. A <em>ticket</em> numbers a ghost: by that rank, then by its payer, and then in order.
+ * <pre>
+ * Message = (firstGhost:varint vertices:Column)*
+ * </pre>
  */
 final class Ghosts {
   private final Team team;
@@ -39,17 +45,11 @@ final class Ghosts {
   /** By page and payer, the ghosts on this rank's earlier pages. */
   private final int[][] before;
 
-  /** By rank and then payer. */
-  private final Partition tickets;
+  /** By payer, the ghosts that earlier ranks hold. */
+  private final int[] firstGhost;
 
-  /** Gives one payer's ghosts their tickets. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Office(int rows, Owners holders, int[] shiftOfHolder) {
-    /** The target is an edge's, as it was uploaded. */
-    int ticket(int target) {
-      return target + shiftOfHolder[holders.of(target - rows)];
-    }
-  }
+  /** Some of a payer's ghosts. */
+  private record Stretch(int firstGhost, Column vertices) {}
 
   /** Reads the rosters. Collective. */
   Ghosts(Team team, Layout layout, Tiling tiling, Parts parts) {
@@ -74,7 +74,11 @@ final class Ghosts {
       }
     }
     requireAnnouncedLengths();
-    this.tickets = Partition.ofSizes(Collectives.allGather(team, before[pages.size()]));
+    this.firstGhost = new int[layout.banks()];
+    int[] held = Collectives.allGather(team, before[pages.size()]);
+    for (int i = 0; i < team.rank() * layout.banks(); i++) {
+      firstGhost[i % layout.banks()] += held[i];
+    }
   }
 
   private void read(int page, byte[] body, Tiling tiling, Column.Coder coder) {
@@ -105,44 +109,72 @@ final class Ghosts {
     }
   }
 
-  private int firstTicket(int rank, int payer) {
-    return tickets.first(rank * layout.banks() + payer);
-  }
-
-  /** Tickets by rank. */
-  Partition holders() {
-    return new Partition(
-        IntStream.rangeClosed(0, team.size()).map(rank -> firstTicket(rank, 0)).toArray());
-  }
-
-  /** A payer's ghosts by rank. */
-  private Partition holders(int payer) {
-    return Partition.ofSizes(
-        IntStream.range(0, team.size())
-            .map(rank -> tickets.count(rank * layout.banks() + payer))
-            .toArray());
-  }
-
-  Office office(int payer) {
-    int rows = layout.header(payer).vertices();
-    Partition holders = holders(payer);
-    int[] shift = new int[team.size()];
-    Arrays.setAll(shift, rank -> firstTicket(rank, payer) - holders.first(rank) - rows);
-    return new Office(rows, new Owners(holders), shift);
-  }
-
-  /** Puts the vertices of this rank's tickets at the start of a table. */
-  void fill(int[] table) {
+  /**
+   * By payer, the vertices of all its ghosts if this rank has some of its rows. Rosters come long
+   * before edges, so a round does not wait for this. Collective.
+   */
+  int[][] tables(Tiling tiling) {
+    List<int[]> payers = IntStream.range(0, team.size()).mapToObj(tiling::banksOf).toList();
+    int[] own = payers.get(team.rank());
+    int[][] tables = new int[layout.banks()][0];
     Pool<Column.Coder> coders = new Pool<>(Column.Coder::new);
-    Parallel.forEach(pages.size(), page -> coders.use(coder -> fill(table, page, coder)));
+    int turns = payers.stream().mapToInt(some -> some.length).max().orElse(0);
+    for (int turn = 0; turn < turns; turn++) {
+      byte[][] messages = new byte[team.size()][0];
+      Map<Integer, byte[]> made = new HashMap<>();
+      for (int rank = 0; rank < team.size(); rank++) {
+        if (rank != team.rank() && turn < payers.get(rank).length) {
+          messages[rank] =
+              made.computeIfAbsent(payers.get(rank)[turn], payer -> encode(payer, coders));
+        }
+      }
+      byte[][] heard = team.exchange(messages);
+      if (turn < own.length) tables[own[turn]] = table(own[turn], heard, coders);
+    }
+    return tables;
   }
 
-  private void fill(int[] table, int page, Column.Coder coder) {
-    Partition lists = byPayer[page];
-    for (int payer = 0; payer < layout.banks(); payer++) {
-      int at = firstTicket(team.rank(), payer) - firstTicket(team.rank(), 0) + before[page][payer];
-      vertices.read(page, coder, lists.first(payer), lists.first(payer + 1), table, at);
+  private byte[] encode(int payer, Pool<Column.Coder> coders) {
+    return Packed.join(
+        Parallel.map(pages.size(), page -> coders.lend(coder -> encode(payer, page, coder)))
+            .toArray(byte[][]::new));
+  }
+
+  private byte[] encode(int payer, int page, Column.Coder coder) {
+    int[] stretch = new int[byPayer[page].count(payer)];
+    copy(payer, page, coder, stretch, 0);
+    ByteWriter out = new ByteWriter().writeVarInt(firstGhost(payer, page));
+    return coder.write(stretch, 0, stretch.length).writeTo(out).toArray();
+  }
+
+  private int[] table(int payer, byte[][] messages, Pool<Column.Coder> coders) {
+    int[] table = new int[layout.ghosts().count(payer)];
+    Parallel.forEach(
+        pages.size(),
+        page -> coders.use(coder -> copy(payer, page, coder, table, firstGhost(payer, page))));
+    List<Stretch> heard = new ArrayList<>();
+    for (byte[] message : messages) {
+      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
+        heard.add(new Stretch(in.readVarInt(), Column.read(in)));
+      }
     }
+    Parallel.forEach(
+        heard.size(),
+        i -> {
+          Stretch some = heard.get(i);
+          coders.use(
+              coder -> coder.read(some.vertices, 0, some.vertices.count(), table, some.firstGhost));
+        });
+    return table;
+  }
+
+  private int firstGhost(int payer, int page) {
+    return firstGhost[payer] + before[page][payer];
+  }
+
+  private void copy(int payer, int page, Column.Coder coder, int[] into, int at) {
+    Partition lists = byPayer[page];
+    vertices.read(page, coder, lists.first(payer), lists.first(payer + 1), into, at);
   }
 
   /** The vertices in this rank's stretch of a payer's lists at some peers, end to end. */
@@ -151,10 +183,8 @@ final class Ghosts {
     Column.Coder coder = new Column.Coder();
     for (int page = 0; page < pages.size(); page++) {
       if (!peers.test(pages.get(page).bank())) continue;
-      Partition lists = byPayer[page];
-      stretches.add(new int[lists.count(payer)]);
-      vertices.read(
-          page, coder, lists.first(payer), lists.first(payer + 1), stretches.getLast(), 0);
+      stretches.add(new int[byPayer[page].count(payer)]);
+      copy(payer, page, coder, stretches.getLast(), 0);
     }
     return Tables.join(stretches);
   }
@@ -164,14 +194,11 @@ final class Ghosts {
    * rows, and the vertex.
    */
   int[] sightings(BitSet wanted) {
-    int[] firstSeat = new int[layout.banks()];
-    Arrays.setAll(
-        firstSeat, payer -> layout.header(payer).vertices() + holders(payer).first(team.rank()));
     return Tables.join(
-        Parallel.map(wanted.isEmpty() ? 0 : pages.size(), page -> sight(page, wanted, firstSeat)));
+        Parallel.map(wanted.isEmpty() ? 0 : pages.size(), page -> sight(page, wanted)));
   }
 
-  private int[] sight(int page, BitSet wanted, int[] firstSeat) {
+  private int[] sight(int page, BitSet wanted) {
     Partition lists = byPayer[page];
     int[] vertex = new int[lists.total()];
     vertices.read(page, new Column.Coder(), 0, vertex.length, vertex, 0);
@@ -180,7 +207,8 @@ final class Ghosts {
       if (wanted.get(vertex[i])) {
         int payer = lists.owner(i);
         triples.add(payer);
-        triples.add(firstSeat[payer] + before[page][payer] + i - lists.first(payer));
+        triples.add(
+            layout.header(payer).vertices() + firstGhost(payer, page) + i - lists.first(payer));
         triples.add(vertex[i]);
       }
     }

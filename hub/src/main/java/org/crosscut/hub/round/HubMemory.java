@@ -38,19 +38,22 @@ public final class HubMemory {
   /** Of a payments graph: the other banks that pay an account. */
   private static final double USUAL_GHOSTS_A_VERTEX = 1.3;
 
+  private static final int USUAL_BANKS = 9;
+
   private HubMemory() {}
 
   /** Before any upload, from the accounts that the banks know together. */
   public static long expectedBytes(long known, int ranks) {
     double vertices = known / (1 + USUAL_GHOSTS_A_VERTEX);
     double ghosts = known - vertices;
-    return bytes(vertices, ghosts, edges(vertices, ghosts, RoundSpec.DEFAULT_EPSILON), ranks);
+    return bytes(
+        vertices, ghosts, edges(vertices, ghosts, RoundSpec.DEFAULT_EPSILON), USUAL_BANKS, ranks);
   }
 
   /** From the whole graph's sizes, as the uploads' headers give them. */
   public static long bytes(RoundSpec spec, long vertices, long ghosts, int ranks) {
     double edges = edges((double) vertices, (double) ghosts, spec.epsilon());
-    long bytes = bytes((double) vertices, (double) ghosts, edges, ranks);
+    long bytes = bytes((double) vertices, (double) ghosts, edges, spec.banks().size(), ranks);
     return spec.method() == Method.TEXTBOOK
         ? bytes
             + (long) (TEXTBOOK_AN_EDGE * edges / ranks)
@@ -64,12 +67,15 @@ public final class HubMemory {
         * Math.clamp(growth, 1, MOST_GROWTH);
   }
 
-  private static long bytes(double vertices, double ghosts, double edges, int ranks) {
+  private static long bytes(double vertices, double ghosts, double edges, int banks, int ranks) {
     int workers = Tiling.workers(ranks);
     double owned = vertices / workers;
     // About one edge is kept for each ghost, and its two entries lead anywhere.
     double halo = (owned - vertices) * Math.expm1(-2 * ghosts / workers / Math.max(1, vertices));
-    double merging = MERGING_AN_EDGE * edges / workers + MERGING_A_VERTEX * owned;
+    // The ghosts of each bank that it has rows of are let go before those rows are written.
+    double ghostTables = Integer.BYTES * Math.min(ghosts, ghosts / workers + ghosts / banks);
+    double merging =
+        MERGING_AN_EDGE * edges / workers + Math.max(ghostTables, MERGING_A_VERTEX * owned);
     double solving = SOLVING_A_SLOT * (owned + halo) + SOLVING_A_VERTEX * owned;
     double scratch = Math.min(SCRATCH_ANY_VERTEX * vertices, MOST_SCRATCH);
     return (long) (Math.max(merging + scratch, solving) + BYTES_ANY_VERTEX * vertices);

@@ -29,16 +29,11 @@ record Merged(
     Layout layout = delivery.layout();
     Tiling tiling = new Tiling(layout.rows(), team.size());
     Ghosts ghosts = new Ghosts(team, layout, tiling, delivery);
-    Parts pages =
-        (parts, reader) -> {
-          delivery.fetch(parts, reader);
-          // Waiting for the slowest bank is no part of the merge.
-          var _ = Collectives.sum(team, 0);
-          progress.stage("merge");
-        };
-    Uploaded uploaded = new Uploaded(team, layout, tiling, ghosts, pages);
-    Graph graph = MergedRows.of(team, tiling, uploaded);
-    return new Merged(layout, tiling, delivery.entries(), graph, ghosts, uploaded.runs());
+    try (Uploaded uploaded =
+        new Uploaded(team.rank(), layout, tiling, ghosts.tables(tiling), delivery)) {
+      Graph graph = MergedRows.of(team, tiling, uploaded, () -> progress.stage("merge"));
+      return new Merged(layout, tiling, delivery.entries(), graph, ghosts, uploaded.runs());
+    }
   }
 
   /** Whether all ranks have read just the parts that these indexes name. Collective. */

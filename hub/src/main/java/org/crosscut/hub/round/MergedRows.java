@@ -38,10 +38,12 @@ final class MergedRows {
     this.next = new int[start.length];
   }
 
-  /** Collective. */
-  static Graph of(Team team, Tiling tiling, Uploaded uploaded) {
+  /** Collective. {@code onArrival} runs once every rank has its edges. */
+  static Graph of(Team team, Tiling tiling, Uploaded uploaded, Runnable onArrival) {
     Pool<Reversed.Edges> copies = new Pool<>(Reversed.Edges::new);
     Reversed reversed = new Reversed(team, tiling, uploaded, copies);
+    uploaded.awaitAll();
+    onArrival.run();
     GraphWriter graph =
         new GraphWriter(
             team, tiling.vertices(), reversed.neighbours(), uploaded.count() + reversed.count());

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
@@ -24,7 +23,8 @@ import org.crosscut.graph.Graph;
 
 /**
  * Each uploaded edge as its other end sees it, on that end's rank. Only these cross between ranks,
- * at about five bytes each, and they are kept as they came.
+ * at about five bytes each, and they are kept as they came. They cross in {@link Waves}, while the
+ * uploads arrive.
  *
  * <p>A rank's rows are cut into <em>buckets</em>, which are sorted in cache. A <em>batch</em> has
  * the edges that a range of rows has listed, by bucket and then by that row, their <em>source</em>.
@@ -42,9 +42,6 @@ final class Reversed {
   private static final int USUAL_BUCKETS = 1 << 10;
 
   private static final int BUCKETS_A_BATCH = 4;
-
-  /** A rank's batches in one exchange. This bounds the messages in the heap. */
-  private static final int BATCHES_A_WAVE = 64;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Batch(int firstSource, int[] starts, Column gaps, Column ends) {
@@ -118,14 +115,11 @@ final class Reversed {
     this.shift = new int[team.size()];
     Arrays.setAll(shift, rank -> (buckets.first(rank) << bucketBits) - ids.first(rank));
     this.neighbours = new Distinct(team.size() == 1 ? 0 : ids.total());
-    int own = Math.ceilDiv(counts[team.rank()], BUCKETS_A_BATCH);
-    int most = Math.ceilDiv(IntStream.of(counts).max().orElse(0), BUCKETS_A_BATCH);
-    for (int done = 0; done < most; done += BATCHES_A_WAVE) {
-      int first = done;
+    Waves waves = new Waves(tiling, BUCKETS_A_BATCH << bucketBits);
+    for (List<Waves.Range> wave : waves.of(team.rank())) {
+      wave.forEach(rows -> uploaded.await(rows.from(), rows.to()));
       exchange(
-          Parallel.map(
-              Math.clamp(own - done, 0, BATCHES_A_WAVE),
-              i -> scratch.lend(edges -> deal(uploaded, first + i, edges))),
+          Parallel.map(wave.size(), i -> scratch.lend(edges -> deal(uploaded, wave.get(i), edges))),
           scratch);
     }
     batches.sort(Comparator.comparingInt(Batch::firstSource));
@@ -145,11 +139,9 @@ final class Reversed {
   }
 
   /** One range's batch for each rank. */
-  private List<Batch> deal(Uploaded uploaded, int number, Edges dealt) {
-    int rows = BUCKETS_A_BATCH << bucketBits;
-    int from = number * rows;
+  private List<Batch> deal(Uploaded uploaded, Waves.Range rows, Edges dealt) {
     Uploaded.Edges listed = dealt.listed;
-    uploaded.read(from, from + Math.min(rows, tiling.vertices().count(team.rank()) - from), listed);
+    uploaded.read(rows.from(), rows.to(), listed);
     dealt.makeRoom(listed.size);
     markPaid(listed);
     if (team.size() > 1) {
@@ -157,7 +149,7 @@ final class Reversed {
     }
     int[] starts = countInPlace(listed.target, listed.size);
     Counts.toStartsInPlace(starts);
-    int firstSource = tiling.vertices().first(team.rank()) + from;
+    int firstSource = tiling.vertices().first(team.rank()) + rows.from();
     scatter(listed, starts.clone(), firstSource, dealt);
     List<Batch> byRank = new ArrayList<>();
     for (int rank = 0; rank < team.size(); rank++) {

@@ -71,6 +71,11 @@ final class Tiling {
     return pages.get(rank);
   }
 
+  /** The banks of its rows, ascending. */
+  int[] banksOf(int rank) {
+    return pages(rank).stream().mapToInt(Page::bank).distinct().toArray();
+  }
+
   /** The rank that reads a page of a roster. It ascends with the bank, and then with the page. */
   int readerOfRoster(int bank, int page, int rosterPages) {
     return even.owner(banks.first(bank) + (int) ((long) banks.count(bank) * page / rosterPages));

@@ -3,25 +3,24 @@ package org.crosscut.hub.round;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
 import org.crosscut.graph.Column;
-import org.crosscut.graph.Distinct;
 import org.crosscut.graph.EntryCode;
-import org.crosscut.graph.Halo;
 import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelRuns;
 
 /**
  * The edges on one rank's pages, each at the row that listed it. A page is decoded when it arrives,
- * and packed at once.
+ * in the background, and packed at once.
  */
-final class Uploaded {
+final class Uploaded implements AutoCloseable {
   private final Layout layout;
   private final Tiling tiling;
   private final List<Page> pages;
@@ -29,12 +28,16 @@ final class Uploaded {
   /** Owned vertices by page. */
   private final Partition rows;
 
-  // By page. Until the ghosts are resolved, an edge to one has the complement of its ticket.
+  // By page.
   private final Column[] starts;
   private final Column[] targets;
   private final Column[] codes;
   private final int[] sizes;
   private final int[][] runs;
+  private final BitSet stored = new BitSet();
+
+  private final Aside<Boolean> reading;
+  private boolean hasEnded;
 
   /** One thread's copy of the edges of some rows, with its scratch space. */
   static final class Edges {
@@ -50,7 +53,6 @@ final class Uploaded {
 
     // By edge to a ghost.
     private int[] places = new int[0];
-    private int[] tickets = new int[0];
 
     private void makeRoom(int edges) {
       source = IntArrays.grow(source, edges + 1);
@@ -58,7 +60,7 @@ final class Uploaded {
       code = IntArrays.grow(code, edges);
     }
 
-    /** Lists the edges whose target is at least the limit, unsigned. A branch would be a guess. */
+    /** Lists the edges whose target is at least the limit. A branch would be a guess. */
     private int listFrom(int limit, int[] all, int edges) {
       places = IntArrays.grow(places, edges, 0);
       int[] listed = places;
@@ -66,18 +68,18 @@ final class Uploaded {
       int count = 0;
       for (int e = 0; e < edges; e++) {
         listed[count] = e;
-        count += (all[e] | (limit - 1 - all[e])) >>> 31;
+        count += (limit - 1 - all[e]) >>> 31;
       }
-      tickets = IntArrays.grow(tickets, count, 0);
+
       return count;
     }
   }
 
-  /** Reads the pages, and then finds the vertices of the ghosts that they name. Collective. */
-  Uploaded(Team team, Layout layout, Tiling tiling, Ghosts ghosts, Parts parts) {
+  /** Begins to read the pages. {@code ghosts} are the {@link Ghosts#tables}. */
+  Uploaded(int rank, Layout layout, Tiling tiling, int[][] ghosts, Parts parts) {
     this.layout = layout;
     this.tiling = tiling;
-    this.pages = tiling.pages(team.rank());
+    this.pages = tiling.pages(rank);
     this.rows =
         Partition.ofSizes(
             pages.isEmpty() ? new int[1] : pages.stream().mapToInt(Page::rows).toArray());
@@ -86,21 +88,54 @@ final class Uploaded {
     this.codes = new Column[pages.size()];
     this.sizes = new int[pages.size()];
     this.runs = new int[pages.size()][];
+    this.reading = new Aside<>("uploads", () -> readAll(ghosts, parts));
+  }
+
+  private boolean readAll(int[][] ghosts, Parts parts) {
     Pool<Edges> scratch = new Pool<>(Edges::new);
-    Distinct named = new Distinct(team.size() == 1 ? 0 : ghosts.holders().total());
-    parts.fetch(
-        pages.stream().map(layout::part).toList(),
-        (body, page) ->
-            scratch.use(edges -> {
-              int count = store(page, decode(page, body), ghosts, edges);
-              named.addAll(edges.tickets, 0, team.size() == 1 ? 0 : count);
-            }));
-    Halo asked = new Halo(team, ghosts.holders(), named);
-    int[] vertexOfSlot = new int[asked.slots()];
-    ghosts.fill(vertexOfSlot);
-    asked.refresh(vertexOfSlot);
-    Parallel.forEach(
-        pages.size(), page -> scratch.use(edges -> resolve(page, asked, vertexOfSlot, edges)));
+    try {
+      parts.fetch(
+          pages.stream().map(layout::part).toList(),
+          (body, page) -> {
+            scratch.use(
+                edges -> store(page, decode(page, body), ghosts[pages.get(page).bank()], edges));
+            tell(() -> stored.set(page));
+          });
+      return true;
+    } finally {
+      tell(() -> hasEnded = true);
+    }
+  }
+
+  private synchronized void tell(Runnable change) {
+    change.run();
+    notifyAll();
+  }
+
+  /** Waits for the edges of the owned vertices in {@code [from, to)}. */
+  void await(int from, int to) {
+    if (!arrive(rows.owner(from), rows.owner(to - 1))) awaitAll();
+  }
+
+  /** Throws whatever has ended the reading. */
+  void awaitAll() {
+    var _ = reading.await();
+  }
+
+  private synchronized boolean arrive(int firstPage, int lastPage) {
+    try {
+      while (!hasEnded && stored.nextClearBit(firstPage) <= lastPage) wait();
+      return !hasEnded;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
+  }
+
+  /** Stops reading. */
+  @Override
+  public void close() {
+    reading.stop();
   }
 
   private EdgePage decode(int number, byte[] body) {
@@ -113,21 +148,18 @@ final class Uploaded {
     return read;
   }
 
-  /** Leaves the tickets of the edges to ghosts in the scratch space, and returns their number. */
-  private int store(int number, EdgePage read, Ghosts ghosts, Edges scratch) {
+  private void store(int number, EdgePage read, int[] vertexOfGhost, Edges scratch) {
     int bank = pages.get(number).bank();
     int size = read.start()[read.rows()];
     int[] target = read.target();
     int[] step = read.step();
-    Ghosts.Office office = ghosts.office(bank);
-    int count = scratch.listFrom(office.rows(), target, size);
+    int bankRows = tiling.banks().count(bank);
+    int count = scratch.listFrom(bankRows, target, size);
     int[] places = scratch.places;
-    int[] tickets = scratch.tickets;
     int first = tiling.banks().first(bank);
-    Hoist.arrays(target, step, places, tickets);
+    Hoist.arrays(target, step, places, vertexOfGhost);
     for (int i = 0; i < count; i++) {
-      tickets[i] = office.ticket(target[places[i]]);
-      target[places[i]] = ~tickets[i] - first;
+      target[places[i]] = vertexOfGhost[target[places[i]] - bankRows] - first;
     }
     for (int e = 0; e < size; e++) {
       target[e] += first;
@@ -137,25 +169,6 @@ final class Uploaded {
     starts[number] = scratch.coder.write(read.start(), 0, read.rows() + 1);
     targets[number] = scratch.coder.write(target, 0, size);
     codes[number] = scratch.coder.write(step, 0, size);
-    return count;
-  }
-
-  private void resolve(int page, Halo asked, int[] vertexOfSlot, Edges scratch) {
-    scratch.makeRoom(sizes[page]);
-    int[] target = scratch.target;
-    scratch.coder.read(targets[page], 0, sizes[page], target, 0);
-    int count = scratch.listFrom(Integer.MAX_VALUE, target, sizes[page]);
-    int[] places = scratch.places;
-    int[] tickets = scratch.tickets;
-    Hoist.arrays(target, places, tickets, vertexOfSlot);
-    for (int i = 0; i < count; i++) {
-      tickets[i] = ~target[places[i]];
-    }
-    asked.toSlotsInPlace(tickets, 0, count);
-    for (int i = 0; i < count; i++) {
-      target[places[i]] = vertexOfSlot[tickets[i]];
-    }
-    targets[page] = scratch.coder.write(target, 0, sizes[page]);
   }
 
   /** By page, its {@link LabelRuns#starts}. */

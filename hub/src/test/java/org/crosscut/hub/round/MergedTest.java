@@ -114,6 +114,26 @@ class MergedTest {
   }
 
   @Test
+  void onlyTheLastWaveWaitsForABanksLastPage() {
+    IntStream.range(0, BANKS).forEach(this::post);
+    String last = "0 " + Upload.partTopic(uploads.getFirst().parts().size() - 1);
+    CompletableFuture<byte[]> late = new CompletableFuture<>();
+    mail.put(last, late);
+    Tiling tiling = new Tiling(ROWS, 1);
+    Ghosts ghosts = new Ghosts(Team.SOLO, layout(), tiling, delivery(() -> {}));
+    List<List<Waves.Range>> waves = new Waves(tiling, EdgePage.ROWS / 32).of(0);
+    try (Uploaded uploaded =
+        new Uploaded(0, layout(), tiling, ghosts.tables(tiling), delivery(() -> {}))) {
+      List<Waves.Range> early =
+          waves.subList(0, waves.size() - 1).stream().flatMap(List::stream).toList();
+      early.forEach(rows -> uploaded.await(rows.from(), rows.to()));
+      assertTrue(early.size() > 5 * waves.getLast().size());
+      late.completeExceptionally(new Aborted("the read failed"));
+      assertThrows(Aborted.class, () -> uploaded.await(ROWS[0] - 1, ROWS[0]));
+    }
+  }
+
+  @Test
   void aRefusalReachesEveryRankWhileBanksHoldTheirPartsBack() {
     IntStream.range(0, BANKS).forEach(b -> slot(b, Upload.TOPIC).complete(uploads.get(b).index()));
     Runnable refuse =
