@@ -3,9 +3,9 @@ package org.crosscut.protocol.control;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,12 @@ public final class Letters<B> {
 
   private final Map<String, Letter<B>> byTopic = new HashMap<>();
   private final Set<String> taken = new HashSet<>();
+
+  /**
+   * How many of the taken letters each attempt was the last to send. A leader asks at every step.
+   */
+  private final TreeMap<Integer, Integer> takenByAttempt = new TreeMap<>();
+
   private int oldestGood;
   private boolean contradicted;
 
@@ -38,6 +44,7 @@ public final class Letters<B> {
   public void begin(int since) {
     oldestGood = Math.max(oldestGood, since);
     taken.clear();
+    takenByAttempt.clear();
     contradicted = false;
   }
 
@@ -51,7 +58,16 @@ public final class Letters<B> {
       oldestGood = attempt;
       contradicted |= taken.contains(topic);
     }
+    if (known != null && taken.contains(topic)) {
+      count(known.attempt, -1);
+      count(attempt, 1);
+    }
     byTopic.put(topic, new Letter<>(attempt, body));
+  }
+
+  private void count(int attempt, int change) {
+    takenByAttempt.merge(attempt, change, Integer::sum);
+    takenByAttempt.remove(attempt, 0);
   }
 
   /** The body on the topic, if there is a good one. The reader depends on it from now on. */
@@ -60,13 +76,13 @@ public final class Letters<B> {
     if (letter == null || letter.attempt < oldestGood || contradicted) {
       return null;
     }
-    taken.add(topic);
+    if (taken.add(topic)) count(letter.attempt, 1);
     return letter.body;
   }
 
   public Use use() {
     OptionalInt attempt =
-        taken.stream().mapToInt(topic -> Objects.requireNonNull(byTopic.get(topic)).attempt).min();
+        takenByAttempt.isEmpty() ? OptionalInt.empty() : OptionalInt.of(takenByAttempt.firstKey());
     return new Use(attempt, contradicted);
   }
 }
