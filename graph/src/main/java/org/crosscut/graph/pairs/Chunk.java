@@ -10,14 +10,22 @@ import org.crosscut.base.Hoist;
  * <pre>
  * Chunk = Head{size} Tails{ceil(size / tailsAnInt)}
  * Head  = weight:20 lowNear:12
- * Tail  = highNear step                   in 32 / tailsAnInt bits
+ * Tail  = highNear:highBits step          in 32 / tailsAnInt bits
  * </pre>
  *
- * <p>The near end counts from the tile's first vertex, in as many bits as its last needs. The far
- * end is that of the entry before, or {@code firstFar}, plus {@code step}. The first tails have the
- * lowest bits of their ints, and those that follow begin again at the first int.
+ * <p>The near end counts from {@code firstNear}. The far end is that of the entry before, or {@code
+ * firstFar}, plus {@code step}. The first tails have the lowest bits of their ints, and those that
+ * follow begin again at the first int.
  */
-record Chunk(int kind, int size, int firstFar, int tailsAnInt, int page, int firstInt) {
+record Chunk(
+    int kind,
+    int size,
+    int firstNear,
+    int highBits,
+    int firstFar,
+    int tailsAnInt,
+    int page,
+    int firstInt) {
   private static final int LOW_NEAR_BITS = Integer.SIZE - Pairs.WEIGHT_BITS;
   private static final int LEAST_TAIL_BITS = 4;
 
@@ -34,18 +42,27 @@ record Chunk(int kind, int size, int firstFar, int tailsAnInt, int page, int fir
     return entries;
   }
 
-  /** The narrowest form for these far ends, in a tile of so many vertices. It has no place yet. */
-  static Chunk fitting(int kind, int size, int[] far, int vertices) {
-    int steps = 0;
-    for (int i = 1; i < size; i++) {
-      steps |= far[i] - far[i - 1];
-    }
-    int bits = highNearBits(vertices) + bitsBelow(steps + 1);
-    return new Chunk(kind, size, far[0], Integer.SIZE / Math.max(bits, LEAST_TAIL_BITS), 0, 0);
+  /**
+   * The narrowest form for these far ends, and near ends from {@code from} to {@code to}. It has no
+   * place yet. The last array is given the steps.
+   */
+  static Chunk fitting(int kind, int size, int from, int to, int[] far, int[] step) {
+    step[0] = far[0];
+    System.arraycopy(far, 0, step, 1, size - 1);
+    int highBits = Math.max(0, bitsBelow(to - from) - LOW_NEAR_BITS);
+    int bits = Math.max(LEAST_TAIL_BITS, highBits + bitsBelow(stepsInPlace(size, far, step) + 1));
+    return new Chunk(kind, size, from, highBits, far[0], Integer.SIZE / bits, 0, 0);
   }
 
-  private static int highNearBits(int vertices) {
-    return Math.max(0, bitsBelow(vertices) - LOW_NEAR_BITS);
+  private static int stepsInPlace(int size, int[] far, int[] before) {
+    Hoist.arrays(far, before);
+    int any = 0;
+    for (int i = 0; i < size; i++) {
+      int step = far[i] - before[i];
+      before[i] = step;
+      any |= step;
+    }
+    return any;
   }
 
   /** False if a step is too long for any tail. */
@@ -54,33 +71,49 @@ record Chunk(int kind, int size, int firstFar, int tailsAnInt, int page, int fir
   }
 
   Chunk at(int itsPage, int itsFirstInt) {
-    return new Chunk(kind, size, firstFar, tailsAnInt, itsPage, itsFirstInt);
+    return new Chunk(kind, size, firstNear, highBits, firstFar, tailsAnInt, itsPage, itsFirstInt);
   }
 
   int ints() {
     return size + Math.ceilDiv(size, tailsAnInt);
   }
 
-  /** Writes the entries of the tile from {@code from} to {@code to} over zeros. */
-  void encode(int[] ints, int from, int to, int[] near, int[] far, float[] weight) {
-    int highBits = highNearBits(to - from);
+  /** Overwrites the weights' bits and the steps. */
+  void encode(int[] ints, int[] near, int[] weightBits, int[] step) {
+    headsInPlace(size, firstNear, near, weightBits);
+    System.arraycopy(weightBits, 0, ints, firstInt, size);
+    tailsInPlace(size, firstNear, highBits, near, step);
     int run = ints() - size;
-    int before = firstFar;
-    Hoist.arrays(ints, near, far, weight);
-    for (int first = 0, shift = 0; first < size; first += run, shift += Integer.SIZE / tailsAnInt) {
-      int heads = firstInt;
-      int tails = firstInt + size - first;
-      for (int i = first, end = Math.min(size, first + run); i < end; i++) {
-        int place = near[i] - from;
-        ints[heads + i] = place << Pairs.WEIGHT_BITS | Pairs.codeOf(weight[i]);
-        ints[tails + i] |= ((far[i] - before) << highBits | place >>> LOW_NEAR_BITS) << shift;
-        before = far[i];
-      }
+    for (int first = run; first < size; first += run) {
+      int count = Math.min(run, size - first);
+      System.arraycopy(step, first, weightBits, 0, count);
+      joinInPlace(count, first / run * (Integer.SIZE / tailsAnInt), weightBits, step);
+    }
+    System.arraycopy(step, 0, ints, firstInt + size, run);
+  }
+
+  private static void headsInPlace(int size, int from, int[] near, int[] weightBits) {
+    Hoist.arrays(near, weightBits);
+    for (int i = 0; i < size; i++) {
+      weightBits[i] = (near[i] - from) << Pairs.WEIGHT_BITS | Pairs.codeOfBits(weightBits[i]);
     }
   }
 
-  /** Gives the weights as their bits, since a loop that makes floats of them is not vectorized. */
-  void decode(int[] ints, int from, int to, int[] near, int[] far, int[] weightBits) {
+  private static void tailsInPlace(int size, int from, int highBits, int[] near, int[] step) {
+    Hoist.arrays(near, step);
+    for (int i = 0; i < size; i++) {
+      step[i] = step[i] << highBits | (near[i] - from) >>> LOW_NEAR_BITS;
+    }
+  }
+
+  private static void joinInPlace(int size, int shift, int[] upper, int[] lower) {
+    Hoist.arrays(upper, lower);
+    for (int i = 0; i < size; i++) {
+      lower[i] |= upper[i] << shift;
+    }
+  }
+
+  void decode(int[] ints, int[] near, int[] far, int[] weightBits) {
     int bits = Integer.SIZE / tailsAnInt;
     int run = ints() - size;
     System.arraycopy(ints, firstInt, near, 0, size);
@@ -89,9 +122,8 @@ record Chunk(int kind, int size, int firstFar, int tailsAnInt, int page, int fir
       System.arraycopy(ints, firstInt + size, far, first, count);
       isolateInPlace(first, first + count, first / run * bits, -1 >>> -bits, far);
     }
-    int highBits = highNearBits(to - from);
     weights(size, near, weightBits);
-    nearEndsInPlace(size, from, (1 << highBits) - 1, far, near);
+    nearEndsInPlace(size, firstNear, (1 << highBits) - 1, far, near);
     farEndsInPlace(size, firstFar, highBits, far);
   }
 

@@ -12,6 +12,9 @@ final class Lane {
   static final int FAR_SHIFT = Pairs.WEIGHT_BITS + Chunk.bitsBelow(Tiles.MAX_VERTICES);
   static final int SPAN_BITS = Long.SIZE - FAR_SHIFT;
 
+  /** This bit of a far end is turned over, so that entries order as signed numbers. */
+  static final int HALF_SPAN = 1 << (SPAN_BITS - 1);
+
   private static final long[] NONE = {};
 
   private final Pages pages;
@@ -24,7 +27,9 @@ final class Lane {
   }
 
   static long entry(int placeInTile, int far, int weightCode) {
-    return (long) far << FAR_SHIFT | (long) placeInTile << Pairs.WEIGHT_BITS | weightCode;
+    return (long) (far ^ HALF_SPAN) << FAR_SHIFT
+        | (long) placeInTile << Pairs.WEIGHT_BITS
+        | weightCode;
   }
 
   static boolean isSamePair(long entry, long other) {

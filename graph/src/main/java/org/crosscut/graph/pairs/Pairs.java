@@ -89,7 +89,11 @@ public final class Pairs implements AutoCloseable {
   }
 
   static int codeOf(float weight) {
-    int nearest = (Float.floatToRawIntBits(weight) + (1 << (DROPPED_BITS - 1))) >>> DROPPED_BITS;
+    return codeOfBits(Float.floatToRawIntBits(weight));
+  }
+
+  static int codeOfBits(int bits) {
+    int nearest = (bits + (1 << (DROPPED_BITS - 1))) >>> DROPPED_BITS;
     return Math.max(1, Math.min(nearest, LARGEST_CODE));
   }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 
@@ -55,6 +56,13 @@ public final class PairsBuilder implements AutoCloseable {
       }
     }
 
+    /** Adds pairs between tiles to their far ends' tiles alone, where those are the near ends. */
+    public void addAtFarEnds(int size, int[] near, int[] far, float[] weight) {
+      for (int i = 0; i < size; i++) {
+        put(tiles.tileOf(far[i]), far[i], near[i], Pairs.codeOf(weight[i]));
+      }
+    }
+
     private void put(int tile, int near, int far, int code) {
       int lane = tile * spans + (far >> Lane.SPAN_BITS);
       int size = sizes[lane]++;
@@ -88,17 +96,14 @@ public final class PairsBuilder implements AutoCloseable {
         route(team, first, span);
       }
     }
-    Queue<LaneSorter> sorters = new ConcurrentLinkedQueue<>();
+    Pool<LaneSorter> sorters = new Pool<>(LaneSorter::new);
     Pairs pairs =
         Pairs.write(
             tiles,
             pages,
             (tile, out) -> {
-              LaneSorter spare = sorters.poll();
-              LaneSorter sorter = spare == null ? new LaneSorter() : spare;
-              sorter.write(
-                  tiles, tile, Arrays.copyOfRange(lanes, tile * spans, (tile + 1) * spans), out);
-              sorters.add(sorter);
+              Lane[] bySpan = Arrays.copyOfRange(lanes, tile * spans, (tile + 1) * spans);
+              sorters.use(sorter -> sorter.write(tiles, tile, bySpan, out));
             });
     pages.shrink();
     isBuilt = true;
@@ -113,9 +118,7 @@ public final class PairsBuilder implements AutoCloseable {
         rank -> {
           if (rank != team.rank()) {
             // A rank that is run again must send the same bytes, whichever thread added what.
-            LaneSorter sorter = new LaneSorter();
-            int size = sorter.sort(lanes[(firstTile + rank) * spans + span]);
-            toEachRank[rank] = Arrays.copyOf(sorter.entries(), size);
+            toEachRank[rank] = new LaneSorter().sorted(lanes[(firstTile + rank) * spans + span]);
           }
         });
     for (long[] entries : Collectives.exchange(team, toEachRank)) {

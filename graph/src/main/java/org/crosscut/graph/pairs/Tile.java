@@ -1,6 +1,5 @@
 package org.crosscut.graph.pairs;
 
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Queue;
 import org.crosscut.base.Hoist;
@@ -10,13 +9,22 @@ import org.crosscut.base.Hoist;
  * <em>entries</em> of one kind into {@link #near}, {@link #far} and {@link #weight}, which the
  * reader may overwrite. The near end is always in the tile.
  *
- * <p>Entries come in the order of their far ends, and then of their near ends. So numbers outside
- * the tile are read in rising order, and those inside it stay in the cache. There are no rows: keep
- * a row's running state in an array by near end, or ask for {@link #rows}.
+ * <p>Entries come {@linkplain #STRIP strip} by strip, then in the order of their far ends, and then
+ * of their near ends. So the far ends' numbers are read in rising order, and the near ends' stay in
+ * the cache. There are no rows: keep a row's running state in an array by near end, or ask for
+ * {@link #rows}.
  */
 public final class Tile implements AutoCloseable {
   /** The most entries in a chunk. */
   public static final int CHUNK = 1 << 11;
+
+  static final int STRIP_BITS = 15;
+
+  /**
+   * A <em>strip</em> is the near ends from one multiple of this to the next. A few numbers for each
+   * fit a core's own cache, where those of a whole tile do not. See journal/pairs-on-disk.md.
+   */
+  public static final int STRIP = 1 << STRIP_BITS;
 
   /** The far end is in an earlier tile. A tile of a share's ghosts has no other kind. */
   public static final int EARLIER = 1;
@@ -39,9 +47,9 @@ public final class Tile implements AutoCloseable {
   public final int[] far = new int[CHUNK];
   public final float[] weight = new float[CHUNK];
 
-  private final int[] weightBits = new int[CHUNK];
-  private final MemorySegment bitsInMemory = MemorySegment.ofArray(weightBits);
-  private final MemorySegment weightsInMemory = MemorySegment.ofArray(weight);
+  /** The bits of the weights as they were read, until entries are left out. */
+  public final int[] weightBits = new int[CHUNK];
+
   private final Tiles tiles;
   private final Pages.Reader pages;
   private final Queue<Tile> idle;
@@ -51,7 +59,6 @@ public final class Tile implements AutoCloseable {
   private int nextChunk;
   private int kind;
   private int size;
-  private int position;
 
   Tile(Tiles tiles, Pages.Reader pages, Queue<Tile> idle) {
     this.tiles = tiles;
@@ -64,6 +71,12 @@ public final class Tile implements AutoCloseable {
     index = tile;
     chunks = ofTile;
     rewind();
+  }
+
+  /** A number that rises with an entry's place in its tile. */
+  public static long order(int near, int far) {
+    return ((long) (near >>> STRIP_BITS) << (Integer.SIZE - 1) | far) << STRIP_BITS
+        | near & STRIP - 1;
   }
 
   public int index() {
@@ -93,7 +106,6 @@ public final class Tile implements AutoCloseable {
   public void rewind() {
     nextChunk = 0;
     size = 0;
-    position = 0;
   }
 
   public boolean next() {
@@ -107,12 +119,12 @@ public final class Tile implements AutoCloseable {
     }
     while (nextChunk < chunks.size()) {
       Chunk chunk = chunks.get(nextChunk++);
-      position += size;
+
       kind = chunk.kind();
       size = chunk.size();
       if ((kind & kinds) != 0) {
-        chunk.decode(pages.read(chunk.page()), from(), to(), near, far, weightBits);
-        MemorySegment.copy(bitsInMemory, 0, weightsInMemory, 0, (long) size * Float.BYTES);
+        chunk.decode(pages.read(chunk.page()), near, far, weightBits);
+        Columns.toFloats(size, weightBits, weight);
         return true;
       }
     }
@@ -133,9 +145,27 @@ public final class Tile implements AutoCloseable {
     return kind == INSIDE;
   }
 
-  /** How many of the tile's entries, of all kinds, come before this chunk. */
-  public int position() {
-    return position;
+  /** Leaves only the entries at some rising places in this chunk. */
+  public void keepInPlace(int count, int[] places) {
+    Columns.lookUp(count, near, places, near);
+    Columns.lookUp(count, far, places, far);
+    Columns.lookUp(count, weight, places, weight);
+    size = count;
+  }
+
+  /** Leaves and counts those with a one at an end. The marks are by place in this tile. */
+  public int keepMarkedInPlace(byte[] marks) {
+    flagMarked(size, near, isInside() ? far : near, from(), marks, weightBits);
+    keepInPlace(Columns.listInPlace(size, weightBits), weightBits);
+    return size;
+  }
+
+  private static void flagMarked(
+      int size, int[] end, int[] other, int from, byte[] marks, int[] flags) {
+    Hoist.arrays(end, other, marks, flags);
+    for (int i = 0; i < size; i++) {
+      flags[i] = marks[end[i] - from] | marks[other[i] - from];
+    }
   }
 
   /** Adds a number for each entry at its near end, and another at a far end inside the tile. */

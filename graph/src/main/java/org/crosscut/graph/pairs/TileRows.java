@@ -21,9 +21,11 @@ public record TileRows(int from, int[] start, int[] target, float[] weight) {
     }
     TileRows rows = new TileRows(from, start, new int[start[vertices]], new float[start[vertices]]);
     int[] next = Arrays.copyOf(start, vertices);
-    for (tile.rewind(); tile.next(); ) {
-      rows.place(tile.isInside() ? tile.size() : 0, tile.far, tile.near, tile.weight, next);
-      rows.place(tile.size(), tile.near, tile.far, tile.weight, next);
+    for (int kinds : new int[] {Tile.EARLIER, Tile.ONCE}) {
+      for (tile.rewind(); tile.next(kinds); ) {
+        rows.place(tile.isInside() ? tile.size() : 0, tile.far, tile.near, tile.weight, next);
+        rows.place(tile.size(), tile.near, tile.far, tile.weight, next);
+      }
     }
     tile.rewind();
     return rows;

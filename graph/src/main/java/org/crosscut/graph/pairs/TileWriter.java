@@ -10,6 +10,8 @@ public final class TileWriter {
   private final int to;
   private final Pages pages;
   private final List<Chunk> chunks = new ArrayList<>();
+  private final int[] weightBits = new int[Tile.CHUNK];
+  private final int[] step = new int[Tile.CHUNK];
 
   // The page that is being filled, and its first chunk.
   private int[] ints = {};
@@ -22,12 +24,17 @@ public final class TileWriter {
     this.pages = pages;
   }
 
-  /** Adds a chunk of up to {@link Tile#CHUNK} entries of one kind, whose far ends never fall. */
+  /**
+   * Adds a chunk of up to {@link Tile#CHUNK} entries of one kind and strip, whose far ends never
+   * fall.
+   */
   public void add(int kind, int size, int[] near, int[] far, float[] weight) {
     if (size == 0) {
       return;
     }
-    Chunk chunk = Chunk.fitting(kind, size, far, to - from);
+    int strip = near[0] & -Tile.STRIP;
+    int end = strip + Math.min(to - strip, Tile.STRIP);
+    Chunk chunk = Chunk.fitting(kind, size, Math.max(from, strip), end, far, step);
     if (!chunk.fits()) {
       int half = size / 2;
       add(kind, half, near, far, weight);
@@ -46,7 +53,8 @@ public final class TileWriter {
       ints = Arrays.copyOf(ints, Math.min(Pages.INTS, 4 * used + chunk.ints()));
     }
     chunks.add(chunk.at(0, used));
-    chunks.getLast().encode(ints, from, to, near, far, weight);
+    Columns.toBits(size, weight, weightBits);
+    chunks.getLast().encode(ints, near, weightBits, step);
     used += chunk.ints();
   }
 

@@ -26,6 +26,9 @@ public final class Tiles {
   /** The most vertices in a tile. */
   public static final int MAX_VERTICES = 1 << 19;
 
+  /** Ghosts have few pairs each, so their numbers must still be in the cache from being zeroed. */
+  private static final int MOST_GHOSTS = 1 << 17;
+
   /** More tiles spread better over threads, and fewer leave more pairs inside one. */
   private static final int WANTED_TILES = 64;
 
@@ -91,7 +94,7 @@ public final class Tiles {
     IntStream.Builder starts = IntStream.builder();
     long load = 0;
     for (int v = 0, from = 0; v < vertices; v++) {
-      boolean isFull = load >= 2 * wanted || v - from == MAX_VERTICES;
+      boolean isFull = load >= 2 * wanted || v - from == (v > own ? MOST_GHOSTS : MAX_VERTICES);
       if (v == 0 || v == own || isFull || (load >= enough && (v > own || beginsBlock.test(v)))) {
         starts.add(v);
         from = v;

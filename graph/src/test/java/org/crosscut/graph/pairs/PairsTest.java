@@ -33,7 +33,13 @@ class PairsTest {
 
   @Test
   void theRowsAreThoseOfTheGraphInTheHeap() {
-    int[][] shapes = {{1, 5, 1}, {7, 300, 1}, {300, 2_000, 64}, {40_000, 600_000, 9_000}};
+    int[][] shapes = {
+      {1, 5, 1},
+      {7, 300, 1},
+      {300, 2_000, 64},
+      {40_000, 600_000, 9_000},
+      {400_000, 900_000, 110_000}
+    };
     for (int[] shape : shapes) {
       int vertices = shape[0];
       List<EdgeList> edges = random(vertices, shape[1], vertices);
@@ -119,6 +125,32 @@ class PairsTest {
         assertEquals(Pairs.round(weight[i]), found.weight()[i]);
         assertTrue(found.weight()[i] > 0 && Float.isFinite(found.weight()[i]));
       }
+    }
+  }
+
+  @Test
+  void entriesComeInOrderAmongAFullBanksVertices() {
+    int own = 44_000_000;
+    Tiles tiles = Tiles.cut(Team.SOLO, own, 102_000_000, _ -> 0, _ -> true);
+    Random random = new Random(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 300_000; i++) {
+      int near = (i % 3 << 24) + random.nextInt(200_000);
+      edges.add(near, i % 2 == 0 ? near + 1 + i / 6 : random.nextInt(tiles.vertices()), 1);
+    }
+    try (Pairs pairs = Graphs.pairsOf(tiles, List.of(edges))) {
+      assertEquals(edges.size(), pairs.count());
+      pairs.pass(tile -> {
+        for (long last = -1; tile.next(); ) {
+          for (int i = 0; i < tile.size(); i++) {
+            int far = tile.far[i];
+            int later = far < own ? Tile.LATER : Tile.GHOSTS;
+            assertEquals(far < tile.from() ? Tile.EARLIER : far < tile.to() ? Tile.INSIDE : later, tile.kind());
+            assertTrue(Tile.order(tile.near[i], far) > last);
+            last = Tile.order(tile.near[i], far);
+          }
+        }
+      });
     }
   }
 

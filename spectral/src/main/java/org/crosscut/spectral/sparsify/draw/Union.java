@@ -43,7 +43,7 @@ final class Union implements AutoCloseable {
     return size;
   }
 
-  /** Fills the arrays with the next entries of one kind, if there are any. */
+  /** Fills the arrays with the next entries of one kind and strip, if there are any. */
   boolean next() {
     size = 0;
     while (size < Tile.CHUNK) {
@@ -55,7 +55,7 @@ final class Union implements AutoCloseable {
         first = head[file] < least ? file : first;
         least = Math.min(least, head[file]);
       }
-      if (first < 0 || (size > 0 && tiles[first].kind() != kind)) {
+      if (first < 0 || (size > 0 && !continues(tiles[first]))) {
         break;
       }
       copyRun(first, second);
@@ -63,12 +63,16 @@ final class Union implements AutoCloseable {
     return size > 0;
   }
 
+  private boolean continues(Tile tile) {
+    return tile.kind() == kind && (tile.near[0] ^ near[0]) < Tile.STRIP;
+  }
+
   private void copyRun(int file, long limit) {
     Tile tile = tiles[file];
     int from = place[file];
     int to = from + 1;
     int end = Math.min(tile.size(), from + Tile.CHUNK - size);
-    while (to < end && key(tile.near[to], tile.far[to]) < limit) {
+    while (to < end && Tile.order(tile.near[to], tile.far[to]) < limit) {
       to++;
     }
     System.arraycopy(tile.near, from, near, size, to - from);
@@ -83,15 +87,16 @@ final class Union implements AutoCloseable {
     Tile tile = tiles[file];
     place[file] = entry < tile.size() ? entry : 0;
     boolean exists = entry < tile.size() || tile.next();
-    head[file] = exists ? key(tile.near[place[file]], tile.far[place[file]]) : Long.MAX_VALUE;
+    head[file] =
+        exists ? Tile.order(tile.near[place[file]], tile.far[place[file]]) : Long.MAX_VALUE;
   }
 
   /** Reads on as far as an entry. They must be asked for in the order in which a tile has them. */
   boolean has(int itsNear, int itsFar) {
-    long wanted = key(itsNear, itsFar);
+    long wanted = Tile.order(itsNear, itsFar);
     do {
       for (; asked < size; asked++) {
-        long key = key(near[asked], far[asked]);
+        long key = Tile.order(near[asked], far[asked]);
         if (key >= wanted) {
           return key == wanted;
         }
@@ -99,10 +104,6 @@ final class Union implements AutoCloseable {
       asked = 0;
     } while (next());
     return false;
-  }
-
-  private static long key(int near, int far) {
-    return (long) far << Integer.SIZE | near;
   }
 
   @Override
