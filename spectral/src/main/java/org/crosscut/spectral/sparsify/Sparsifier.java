@@ -4,7 +4,6 @@ import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Peers;
@@ -14,7 +13,6 @@ import org.crosscut.spectral.sparsify.draw.LocalResistances;
 import org.crosscut.spectral.sparsify.error.Comparison;
 import org.crosscut.spectral.sparsify.error.Measurement;
 import org.crosscut.spectral.sparsify.error.Remoteness;
-import org.crosscut.spectral.sparsify.slow.Bridges;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
 /**
@@ -68,15 +66,11 @@ public final class Sparsifier {
   private Sample drawUntilPassed(long seed, Progress progress) {
     try (Draw draw = new Draw(share, ends, seed)) {
       long boundedEdges = draw.begin();
+      draw.bridge();
       Pairs kept = draw.fit();
       try {
         progress.stage("measure");
-        EdgeList bridges = Bridges.find(share, kept, ends.slow());
-        if (bridges.size() > 0) {
-          kept.close();
-          draw.bridge(bridges);
-          kept = draw.fit();
-        }
+
         for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
           Measurement measurement =
               new Measurement(

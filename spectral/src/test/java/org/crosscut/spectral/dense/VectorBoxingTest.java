@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.crosscut.spectral.sparsify.slow.PanelKernels;
+import org.crosscut.spectral.sparsify.slow.LanesTest;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -59,7 +59,7 @@ class VectorBoxingTest {
       }
     }
     assertEquals(
-        List.of("Panel.java", "VectorDoubleKernel.java"),
+        List.of("Lanes.java", "VectorDoubleKernel.java"),
         users.stream().sorted().toList(),
         "call each from this test's main, and then list it here");
   }
@@ -72,7 +72,7 @@ class VectorBoxingTest {
     var step =
         new DoubleKernel.Recurrence(
             new int[] {0, 8}, new int[8], new double[8], 1, 1, row, row.clone());
-    Runnable panel = PanelKernels.calls();
+    Runnable panel = LanesTest.calls();
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocated = 0;
     for (int calls : new int[] {CALLS_TO_COMPILE, CALLS}) {

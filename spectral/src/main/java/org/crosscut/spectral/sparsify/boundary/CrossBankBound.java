@@ -43,7 +43,10 @@ public final class CrossBankBound {
     this.legs = new int[own];
     Parallel.forRange(own, GRAIN, this::describePayers);
     this.rateOfPeer = new float[peers.banks()];
-    double[] weightByOctave = share.sums(peers.banks() * Crossing.OCTAVES, this::link);
+    long links = (long) share.sums(1, (tile, into) -> into[0] = tile.entries(Tile.GHOSTS))[0];
+    int stride = Crossing.stride(links / peers.banks());
+    double[] weightByOctave =
+        share.sums(peers.banks() * Crossing.OCTAVES, (tile, into) -> link(tile, stride, into));
     for (int peer = 0; peer < rateOfPeer.length; peer++) {
       rateOfPeer[peer] = Crossing.cheapest(weightByOctave, peer * Crossing.OCTAVES, budget);
     }
@@ -57,9 +60,9 @@ public final class CrossBankBound {
     }
   }
 
-  private void link(Tile tile, double[] weightByOctave) {
+  private void link(Tile tile, int stride, double[] weightByOctave) {
     while (tile.next(Tile.GHOSTS)) {
-      for (int i = 0; i < tile.size(); i++) {
+      for (int i = 0; i < tile.size(); i += stride) {
         int leg = legs[tile.near[i]];
         float root = Magnitudes.value(leg >>> Character.SIZE);
         float atPayer = Magnitudes.max(budget.single() * root * root, Magnitudes.value((char) leg));
@@ -72,8 +75,13 @@ public final class CrossBankBound {
   }
 
   /** What a class stands for; infinite for zero. */
-  public static float resistanceOf(int itsClass) {
-    return Crossing.valueOf(itsClass | (itsClass - 1) >> 31 & Crossing.OCTAVES - 1);
+  private static float resistanceOf(int itsClass) {
+    return Float.intBitsToFloat(bitsOfResistance(itsClass));
+  }
+
+  /** The bits of what a class stands for. */
+  public static int bitsOfResistance(int itsClass) {
+    return Crossing.bitsOf(itsClass | (itsClass - 1) >> 31 & Crossing.OCTAVES - 1);
   }
 
   /** Zero if the ghost has none, or one that says no more than the share does. */

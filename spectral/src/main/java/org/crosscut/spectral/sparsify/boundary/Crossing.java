@@ -7,20 +7,33 @@ import org.crosscut.spectral.sparsify.Budget;
  * within t of the bulks join those with a resistance of at most t + 1/W, since energy is convex.
  * Heavy links between remote corners do not help.
  */
-final class Crossing {
+public final class Crossing {
   /** An octave is a float's exponent, biased as in IEEE 754. The last is infinite. */
   static final int OCTAVES = 256;
 
   private static final int SIGNIFICAND_BITS = 23;
 
+  /** Any part of the links gives a bound, and more than these hardly improve it. */
+  private static final int ENOUGH_LINKS = 1 << 18;
+
   private Crossing() {}
 
-  static int octaveAbove(float magnitude) {
+  /** One in so many of this number of links is counted. */
+  static int stride(long links) {
+    return (int) Math.max(1, links / ENOUGH_LINKS);
+  }
+
+  public static int octaveAbove(float magnitude) {
     return Math.min(OCTAVES - 1, (Float.floatToRawIntBits(magnitude) >>> SIGNIFICAND_BITS) + 1);
   }
 
   static float valueOf(int octave) {
-    return Float.intBitsToFloat(octave << SIGNIFICAND_BITS);
+    return Float.intBitsToFloat(bitsOf(octave));
+  }
+
+  /** Those of an octave's value. */
+  public static int bitsOf(int octave) {
+    return octave << SIGNIFICAND_BITS;
   }
 
   /** The least such sum, from the links' weights by the octave above their ends' rate. */

@@ -126,7 +126,7 @@ final class Footing {
   }
 
   private void link(int from, int to, Supporter peer, char[] toBase, double[] into) {
-    for (int i = from; i < to; i++) {
+    for (int i = from, stride = Crossing.stride(peer.rows.length); i < to; i += stride) {
       link(Math.min(Magnitudes.level(peer.at(i)), toBase[peer.rows[i]]), into);
     }
   }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.boundary;
 
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.Budget;
@@ -34,8 +35,12 @@ final class Support {
     share.pass(tile -> {
       if (tile.isOfGhosts()) {
         double[] sums = new double[2 * (tile.to() - tile.from())];
+        int[] ofPayer = new int[Tile.CHUNK];
+        int[] toBulk = new int[Tile.CHUNK];
         while (tile.next()) {
-          add(tile, local, slow, budget.slow() / budget.single(), sums);
+          Columns.lookUp(tile.size(), local, tile.far, ofPayer);
+          slow.toBulk(tile.size(), tile.far, toBulk);
+          add(tile, ofPayer, toBulk, budget.slow() / budget.single(), sums);
         }
         encode(sums, tile.from(), offset(bank), codes);
       }
@@ -48,13 +53,12 @@ final class Support {
    * Sums the routes' conductances, and those times their slow resistances. The payers may all lie
    * behind one weak cut, so the mean of those limits the sum.
    */
-  private static void add(
-      Tile tile, char[] local, SlowResistances slow, float slowFactor, double[] sums) {
+  private static void add(Tile tile, int[] local, int[] toBulk, float slowFactor, double[] sums) {
     for (int i = 0, size = tile.size(), from = tile.from(); i < size; i++) {
-      int payer = tile.far[i];
-      float remote = slowFactor * slow.toBulk(payer);
+
+      float remote = slowFactor * Magnitudes.value(toBulk[i]);
       if (remote < Float.POSITIVE_INFINITY) {
-        float ofPayer = Magnitudes.value(local[payer]);
+        float ofPayer = Magnitudes.value(local[i]);
         float near = Magnitudes.max(1 / tile.weight[i] + ofPayer, ofPayer / PART_OF_A_PAYER);
         float route = 1 / Magnitudes.max(near, remote);
         sums[2 * (tile.near[i] - from)] += route;

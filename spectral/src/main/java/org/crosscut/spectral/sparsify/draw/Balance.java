@@ -1,9 +1,12 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.jspecify.annotations.Nullable;
 
 /** How far a sample leaves each vertex of a tile from its degree, and how freely it can move. */
@@ -15,64 +18,110 @@ final class Balance {
   private static final double LEAN_IN_LIMITS = 0.04;
 
   /** In parts of the weight that counts, so that its rounding cannot cause a strong pull. */
-  private static final double LEAST_ROOM = 1 / 16.0;
+  private static final float LEAST_ROOM = 1 / 16f;
 
-  private static final int SUMS = 3;
+  // Of the vertices that were last read.
 
+  /** The degree aimed at, less the sampled one. A row that was not sampled does not lean. */
+  final float[] missing = new float[Tile.CHUNK];
+
+  /** What a pull of one at the vertex adds to its degree. */
+  final float[] room = new float[Tile.CHUNK];
+
+  /** What the neighbours' pulls add to it. */
+  final float[] gift = new float[Tile.CHUNK];
+
+  /** The inverse of the local resistance. */
+  final float[] conductance = new float[Tile.CHUNK];
+
+  private final int[] bits = new int[Tile.CHUNK];
   private final Ends ends;
   private final float[] due;
-  private final int from;
+  private final Sums counted;
+  private final @Nullable Sums mobility;
+  private final @Nullable Sums gifts;
 
-  /** By vertex, over its kept edges: the weight that counts, the mobility, and the gifts. */
-  private final double[] sums;
-
-  /** {@code pull} is by vertex, if there is any yet. */
-  Balance(List<Pairs> sample, int index, Ends ends, float[] due, byte @Nullable [] pull) {
+  /**
+   * Sums one tile of a sample.
+   *
+   * @param moves whether the room is wanted
+   * @param pull by vertex, if there is any yet
+   */
+  Balance(
+      List<Pairs> sample,
+      int index,
+      Ends ends,
+      float[] due,
+      boolean moves,
+      byte @Nullable [] pull) {
+    int from = sample.getFirst().tiles().from(index);
+    int to = sample.getFirst().tiles().to(index);
     this.ends = ends;
     this.due = due;
-    this.from = sample.getFirst().tiles().from(index);
-    this.sums = new double[SUMS * (sample.getFirst().tiles().to(index) - from)];
-    float[] otherPull = new float[Tile.CHUNK];
+    this.counted = new Sums(from, to);
+    this.mobility = moves ? new Sums(from, to) : null;
+    this.gifts = pull == null ? null : new Sums(from, to);
     for (Pairs file : sample) {
       try (Tile tile = file.open(index)) {
         while (tile.next()) {
-          for (int side = tile.isInside() ? 1 : 0; side >= 0; side--) {
-            if (pull != null) {
-              Fit.read(tile.size(), side == 0 ? tile.far : tile.near, pull, otherPull);
-            }
-            add(tile.size(), side == 0 ? tile.near : tile.far, from, tile.weight, otherPull, sums);
-          }
+          add(tile, pull);
         }
       }
     }
   }
 
-  private static void add(
-      int size, int[] end, int from, float[] drawn, float[] pull, double[] sums) {
-    Hoist.arrays(end, drawn, pull, sums);
-    for (int i = 0; i < size; i++) {
-      int at = SUMS * (end[i] - from);
-      float mobility = Drawn.mobility(drawn[i]);
-      sums[at + 2] += mobility * pull[i];
-      sums[at + 1] += mobility;
-      sums[at] += Drawn.countedWeight(drawn[i]);
+  /** The columns serve as scratch. */
+  private void add(Tile tile, byte @Nullable [] pull) {
+    int size = tile.size();
+    Drawn.countedWeights(size, tile.weightBits, bits, tile.weight);
+    counted.add(tile, tile.weight, tile.weight);
+    if (mobility != null) {
+      Drawn.mobilities(size, tile.weightBits, bits, room);
+      mobility.add(tile, room, room);
+    }
+    if (gifts != null && pull != null) {
+      Columns.lookUp(size, pull, tile.far, bits);
+      Fit.changes(size, bits, room, gift);
+      Columns.lookUp(tile.isInside() ? size : 0, pull, tile.near, bits);
+      Fit.changes(size, bits, room, room);
+      gifts.add(tile, gift, room);
     }
   }
 
-  /** The degree aimed at, less the sampled one. A row that was not sampled does not lean. */
-  double missing(int v) {
-    double lacking = due[v] - sums[SUMS * (v - from)];
-    double lean = LEAN_IN_LIMITS * ends.budget().limit() * ends.conductance(v);
-    return lacking - Math.min(Math.abs(lacking), lean);
+  /** Fills the columns for up to a chunk of vertices. */
+  void read(int first, int count) {
+    System.arraycopy(ends.table(), first, bits, 0, count);
+    Magnitudes.values(count, bits, Character.SIZE, bits, conductance);
+    System.arraycopy(due, first, missing, 0, count);
+    if (mobility != null) {
+      mobility.read(first, count, room);
+      widenInPlace(count, missing, room);
+    }
+    counted.read(first, count, gift);
+    leanInPlace(
+        count, (float) (LEAN_IN_LIMITS * ends.budget().limit()), gift, conductance, missing);
+    Arrays.fill(gift, 0);
+    if (gifts != null) {
+      gifts.read(first, count, gift);
+    }
   }
 
-  /** What a pull of one at this vertex adds to its degree. */
-  double room(int v) {
-    return Math.max(sums[SUMS * (v - from) + 1], LEAST_ROOM * due[v]);
+  private static void widenInPlace(int count, float[] due, float[] room) {
+    Hoist.arrays(due, room);
+    for (int i = 0; i < count; i++) {
+      room[i] = Math.max(room[i], LEAST_ROOM * due[i]);
+    }
   }
 
-  /** What the neighbours' pulls add to its degree. */
-  double gift(int v) {
-    return sums[SUMS * (v - from) + 2];
+  /** Turns roots of resistances into conductances, and what is due into what is missing. */
+  private static void leanInPlace(
+      int count, float lean, float[] counted, float[] root, float[] due) {
+    Hoist.arrays(counted, root, due);
+    for (int i = 0; i < count; i++) {
+      float lacking = due[i] - counted[i];
+      float inverse = 1 / root[i];
+      root[i] = inverse * inverse;
+      due[i] = lacking - Math.min(Math.abs(lacking), lean * inverse * inverse);
+    }
   }
 }

@@ -1,8 +1,10 @@
 package org.crosscut.spectral.sparsify.draw;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.TileWriter;
 import org.crosscut.spectral.sparsify.slow.SlowRates;
 
 /**
@@ -15,23 +17,28 @@ final class Decider {
   private final Rates rates;
   private final SlowRates slow;
   private final Walks walks;
-  private final PairsBuilder.Writer out;
+  private final TileWriter inOrder;
+  private final PairsBuilder.Writer toSort;
 
   // By entry.
   private final int[] row = new int[Tile.CHUNK];
   private final float[] rate = new float[Tile.CHUNK];
+  private final float[] chance = new float[Tile.CHUNK];
+  private final int[] places = new int[Tile.CHUNK];
 
-  Decider(Ends ends, Tile tile, long seed, PairsBuilder.Writer out) {
+  /** Entries that other tiles need, or may add to, must be sorted. */
+  Decider(Ends ends, Tile tile, long seed, TileWriter inOrder, PairsBuilder.Writer toSort) {
     this.tile = tile;
     this.rates = new Rates(ends, tile);
     this.slow = ends.slow().rates(tile, ends.budget().slow());
     this.walks = new Walks(tile.from(), tile.to(), seed);
-    this.out = out;
+    this.inOrder = inOrder;
+    this.toSort = toSort;
   }
 
-  /** One if the near end of two own accounts decides, and else zero. */
-  static int oneIfNearDecides(float nearRoot, float farRoot, int near, int far) {
-    int lead = Float.floatToRawIntBits(nearRoot) - Float.floatToRawIntBits(farRoot);
+  /** One if the near end of two own accounts decides, and else zero, by their {@link Ends}. */
+  static int oneIfNearDecides(int nearEnd, int farEnd, int near, int far) {
+    int lead = (nearEnd >>> Character.SIZE) - (farEnd >>> Character.SIZE);
     return (((far - near) >> 31) - lead) >>> 31;
   }
 
@@ -50,21 +57,14 @@ final class Decider {
       if (tile.kind() != Tile.GHOSTS) {
         int size = keepDecidedInPlace();
         bounded += tile.isOfGhosts() ? rates.restingOnPeers(size, rate) : 0;
-        walk(size);
+        Rates.multiply(size, tile.weight, rate, chance);
+        keepPicked();
       }
     }
     for (int v = tile.from(), to = tile.to(); v < to; v++) {
       due[v] = (float) counted.of(v);
     }
     return bounded;
-  }
-
-  private void walk(int size) {
-    for (int i = 0; i < size; i++) {
-      if (walks.picks(row[i], tile.weight[i] * rate[i])) {
-        keep(i, rate[i]);
-      }
-    }
   }
 
   /**
@@ -79,69 +79,60 @@ final class Decider {
         int near = tile.near[i];
         int far = tile.far[i];
         float raised = rate[i] * after.of(near, far);
-        if (kept.has(near, far)) {
-          keep(i, raised);
-        } else if (!bridges.has(near, far)) {
+        if (bridges.has(near, far)) {
+          chance[i] = 0;
+        } else if (kept.has(near, far)) {
+          chance[i] = 1;
+        } else {
           float missed = tile.weight[i] * (rate[i] * before.of(near, far));
-          if (walks.picks(row[i], (tile.weight[i] * raised - missed) / (1 - missed))) {
-            keep(i, raised);
-          }
+          chance[i] = (tile.weight[i] * raised - missed) / (1 - missed);
         }
+        rate[i] = raised;
       }
+      keepPicked();
     }
   }
 
-  private void keep(int i, float itsRate) {
-    float weight = tile.weight[i];
-    out.add(tile.near[i], tile.far[i], Drawn.of(weight, 1 / itsRate, weight * rates.local[i] < 1));
+  private void keepPicked() {
+    int count = walks.pick(tile.size(), row, chance, places);
+    tile.keepInPlace(count, places);
+    Drawn.inPlace(count, places, rates.local, rate, tile.weight);
+    if (tile.isInside() || tile.isOfGhosts()) {
+      inOrder.add(tile.kind(), count, tile.near, tile.far, tile.weight);
+    } else {
+      toSort.addAtFarEnds(count, tile.far, tile.near, tile.weight);
+    }
+    toSort.addAtFarEnds(tile.isInside() ? 0 : count, tile.near, tile.far, tile.weight);
   }
 
-  /** Moves the entries that are decided here to the front, with their rows and rates. */
+  /** Leaves the entries that are decided here, with their rows and rates. */
   private int keepDecidedInPlace() {
     int size = tile.size();
-    if (tile.isOfGhosts()) {
-      System.arraycopy(tile.near, 0, row, 0, size);
-    } else if (tile.isInside()) {
-      chooseRows(size, rates.nearRoot, rates.farRoot, tile.near, tile.far, row);
-    } else {
-      size =
-          keepNearRows(
-              size, rates.nearRoot, rates.farRoot, tile.near, tile.far, tile.weight, rates.local);
-      System.arraycopy(tile.near, 0, row, 0, size);
+    if (!tile.isOfGhosts()) {
+      chooseRows(size, rates.nearEnd, rates.farEnd, tile.near, tile.far, places, row);
     }
+    if (!tile.isOfGhosts() && !tile.isInside()) {
+      size = Columns.listInPlace(size, places);
+      tile.keepInPlace(size, places);
+      Columns.lookUp(size, rates.local, places, rates.local);
+      Columns.lookUp(size, rates.nearEnd, places, rates.nearEnd);
+      Columns.lookUp(size, rates.farEnd, places, rates.farEnd);
+    }
+    System.arraycopy(tile.near, 0, row, 0, tile.isInside() ? 0 : size);
     rates.readFull(size, slow, rate);
     return size;
   }
 
   private static void chooseRows(
-      int size, float[] nearRoot, float[] farRoot, int[] near, int[] far, int[] row) {
-    Hoist.arrays(nearRoot, farRoot, near, far, row);
+      int size, int[] nearEnd, int[] farEnd, int[] near, int[] far, int[] isNear, int[] row) {
+    Hoist.arrays(nearEnd, farEnd, near, far, isNear);
     for (int i = 0; i < size; i++) {
-      int isNear = oneIfNearDecides(nearRoot[i], farRoot[i], near[i], far[i]);
-      row[i] = far[i] + (near[i] - far[i] & -isNear);
+      isNear[i] = oneIfNearDecides(nearEnd[i], farEnd[i], near[i], far[i]);
     }
-  }
-
-  private static int keepNearRows(
-      int size,
-      float[] nearRoot,
-      float[] farRoot,
-      int[] near,
-      int[] far,
-      float[] weight,
-      float[] rate) {
-    Hoist.arrays(nearRoot, farRoot, near, far);
-    Hoist.arrays(weight, rate);
-    int kept = 0;
+    Hoist.arrays(row, isNear);
     for (int i = 0; i < size; i++) {
-      int isNear = oneIfNearDecides(nearRoot[i], farRoot[i], near[i], far[i]);
-      near[kept] = near[i];
-      far[kept] = far[i];
-      weight[kept] = weight[i];
-      rate[kept] = rate[i];
-      kept += isNear;
+      row[i] = far[i] + (near[i] - far[i]) * isNear[i];
     }
-    return kept;
   }
 
   private static void lightWeights(int size, float[] weight, float[] rate, float[] into) {

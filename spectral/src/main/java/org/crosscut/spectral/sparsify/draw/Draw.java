@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.draw;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
@@ -10,7 +11,9 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.slow.Bridges;
 
 /**
  * One sample of a share's edges, at their {@link Rates}.
@@ -37,25 +40,28 @@ public final class Draw implements AutoCloseable {
     this.share = share;
     this.ends = ends;
     this.seed = seed;
+
     this.due = new float[share.vertices()];
   }
 
   /** Draws, and returns the number of pairs that were sampled by a peer's class. Collective. */
   public long begin() {
     LongAdder bounded = new LongAdder();
-    sampled.add(
-        share.derive(
-            (tile, out) -> bounded.add(new Decider(ends, tile, seedOf(0, tile), out).draw(due))));
+    decide((_, decider) -> bounded.add(decider.draw(due)));
     topUp();
     return Collectives.sum(share.team(), bounded.sum());
   }
 
-  /** Adds dropped edges at their own weights. Every rank gives them all. Collective. */
-  public void bridge(EdgeList edges) {
+  /** Adds the dropped edges that keep the components whole, at their own weights. Collective. */
+  public void bridge() {
+    EdgeList edges = Bridges.find(share, sampled, ends.slow());
+    if (edges.size() == 0) {
+      return;
+    }
     EdgeList drawn = new EdgeList();
     for (int i = 0; share.team().rank() == 0 && i < edges.size(); i++) {
       float weight = edges.weight()[i];
-      drawn.add(edges.from()[i], edges.to()[i], Drawn.of(weight, weight, true));
+      drawn.add(edges.from()[i], edges.to()[i], Drawn.of(weight, weight));
     }
     bridges.add(Graphs.pairsOf(share.tiles(), List.of(drawn)));
   }
@@ -64,17 +70,31 @@ public final class Draw implements AutoCloseable {
   public void repair(IntToDoubleFunction factor) {
     Caution before = caution;
     caution = before.and(factor);
-    Pairs repaired =
-        share.derive((tile, out) -> {
-          try (Union kept = new Union(sampled, tile.index());
-              Union bridging = new Union(bridges, tile.index())) {
-            new Decider(ends, tile, seedOf(0, tile), out).repair(before, caution, kept, bridging);
-          }
-        });
-    sampled.forEach(Pairs::close);
-    sampled.clear();
-    sampled.add(repaired);
+    List<Pairs> earlier = List.copyOf(sampled);
+    decide((tile, decider) -> {
+      try (Union kept = new Union(earlier, tile);
+          Union bridging = new Union(bridges, tile)) {
+        decider.repair(before, caution, kept, bridging);
+      }
+    });
+    earlier.forEach(Pairs::close);
+    sampled.removeAll(earlier);
     topUp();
+  }
+
+  private void decide(BiConsumer<Integer, Decider> body) {
+    try (PairsBuilder builder = new PairsBuilder(share.tiles())) {
+      sampled.add(
+          Pairs.write(
+              share.tiles(),
+              (index, inOrder) -> {
+                try (Tile tile = share.open(index);
+                    PairsBuilder.Writer toSort = builder.writer()) {
+                  body.accept(index, new Decider(ends, tile, seedOf(0, tile), inOrder, toSort));
+                }
+              }));
+      sampled.add(builder.build());
+    }
   }
 
   /** A new file of the sample, fitted to the degrees and rounded. Collective. */

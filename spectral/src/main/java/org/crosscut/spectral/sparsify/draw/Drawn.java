@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
@@ -22,34 +24,64 @@ final class Drawn {
   /** Stands for an edge so far above its quantum that the fit leaves it alone. */
   private static final int IMMOBILE = 7;
 
-  private static final float[] MOBILE_PART = {
-    1, 0x1p-1f, 0x1p-2f, 0x1p-3f, 0x1p-4f, 0x1p-5f, 0x1p-6f, 0
-  };
+  private static final int WEIGHT_MASK = Magnitudes.bitsOf(Character.MAX_VALUE);
+
+  private static final int EXPONENT_SHIFT = Float.PRECISION - 1;
 
   private Drawn() {}
 
-  static float of(float weight, float quantum, boolean counts) {
+  /** An edge that counts. */
+  static float of(float weight, float quantum) {
     int ofQuantum = Magnitudes.brief(quantum);
-    int brief =
-        Math.min(
-            Math.max(Math.max(Magnitudes.brief(weight), ofQuantum), 1), Magnitudes.INFINITE - 1);
-    int halvings =
-        Math.min((brief - ofQuantum + Magnitudes.AN_OCTAVE / 2) / Magnitudes.AN_OCTAVE, IMMOBILE);
-    return Float.intBitsToFloat(
-        Magnitudes.bitsOf(brief) | (counts ? 1 : 0) << COUNTS_SHIFT | halvings << HALVINGS_SHIFT);
+    return Float.intBitsToFloat(bits(Magnitudes.brief(weight), ofQuantum) | 1 << COUNTS_SHIFT);
+  }
+
+  private static int bits(int ofWeight, int ofQuantum) {
+    int brief = Math.min(Math.max(Math.max(ofWeight, ofQuantum), 1), Magnitudes.INFINITE - 1);
+    int halvings = Math.min((brief - ofQuantum + Magnitudes.AN_OCTAVE / 2) >> Byte.SIZE, IMMOBILE);
+    return Magnitudes.bitsOf(brief) | halvings << HALVINGS_SHIFT;
+  }
+
+  /** Replaces the weights of the first entries, whose rates are at the given places. */
+  static void inPlace(int count, int[] places, float[] local, float[] rate, float[] weight) {
+    Hoist.arrays(places, local, rate, weight);
+    for (int i = 0; i < count; i++) {
+      int counts = Magnitudes.oneIfBelow(weight[i] * local[places[i]], 1);
+      int bits = bits(Magnitudes.brief(weight[i]), Magnitudes.brief(1 / rate[places[i]]));
+      weight[i] = Float.intBitsToFloat(bits | counts << COUNTS_SHIFT);
+    }
   }
 
   static float weight(float drawn) {
     return Magnitudes.value(Magnitudes.level(drawn));
   }
 
-  static float countedWeight(float drawn) {
-    return Magnitudes.times(Float.floatToRawIntBits(drawn) >>> COUNTS_SHIFT & 1, weight(drawn));
+  /** From the edges' bits, as are the next two. {@code bits} is scratch. */
+  static void weights(int size, int[] drawn, int[] bits, float[] into) {
+    Hoist.arrays(drawn, bits);
+    for (int i = 0; i < size; i++) {
+      bits[i] = drawn[i] & WEIGHT_MASK;
+    }
+    Columns.toFloats(size, bits, into);
   }
 
-  /** How far a pull of one moves the edge. */
-  static float mobility(float drawn) {
-    return weight(drawn)
-        * MOBILE_PART[Float.floatToRawIntBits(drawn) >>> HALVINGS_SHIFT & IMMOBILE];
+  static void countedWeights(int size, int[] drawn, int[] bits, float[] into) {
+    Hoist.arrays(drawn, bits);
+    for (int i = 0; i < size; i++) {
+      bits[i] = drawn[i] & WEIGHT_MASK & drawn[i] << (31 - COUNTS_SHIFT) >> 31;
+    }
+    Columns.toFloats(size, bits, into);
+  }
+
+  /** How far a pull of one moves each edge. */
+  static void mobilities(int size, int[] drawn, int[] bits, float[] into) {
+    Hoist.arrays(drawn, bits);
+    for (int i = 0; i < size; i++) {
+      int halvings = drawn[i] >>> HALVINGS_SHIFT & IMMOBILE;
+      bits[i] =
+          Math.max(0, (drawn[i] & WEIGHT_MASK) - (halvings << EXPONENT_SHIFT))
+              & (halvings - IMMOBILE) >> 31;
+    }
+    Columns.toFloats(size, bits, into);
   }
 }

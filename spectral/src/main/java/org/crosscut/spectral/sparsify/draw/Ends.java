@@ -6,6 +6,7 @@ import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
+import org.crosscut.spectral.sparsify.boundary.Crossing;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
@@ -20,21 +21,26 @@ import org.crosscut.spectral.sparsify.slow.SlowResistances;
  * a vertex's row. A vertex whose weight lies in a few edges, which are kept whole, gets a low
  * price. One with many light edges gets a high one. Ghosts all have the budget's first price.
  *
- * @param table by vertex. The upper half is the brief of &radic;&rho;. The lower is that of an own
- *     account's price, or a ghost's class and then its bank. A class that says no more than the
- *     share does is left out.
+ * @param table by vertex. The upper half is the brief of &radic;&rho;. Below it an own account has
+ *     the code of its price, and then the octave above its slow resistance to the bulk. A ghost has
+ *     its class and then its bank. A class that says no more than the share does is left out.
  */
 public record Ends(
     int[] table, int own, CrossBankBound bound, SlowResistances slow, Budget budget) {
   private static final int PRICING_SWEEPS = 2;
-  private static final double MAX_PRICE_MOVE = 4;
+  private static final float MAX_PRICE_MOVE = 4;
+
+  /** A price's code counts steps of 2<sup>this</sup> in its brief, and so spans eight octaves. */
+  private static final int PRICE_SHIFT = 3;
+
+  private static final int FIRST_PRICE_CODE = 128;
   private static final int GRAIN = 1 << 16;
 
   /** Collective. */
   public static Ends of(Pairs share, SlowResistances slow, CrossBankBound bound, Budget budget) {
     Ends ends = new Ends(new int[share.vertices()], share.own(), bound, slow, budget);
     Parallel.forRange(share.vertices(), GRAIN, ends::fill);
-    char[] price = new char[share.own()];
+    byte[] price = new byte[share.own()];
     for (int sweep = 0; sweep < PRICING_SWEEPS; sweep++) {
       share.pass(tile -> ends.reprice(tile, price));
       share.tiles().share(price);
@@ -44,26 +50,39 @@ public record Ends(
   }
 
   private void fill(int from, int to) {
-    int firstPrice = Magnitudes.brief(budget.firstPrice());
+
     for (int v = from; v < to; v++) {
-      int lower = v < own ? firstPrice : bound.classOf(v) << Byte.SIZE | bound.bankOf(v);
+      int lower =
+          v < own
+              ? FIRST_PRICE_CODE << Byte.SIZE | Crossing.octaveAbove(slow.toBulk(v))
+              : bound.classOf(v) << Byte.SIZE | bound.bankOf(v);
       table[v] = Magnitudes.rootBrief(bound.local(v)) << Character.SIZE | lower;
     }
   }
 
-  /** The inverse of the local resistance. */
-  double conductance(int v) {
-    double root = Magnitudes.value(table[v] >>> Character.SIZE);
-    return 1 / (root * root);
+  /** The brief of the price with the code zero. */
+  int lowestPrice() {
+    return Magnitudes.brief(budget.firstPrice()) - (FIRST_PRICE_CODE << PRICE_SHIFT);
   }
 
-  /** Whether it is a ghost that its own bank knows to be better connected than it looks here. */
-  boolean isVouchedFor(int v) {
-    return v >= own && (table[v] & 0xff00) != 0;
+  /** The brief of the price in an own account's int. */
+  static int priceIn(int end, int lowestPrice) {
+    return lowestPrice + ((end >>> Byte.SIZE & 0xff) << PRICE_SHIFT);
+  }
+
+  /** The inverse of the local resistance. */
+  float conductance(int v) {
+    float root = 1 / Magnitudes.value(table[v] >>> Character.SIZE);
+    return root * root;
+  }
+
+  /** One for a ghost that its own bank knows to be better connected than it looks here. */
+  int oneIfVouchedFor(int v) {
+    return (own - 1 - v & -(table[v] & 0xff00)) >>> 31;
   }
 
   /** Slow resistances are left out, which can only make a price too high. */
-  private void reprice(Tile tile, char[] price) {
+  private void reprice(Tile tile, byte[] price) {
     if (tile.isOfGhosts()) {
       return;
     }
@@ -74,13 +93,14 @@ public record Ends(
       variancesInPlace(tile.size(), rates.local, rates.scale, tile.weight);
       variance.add(tile, tile.weight, tile.weight);
     }
-    for (int v = tile.from(), to = tile.to(); v < to; v++) {
+    for (int v = tile.from(), to = tile.to(), lowest = lowestPrice(); v < to; v++) {
       // Variance falls as the root of the price at least, and faster as edges come to stay whole.
-      double excess = variance.of(v) / budget.rowVariance();
-      double move =
-          Math.max(1 / MAX_PRICE_MOVE, Math.min(excess * Math.sqrt(excess), MAX_PRICE_MOVE));
-      float before = Magnitudes.value((char) table[v]);
-      price[v] = Magnitudes.brief(Double.isNaN(move) ? before : before * (float) move);
+      float excess = (float) variance.of(v) / budget.rowVariance();
+      float move = Float.isNaN(excess) ? 1 : excess * (float) Math.sqrt(excess);
+      move = Magnitudes.max(1 / MAX_PRICE_MOVE, Magnitudes.min(move, MAX_PRICE_MOVE));
+      int above = Magnitudes.brief(Magnitudes.value(priceIn(table[v], lowest)) * move) - lowest;
+      price[v] =
+          (byte) Math.max(0, Math.min((above + (1 << PRICE_SHIFT) / 2) >> PRICE_SHIFT, 0xff));
     }
   }
 
@@ -93,10 +113,10 @@ public record Ends(
     }
   }
 
-  private static void adopt(char[] price, int from, int to, int[] table) {
+  private static void adopt(byte[] price, int from, int to, int[] table) {
     Hoist.arrays(price, table);
     for (int v = from; v < to; v++) {
-      table[v] = table[v] & ~Character.MAX_VALUE | price[v];
+      table[v] = table[v] & ~0xff00 | (price[v] & 0xff) << Byte.SIZE;
     }
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.draw;
 import java.util.List;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.WeightCode;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fit {
   /** The sweep's matrix has eigenvalues up to 2, so a full step would not converge. */
-  private static final double DAMPING = 0.75;
+  private static final float DAMPING = 0.75f;
 
   /**
    * A vertex that lost most of its edges is left short, rather than hung on the few that remain.
@@ -40,10 +41,10 @@ final class Fit {
     return Pairs.write(
         sample.getFirst().tiles(),
         (tile, out) -> {
-          int[] bits = new int[Tile.CHUNK];
+          Mover mover = new Mover();
           try (Union all = new Union(sample, tile)) {
             while (all.next()) {
-              moveInPlace(all.size(), all.near, all.far, pull, bits, all.weight);
+              mover.moveInPlace(all.size(), all.near, all.far, pull, all.weight);
               out.add(all.kind(), all.size(), all.near, all.far, all.weight);
             }
           }
@@ -53,46 +54,87 @@ final class Fit {
   private static byte[] sweep(
       List<Pairs> sample, Ends ends, float[] due, byte @Nullable [] before) {
     Tiles tiles = sample.getFirst().tiles();
-    byte[] after = new byte[tiles.vertices()];
+    byte[] after = before == null ? new byte[tiles.vertices()] : before.clone();
     tiles.forEachMine(tile -> {
-      Balance balance = new Balance(sample, tile, ends, due, before);
-      for (int v = tiles.from(tile), to = tiles.to(tile); v < to; v++) {
-        // Fitting such a ghost would undo its raised edges, which stand for other ghosts'.
-        if (!ends.isVouchedFor(v) && balance.room(v) > 0) {
-          double pull = before == null ? 0 : before[v] * PULL_STEP;
-          double wanted = (balance.missing(v) - balance.gift(v)) / balance.room(v);
-          pull = Math.max(-MAX_PULL, Math.min(pull + DAMPING * (wanted - pull), MAX_PULL));
-          after[v] = (byte) Math.rint(pull / PULL_STEP);
-        }
+      Balance balance = new Balance(sample, tile, ends, due, true, before);
+      for (int first = tiles.from(tile); first < tiles.to(tile); first += Tile.CHUNK) {
+        int count = Math.min(Tile.CHUNK, tiles.to(tile) - first);
+        balance.read(first, count);
+        wantInPlace(count, balance.gift, balance.room, balance.missing);
+        pullInPlace(first, count, balance.missing, ends, after);
       }
     });
     tiles.share(after);
     return after;
   }
 
-  static void read(int size, int[] vertex, byte[] pull, float[] into) {
-    Hoist.arrays(vertex, pull, into);
-    for (int i = 0; i < size; i++) {
-      into[i] = pull[vertex[i]] * PULL_STEP;
+  /** Leaves the steps that would even each balance, or as many as surely give the most pull. */
+  private static void wantInPlace(int count, float[] gift, float[] room, float[] missing) {
+    Hoist.arrays(gift, room, missing);
+    for (int i = 0; i < count; i++) {
+      float wanted = (missing[i] - gift[i]) / room[i];
+      missing[i] = Math.max(-2 * MAX_PULL, Math.min(wanted, 2 * MAX_PULL)) * (1 / PULL_STEP);
     }
   }
 
-  private static void moveInPlace(
-      int size, int[] near, int[] far, byte[] pull, int[] bits, float[] drawn) {
-    Hoist.arrays(near, far, pull, bits, drawn);
-    for (int i = 0; i < size; i++) {
-      float weight = Drawn.weight(drawn[i]);
-      float change = Drawn.mobility(drawn[i]) * ((pull[near[i]] + pull[far[i]]) * PULL_STEP);
-      bits[i] =
-          Math.max(
-              Float.floatToRawIntBits(weight + change),
-              Float.floatToRawIntBits(LEAST_PART * weight));
+  private static void pullInPlace(int first, int count, float[] wanted, Ends ends, byte[] pull) {
+    Hoist.arrays(wanted, ends, pull);
+    for (int i = 0; i < count; i++) {
+      // A vertex with nothing to move wants what is not a number, and that becomes zero.
+      int halves = (int) (2 * (1 - DAMPING) * pull[first + i] + 2 * DAMPING * wanted[i]);
+      int steps = Math.max(-Byte.MAX_VALUE, Math.min(halves - halves / 2, Byte.MAX_VALUE));
+      // Fitting such a ghost would undo its raised edges, which stand for other ghosts'.
+      pull[first + i] = (byte) (steps & ends.oneIfVouchedFor(first + i) - 1);
     }
+  }
+
+  /** What pulls of so many steps add to some edges. */
+  static void changes(int size, int[] steps, float[] mobility, float[] into) {
+    Hoist.arrays(steps, mobility, into);
+    for (int i = 0; i < size; i++) {
+      into[i] = mobility[i] * (steps[i] * PULL_STEP);
+    }
+  }
+
+  /** Turns chunks of drawn edges into their final weights. */
+  private static final class Mover {
+    private final int[] drawn = new int[Tile.CHUNK];
+    private final int[] bits = new int[Tile.CHUNK];
+    private final float[] change = new float[Tile.CHUNK];
+
+    void moveInPlace(int size, int[] near, int[] far, byte[] pull, float[] weight) {
+      Columns.toBits(size, weight, drawn);
+      Drawn.weights(size, drawn, bits, weight);
+      Drawn.mobilities(size, drawn, bits, change);
+      Columns.lookUp(size, pull, near, bits);
+      Columns.lookUp(size, pull, far, drawn);
+      addInPlace(size, drawn, bits);
+      changes(size, bits, change, change);
+      changeInPlace(size, change, weight);
+      Columns.toBits(size, weight, bits);
+      roundInPlace(size, bits);
+      Columns.toFloats(size, bits, weight);
+    }
+  }
+
+  private static void addInPlace(int size, int[] term, int[] sum) {
+    Hoist.arrays(term, sum);
+    for (int i = 0; i < size; i++) {
+      sum[i] += term[i];
+    }
+  }
+
+  private static void changeInPlace(int size, float[] change, float[] weight) {
+    Hoist.arrays(change, weight);
+    for (int i = 0; i < size; i++) {
+      weight[i] = Math.max(weight[i] + change[i], LEAST_PART * weight[i]);
+    }
+  }
+
+  private static void roundInPlace(int size, int[] bits) {
+    Hoist.arrays(bits, bits);
     for (int i = 0; i < size; i++) {
       bits[i] = WeightCode.roundBits(bits[i]);
-    }
-    for (int i = 0; i < size; i++) {
-      drawn[i] = Float.intBitsToFloat(bits[i]);
     }
   }
 }

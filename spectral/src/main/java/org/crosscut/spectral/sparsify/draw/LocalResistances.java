@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.draw;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -19,8 +20,7 @@ public final class LocalResistances {
   /** Their briefs, by vertex. Collective. */
   public static char[] of(Pairs share) {
     // The briefs of the heaviest edge, rounded down, and of all the others. With the degree in
-    // these
-    // two parts, no precision is lost in taking one edge from it.
+    // these two parts, no precision is lost in taking one edge from it.
     int[] parts = new int[share.vertices()];
     share.pass(tile -> splitDegrees(tile, parts));
     share.tiles().share(parts);
@@ -34,8 +34,8 @@ public final class LocalResistances {
     int from = tile.from();
     int[] bits = new int[2 * (tile.to() - from)];
     while (tile.next()) {
-      split(tile.size(), tile.near, from, tile.weight, bits);
-      split(tile.isInside() ? tile.size() : 0, tile.far, from, tile.weight, bits);
+      split(tile.size(), tile.near, from, tile.weightBits, bits);
+      split(tile.isInside() ? tile.size() : 0, tile.far, from, tile.weightBits, bits);
     }
     for (int i = 0; i < bits.length / 2; i++) {
       float heaviest = Math.min(Float.intBitsToFloat(bits[2 * i]), LARGEST_SUM);
@@ -44,11 +44,11 @@ public final class LocalResistances {
     }
   }
 
-  private static void split(int size, int[] end, int from, float[] weight, int[] bits) {
+  private static void split(int size, int[] end, int from, int[] weight, int[] bits) {
     Hoist.arrays(end, weight, bits);
     for (int i = 0; i < size; i++) {
       int at = 2 * (end[i] - from);
-      int edge = Float.floatToRawIntBits(weight[i]);
+      int edge = weight[i];
       float lighter = Float.intBitsToFloat(Math.min(bits[at], edge));
       bits[at] = Math.max(bits[at], edge);
       bits[at + 1] = Float.floatToRawIntBits(Float.intBitsToFloat(bits[at + 1]) + lighter);
@@ -60,12 +60,15 @@ public final class LocalResistances {
     float[] heaviest = new float[Tile.CHUNK];
     float[] atNear = new float[Tile.CHUNK];
     float[] atFar = new float[Tile.CHUNK];
+    int[] both = new int[Tile.CHUNK];
+    int[] bits = new int[Tile.CHUNK];
     while (tile.next()) {
-      Magnitudes.unpack(tile.size(), tile.far, parts, heaviest, atNear);
-      putInSeriesInPlace(tile.size(), tile.weight, heaviest, atNear);
-      if (tile.isInside()) {
-        Magnitudes.unpack(tile.size(), tile.near, parts, heaviest, atFar);
-        putInSeriesInPlace(tile.size(), tile.weight, heaviest, atFar);
+      for (int side = tile.isInside() ? 1 : 0; side >= 0; side--) {
+        float[] rest = side == 0 ? atNear : atFar;
+        Columns.lookUp(tile.size(), parts, side == 0 ? tile.far : tile.near, both);
+        Magnitudes.values(tile.size(), both, Character.SIZE, bits, heaviest);
+        Magnitudes.values(tile.size(), both, 0, bits, rest);
+        putInSeriesInPlace(tile.size(), tile.weight, heaviest, rest);
       }
       conductance.add(tile, atNear, atFar);
     }

@@ -1,9 +1,11 @@
 package org.crosscut.spectral.sparsify.draw;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
+import org.crosscut.spectral.sparsify.boundary.Crossing;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowRates;
 
@@ -22,16 +24,25 @@ final class Rates {
   /** The geometric mean of the ends' resistances, which turns a weight's change into an error. */
   final float[] scale = new float[Tile.CHUNK];
 
-  /** The roots of the local resistances, for a pair of own accounts. */
-  final float[] nearRoot = new float[Tile.CHUNK];
+  /** What the {@link Ends} have of each end. For a boundary pair, the payer is the near one. */
+  final int[] nearEnd = new int[Tile.CHUNK];
 
-  final float[] farRoot = new float[Tile.CHUNK];
+  final int[] farEnd = new int[Tile.CHUNK];
+
+  // The roots of the local resistances.
+  private final float[] nearRoot = new float[Tile.CHUNK];
+  private final float[] farRoot = new float[Tile.CHUNK];
 
   private final float[] price = new float[Tile.CHUNK];
 
   // For boundary edges: the rate that the share justifies, and that the bases' route does.
   private final float[] within = new float[Tile.CHUNK];
   private final float[] across = new float[Tile.CHUNK];
+
+  // Scratch.
+  private final int[] bits = new int[Tile.CHUNK];
+  private final int[] other = new int[Tile.CHUNK];
+  private final int[] places = new int[Tile.CHUNK];
 
   private final Ends ends;
   private final Budget budget;
@@ -49,20 +60,25 @@ final class Rates {
 
   /** Fills the columns for the chunk's first entries. */
   void readLocal(int size) {
+    Columns.lookUp(size, ends.table(), tile.isOfGhosts() ? tile.far : tile.near, nearEnd);
+    Columns.lookUp(size, ends.table(), tile.isOfGhosts() ? tile.near : tile.far, farEnd);
+    Magnitudes.values(size, nearEnd, Character.SIZE, bits, nearRoot);
+    Magnitudes.values(size, farEnd, Character.SIZE, bits, farRoot);
+    prices(size, nearEnd, ends.lowestPrice(), bits, price);
     if (!isBoundary()) {
-      Magnitudes.unpack(size, tile.near, ends.table(), nearRoot, price);
-      Magnitudes.unpack(size, tile.far, ends.table(), farRoot, local);
-      addInPlace(size, local, price);
+      prices(size, farEnd, ends.lowestPrice(), bits, local);
+      addAndScaleInPlace(size, local, 1, price);
       ofEnds(size, nearRoot, farRoot, price, 0, budget.single(), local);
       multiply(size, nearRoot, farRoot, scale);
       return;
     }
-    int[] payer = tile.isOfGhosts() ? tile.far : tile.near;
-    int[] ghost = tile.isOfGhosts() ? tile.near : tile.far;
-    Magnitudes.unpack(size, payer, ends.table(), nearRoot, price);
-    readGhosts(size, ghost, ends.table(), ends.bound().rateOfPeer(), farRoot, scale, across);
+    readGhosts(size, farEnd, bits, other);
+    Columns.toFloats(size, bits, scale);
+    Columns.lookUp(size, ends.bound().rateOfPeer(), other, across);
     ofEnds(size, nearRoot, farRoot, price, budget.firstPrice(), budget.single(), within);
-    Magnitudes.unpack(size, payer, ends.bound().legs(), nearRoot, local);
+    Columns.lookUp(size, ends.bound().legs(), tile.isOfGhosts() ? tile.far : tile.near, other);
+    Magnitudes.values(size, other, Character.SIZE, bits, nearRoot);
+    Magnitudes.values(size, other, 0, bits, local);
     raiseInPlace(size, local, across);
     vouchInPlace(size, scale, budget.ghost(), farRoot, across);
     ofEnds(size, nearRoot, farRoot, price, budget.firstPrice(), budget.single(), local);
@@ -74,7 +90,21 @@ final class Rates {
   /** The full rates of the entries whose local ones were read last. */
   void readFull(int size, SlowRates slow, float[] into) {
     System.arraycopy(isBoundary() ? within : local, 0, into, 0, size);
-    slow.raiseInPlace(size, tile.near, tile.far, into);
+    // Few entries are below the most that their slow resistances could raise them to.
+    if (!isBoundary()) {
+      waysToBulk(size, nearEnd, bits, across);
+      waysToBulk(size, farEnd, bits, price);
+      addAndScaleInPlace(size, price, budget.slow(), across);
+    }
+    Columns.toBits(size, into, places);
+    Columns.toBits(size, across, bits);
+    flagBelowInPlace(size, bits, places);
+    int count = Columns.listInPlace(size, places);
+    Columns.lookUp(count, tile.near, places, bits);
+    Columns.lookUp(count, tile.far, places, other);
+    Columns.lookUp(count, into, places, price);
+    slow.raiseInPlace(count, bits, other, price);
+    put(count, price, places, into);
     if (isBoundary()) {
       least(size, into, across, into);
     }
@@ -100,20 +130,41 @@ final class Rates {
     }
   }
 
-  private static void readGhosts(
-      int size,
-      int[] ghost,
-      int[] table,
-      float[] ofPeer,
-      float[] root,
-      float[] vouched,
-      float[] crossing) {
-    Hoist.arrays(ghost, root, vouched, crossing);
+  private static void prices(int size, int[] end, int lowest, int[] bits, float[] into) {
+    Hoist.arrays(end, bits);
     for (int i = 0; i < size; i++) {
-      int end = table[ghost[i]];
-      root[i] = Magnitudes.value(end >>> Character.SIZE);
-      vouched[i] = CrossBankBound.resistanceOf(end >>> Byte.SIZE & 0xff);
-      crossing[i] = ofPeer[end & 0xff];
+      bits[i] = Magnitudes.bitsOf(Ends.priceIn(end[i], lowest));
+    }
+    Columns.toFloats(size, bits, into);
+  }
+
+  private static void waysToBulk(int size, int[] end, int[] bits, float[] into) {
+    Hoist.arrays(end, bits);
+    for (int i = 0; i < size; i++) {
+      bits[i] = Crossing.bitsOf(end[i] & 0xff);
+    }
+    Columns.toFloats(size, bits, into);
+  }
+
+  private static void readGhosts(int size, int[] end, int[] vouchedBits, int[] bank) {
+    Hoist.arrays(end, vouchedBits, bank);
+    for (int i = 0; i < size; i++) {
+      vouchedBits[i] = CrossBankBound.bitsOfResistance(end[i] >>> Byte.SIZE & 0xff);
+      bank[i] = end[i] & 0xff;
+    }
+  }
+
+  private static void flagBelowInPlace(int size, int[] limit, int[] bits) {
+    Hoist.arrays(limit, bits);
+    for (int i = 0; i < size; i++) {
+      bits[i] = (bits[i] - limit[i]) >>> 31;
+    }
+  }
+
+  private static void put(int count, float[] values, int[] places, float[] into) {
+    Hoist.arrays(values, places, into);
+    for (int i = 0; i < count; i++) {
+      into[places[i]] = values[i];
     }
   }
 
@@ -126,14 +177,14 @@ final class Rates {
     }
   }
 
-  private static void addInPlace(int size, float[] term, float[] sum) {
+  private static void addAndScaleInPlace(int size, float[] term, float factor, float[] sum) {
     Hoist.arrays(term, sum);
     for (int i = 0; i < size; i++) {
-      sum[i] += term[i];
+      sum[i] = (sum[i] + term[i]) * factor;
     }
   }
 
-  private static void multiply(int size, float[] a, float[] b, float[] into) {
+  static void multiply(int size, float[] a, float[] b, float[] into) {
     Hoist.arrays(a, b, into);
     for (int i = 0; i < size; i++) {
       into[i] = a[i] * b[i];

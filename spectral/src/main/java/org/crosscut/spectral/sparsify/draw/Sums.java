@@ -9,8 +9,12 @@ final class Sums {
   private final double[] sums;
 
   Sums(Tile tile) {
-    this.from = tile.from();
-    this.sums = new double[tile.to() - from];
+    this(tile.from(), tile.to());
+  }
+
+  Sums(int from, int to) {
+    this.from = from;
+    this.sums = new double[to - from];
   }
 
   /** Adds a number for each entry at its near end, and another at a far end inside the tile. */
@@ -25,6 +29,14 @@ final class Sums {
     Hoist.arrays(end, values, sums);
     for (int i = 0; i < size; i++) {
       sums[end[i] - from] += values[i];
+    }
+  }
+
+  /** Those of some consecutive vertices. */
+  void read(int first, int count, float[] into) {
+    Hoist.arrays(sums, into);
+    for (int i = 0, at = first - from; i < count; i++) {
+      into[i] = (float) sums[at + i];
     }
   }
 

@@ -2,11 +2,11 @@ package org.crosscut.spectral.sparsify.draw;
 
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.util.List;
-import org.crosscut.base.Hoist;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowRates;
 
 /**
@@ -30,24 +30,37 @@ record TopUp(List<Pairs> sample, Ends ends, float[] due, Caution caution) {
       offered[offers.from()[i] - from] += offers.weight()[i];
     }
     Walks walks = new Walks(from, tile.to(), seed);
-    for (int i = 0; i < offers.size(); i++) {
-      int v = offers.from()[i];
-      float weight = offers.weight()[i];
-      float part = Math.min(1, wanted[v - from] / offered[v - from]);
-      if (walks.picks(v, part * Math.min(1, weight * rates.getFloat(i)))) {
-        out.add(v, offers.to()[i], Drawn.of(weight, 1 / rates.getFloat(i), true));
+    float[] chance = new float[Tile.CHUNK];
+    int[] row = new int[Tile.CHUNK];
+    int[] places = new int[Tile.CHUNK];
+    for (int first = 0; first < offers.size(); first += Tile.CHUNK) {
+      int size = Math.min(Tile.CHUNK, offers.size() - first);
+      System.arraycopy(offers.from(), first, row, 0, size);
+      for (int i = 0; i < size; i++) {
+        chance[i] =
+            Magnitudes.min(1, wanted[row[i] - from] / offered[row[i] - from])
+                * Magnitudes.min(1, offers.weight()[first + i] * rates.getFloat(first + i));
+      }
+      for (int pick = 0, count = walks.pick(size, row, chance, places); pick < count; pick++) {
+        int i = first + places[pick];
+        float drawn = Drawn.of(offers.weight()[i], 1 / rates.getFloat(i));
+        out.add(offers.from()[i], offers.to()[i], drawn);
       }
     }
   }
 
   /** By vertex of the tile, the weight to add. */
   private float[] wanted(Tile tile) {
-    Balance balance = new Balance(sample, tile.index(), ends, due, null);
+    Balance balance = new Balance(sample, tile.index(), ends, due, false, null);
     float[] wanted = new float[tile.to() - tile.from()];
-    for (int i = 0, v = tile.from(); i < wanted.length; i++, v++) {
-      double tolerated = SHORTFALL_IN_LIMITS * ends.budget().limit() * ends.conductance(v);
-      double missing = balance.missing(v);
-      wanted[i] = missing > tolerated ? (float) (missing - tolerated / 2) : 0;
+    float part = (float) (SHORTFALL_IN_LIMITS * ends.budget().limit());
+    for (int first = 0; first < wanted.length; first += Tile.CHUNK) {
+      int count = Math.min(Tile.CHUNK, wanted.length - first);
+      balance.read(tile.from() + first, count);
+      for (int i = 0; i < count; i++) {
+        float tolerated = part * balance.conductance[i];
+        wanted[first + i] = balance.missing[i] > tolerated ? balance.missing[i] - tolerated / 2 : 0;
+      }
     }
     return wanted;
   }
@@ -57,23 +70,27 @@ record TopUp(List<Pairs> sample, Ends ends, float[] due, Caution caution) {
     Rates rates = new Rates(ends, tile);
     SlowRates slow = ends.slow().rates(tile, ends.budget().slow());
     float[] rate = new float[Tile.CHUNK];
+    int[] taker = new int[Tile.CHUNK];
+    int[] places = new int[Tile.CHUNK];
     EdgeList offers = new EdgeList();
+    byte[] wants = new byte[wanted.length];
+    for (int i = 0; i < wants.length; i++) {
+      wants[i] = (byte) Magnitudes.oneIfBelow(0, wanted[i]);
+    }
     try (Union kept = new Union(sample, tile.index())) {
       while (tile.next()) {
-        int size = keepWantedInPlace(tile, tile.near, tile.far, tile.weight, wanted);
+        tile.keepMarkedInPlace(wants);
+        int size = tile.size();
         rates.readLocal(size);
         rates.readFull(size, slow, rate);
-        for (int i = 0; i < size; i++) {
+        for (int open = 0, count = listOpen(tile, rates, wants, taker, places);
+            open < count;
+            open++) {
+          int i = places[open];
           int near = tile.near[i];
           int far = tile.far[i];
-          boolean nearTakes =
-              tile.kind() == Tile.GHOSTS
-                  || Decider.oneIfNearDecides(rates.nearRoot[i], rates.farRoot[i], near, far) == 0;
-          int taker = nearTakes ? near : far;
-          if ((nearTakes || tile.isInside())
-              && wanted[taker - tile.from()] > 0
-              && !kept.has(near, far)) {
-            offers.add(taker, nearTakes ? far : near, tile.weight[i]);
+          if (!kept.has(near, far)) {
+            offers.add(taker[i], near ^ far ^ taker[i], tile.weight[i]);
             theirRates.add(rate[i] * caution.of(near, far));
           }
         }
@@ -82,20 +99,21 @@ record TopUp(List<Pairs> sample, Ends ends, float[] due, Caution caution) {
     return offers;
   }
 
-  /** Moves the entries with an end here that wants more to the front. */
-  private static int keepWantedInPlace(
-      Tile tile, int[] near, int[] far, float[] weight, float[] wanted) {
-    int[] other = tile.isInside() ? far : near;
-    int from = tile.from();
-    int kept = 0;
-    Hoist.arrays(near, far, weight, wanted, other);
-    for (int i = 0, size = tile.size(); i < size; i++) {
-      float either = wanted[near[i] - from] + wanted[other[i] - from];
-      near[kept] = near[i];
-      far[kept] = far[i];
-      weight[kept] = weight[i];
-      kept += -Float.floatToRawIntBits(either) >>> 31;
+  /** Lists the light entries whose end that did not decide is in this tile, and wants more. */
+  private static int listOpen(Tile tile, Rates rates, byte[] wants, int[] taker, int[] places) {
+    int mayDecide = tile.kind() == Tile.GHOSTS ? 0 : 1;
+    int isInside = tile.isInside() ? 1 : 0;
+    int count = 0;
+    for (int i = 0, from = tile.from(); i < tile.size(); i++) {
+      int near = tile.near[i];
+      int decides =
+          mayDecide
+              & Decider.oneIfNearDecides(rates.nearEnd[i], rates.farEnd[i], near, tile.far[i]);
+      int isLight = Magnitudes.oneIfBelow(tile.weight[i] * rates.local[i], 1);
+      taker[i] = near + (tile.far[i] - near) * (decides & isInside);
+      places[count] = i;
+      count += wants[taker[i] - from] & (isInside | ~decides) & isLight;
     }
-    return kept;
+    return count;
   }
 }

@@ -33,6 +33,13 @@ final class Chosen {
     return distinct.numberOf(v);
   }
 
+  /** Sets a one for each that is among the vertices from this one on. */
+  void mark(int from, byte[] marks) {
+    for (int i = place(from), end = place(from + marks.length); i < end; i++) {
+      marks[vertices[i] - from] = 1;
+    }
+  }
+
   boolean hasNone(int from, int to) {
     return place(from) == place(to);
   }

@@ -2,12 +2,14 @@ package org.crosscut.spectral.sparsify.error;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 
 /**
@@ -61,13 +63,17 @@ public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
   }
 
   private static void show(Pairs pairs, int index, List<Scan.Reader> readers, boolean isKept) {
-    pairs.read(
-        index,
-        tile -> {
-          while (!readers.isEmpty() && tile.next()) {
-            readers.forEach(reader -> reader.chunks().read(tile, isKept));
-          }
-          return index;
-        });
+    List<Scan.Reader> whole = readers.stream().filter(reader -> reader.only() == null).toList();
+    List<Scan.Reader> sparse = readers.stream().filter(reader -> reader.only() != null).toList();
+    try (Tile tile = pairs.open(index)) {
+      byte[] marks = new byte[sparse.isEmpty() ? 0 : tile.to() - tile.from()];
+      sparse.forEach(reader -> Objects.requireNonNull(reader.only()).mark(tile.from(), marks));
+      while (!readers.isEmpty() && tile.next()) {
+        whole.forEach(reader -> reader.chunks().read(tile, isKept));
+        if (!sparse.isEmpty() && tile.keepMarkedInPlace(marks) > 0) {
+          sparse.forEach(reader -> reader.chunks().read(tile, isKept));
+        }
+      }
+    }
   }
 }

@@ -89,7 +89,11 @@ final class Diagonal implements Scan {
 
   /** Positive, and about 1% too high. */
   static float degreeIn(int code) {
-    return Float.intBitsToFloat((code & DEGREE_MASK) >>> 1);
+    return Float.intBitsToFloat(bitsOfDegreeIn(code));
+  }
+
+  static int bitsOfDegreeIn(int code) {
+    return (code & DEGREE_MASK) >>> 1;
   }
 
   /** H's degree less G's, over G's. */

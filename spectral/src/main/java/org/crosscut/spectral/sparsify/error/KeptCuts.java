@@ -44,7 +44,8 @@ final class KeptCuts implements Scan {
     this.sets = sets;
     this.units = new AtomicLongArray(2 * sets.count());
     this.change = new double[sets.count()];
-    this.members = new Chosen(Indices.where(tiles.own(), v -> sets.of(v) > 0), tiles);
+    this.members =
+        new Chosen(Indices.where(sets.count() > 1 ? tiles.own() : 0, v -> sets.of(v) > 0), tiles);
     this.setOf = Arrays.stream(members.vertices()).map(sets::of).toArray();
   }
 
@@ -94,7 +95,7 @@ final class KeptCuts implements Scan {
     Chunks sum =
         (tile, isKept) ->
             members.visit(tile, (v, other, weight) -> add(v, other, weight, isKept ? 1 : 0));
-    return members.hasNone(from, to) ? SKIP : new Reader(true, sum, () -> NOTHING);
+    return members.hasNone(from, to) ? SKIP : new Reader(true, sum, () -> NOTHING, members);
   }
 
   private void add(int v, int other, float weight, int graph) {

@@ -3,6 +3,8 @@ package org.crosscut.spectral.sparsify.error;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
@@ -57,10 +59,13 @@ final class Noise implements Scan {
       return SKIP;
     }
     int[] sums = new int[SUMS * (to - from)];
+    int[] other = new int[Tile.CHUNK];
     Chunks sum =
         (tile, _) -> {
-          add(tile.size(), tile.near, tile.far, from, sums);
-          add(tile.isInside() ? tile.size() : 0, tile.far, tile.near, from, sums);
+          for (int side = tile.isInside() ? 1 : 0; side >= 0; side--) {
+            Columns.lookUp(tile.size(), stars, side == 0 ? tile.far : tile.near, other);
+            add(tile.size(), side == 0 ? tile.near : tile.far, other, from, sums);
+          }
         };
     return new Reader(
         false,
@@ -75,11 +80,11 @@ final class Noise implements Scan {
         });
   }
 
-  private void add(int size, int[] end, int[] other, int from, int[] sums) {
-    Hoist.arrays(end, other, sums, stars);
+  private static void add(int size, int[] end, int[] otherStar, int from, int[] sums) {
+    Hoist.arrays(end, otherStar, sums);
     for (int i = 0; i < size; i++) {
       int at = SUMS * (end[i] - from);
-      int star = stars[other[i]];
+      int star = otherStar[i];
       sums[at] += star & 0xff;
       sums[at + 1] += star >>> Byte.SIZE;
       sums[at + 2]++;

@@ -119,7 +119,8 @@ final class Region implements Scan {
           found.addAll(exact.pairs);
           found.addAll(kept.pairs);
           return found.toIntArray();
-        });
+        },
+        members);
   }
 
   @Override

@@ -71,7 +71,7 @@ final class Ripples implements Scan, Leads {
                 tile,
                 (v, other, weight) ->
                     push(v, other, isKept ? 0 : weight, isKept ? weight : -weight, pushes));
-    return new Reader(true, push, pushes::toIntArray);
+    return new Reader(true, push, pushes::toIntArray, sources);
   }
 
   /** A force is linear, so the share's pair and the sample's each give their part. */

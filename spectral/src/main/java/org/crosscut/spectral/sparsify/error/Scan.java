@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.crosscut.graph.pairs.Tile;
+import org.jspecify.annotations.Nullable;
 
 /** One of the jobs that share a {@linkplain Comparison#pass pass}, since most of it is decoding. */
 interface Scan {
@@ -22,8 +23,13 @@ interface Scan {
    *
    * @param wantsKept whether the sample's chunks follow the share's
    * @param end gives what was found
+   * @param only the vertices whose rows it needs, or null for all. It may see other entries too.
    */
-  record Reader(boolean wantsKept, Chunks chunks, Supplier<int[]> end) {}
+  record Reader(boolean wantsKept, Chunks chunks, Supplier<int[]> end, @Nullable Chosen only) {
+    Reader(boolean wantsKept, Chunks chunks, Supplier<int[]> end) {
+      this(wantsKept, chunks, end, null);
+    }
+  }
 
   /** For the tile of these vertices. Several threads call it. */
   Reader open(int from, int to);

@@ -1,9 +1,9 @@
 package org.crosscut.spectral.sparsify.error;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
-import org.crosscut.spectral.sparsify.slow.Touch;
 
 /** Sums the energies of one tile's {@link Stars}. */
 final class StarSums {
@@ -80,7 +80,7 @@ final class StarSums {
       errorEnergies(size, energy[2 * side + 1]);
     }
     locate(size, end, tile.from());
-    Touch.floats(size, place, sums);
+
     addEnergies(size);
   }
 
@@ -92,12 +92,13 @@ final class StarSums {
   }
 
   private void describe(int size, int[] other) {
-    Hoist.arrays(other, codes, degree, degreeChange);
+    Columns.lookUp(size, codes, other, place);
+    Hoist.arrays(place, degreeChange);
     for (int i = 0; i < size; i++) {
-      int code = codes[other[i]];
-      degree[i] = Diagonal.degreeIn(code);
-      degreeChange[i] = Diagonal.changeIn(code);
+      degreeChange[i] = Diagonal.changeIn(place[i]);
+      place[i] = Diagonal.bitsOfDegreeIn(place[i]);
     }
+    Columns.toFloats(size, place, degree);
   }
 
   /** Each neighbour's value, for an error in this direction. */

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.rows;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 
 /**
  * Arithmetic on the bits of floats that are not negative, which order as the floats do.
@@ -32,14 +33,13 @@ public final class Magnitudes {
     return Float.intBitsToFloat(bitsOf(brief));
   }
 
-  /** Looks up some entries of a table that has two briefs in each int. */
-  public static void unpack(int size, int[] index, int[] table, float[] upper, float[] lower) {
-    Hoist.arrays(index, table, upper, lower);
+  /** The values of the briefs that stand so many bits up in some ints. {@code bits} is scratch. */
+  public static void values(int size, int[] briefs, int shift, int[] bits, float[] into) {
+    Hoist.arrays(briefs, bits);
     for (int i = 0; i < size; i++) {
-      int both = table[index[i]];
-      upper[i] = value(both >>> Character.SIZE);
-      lower[i] = value((char) both);
+      bits[i] = bitsOf(briefs[i] >>> shift & Character.MAX_VALUE);
     }
+    Columns.toFloats(size, bits, into);
   }
 
   /** The bits of its value. */

@@ -1,13 +1,9 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
-import org.crosscut.graph.pairs.Tile;
-import org.crosscut.spectral.components.DisjointSets;
 
 /**
  * Bor&#367;vka's algorithm, whose trees after each round are the levels of a {@link Hierarchy}.
@@ -22,7 +18,6 @@ final class Boruvka {
   private static final double NEARLY_ALL = 0.97;
 
   private static final int GRAIN = 1 << 14;
-  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final Hierarchy hierarchy = new Hierarchy();
 
@@ -62,89 +57,24 @@ final class Boruvka {
     }
   }
 
-  /** Gives each set the rank of its best leaving pair above the set that it leads to, or zero. */
   private long[] choose(Pairs candidates) {
-    long[] choice = new long[sets];
-    candidates.pass(tile -> {
-      int[] places = new int[Tile.CHUNK];
-      while (tile.next()) {
-        Hierarchy.lookUp(tile.size(), set, tile.near, tile.near);
-        Hierarchy.lookUp(tile.size(), set, tile.far, tile.far);
-        for (int i = 0,
-                count = listBetter(tile.size(), tile.near, tile.far, tile.weight, choice, places);
-            i < count;
-            i++) {
-          int at = places[i];
-          long rank = (long) Candidates.rank(tile.weight[at]) << Integer.SIZE;
-          raise(choice, tile.near[at], rank | tile.far[at]);
-          raise(choice, tile.far[at], rank | tile.near[at]);
-        }
-      }
-    });
-    Slices.maxInPlace(candidates.team(), choice);
-    return choice;
-  }
-
-  /**
-   * Lists the entries that beat the choice at an end, in a flat loop whose cache misses overlap.
-   */
-  private static int listBetter(
-      int size, int[] near, int[] far, float[] weight, long[] choice, int[] places) {
-    Hoist.arrays(near, far, weight, choice, places);
-    for (int i = 0; i < size; i++) {
-      int a = near[i];
-      int b = far[i];
-      long rank = (long) Candidates.rank(weight[i]) << Integer.SIZE;
-      places[i] = (int) (((choice[a] - (rank | b) | choice[b] - (rank | a)) & -(a ^ b)) >>> 63);
-    }
-    return Flags.listInPlace(size, places);
-  }
-
-  /** Looks again rather than test the swap, whose rare failure would discard compiled code. */
-  private static void raise(long[] choice, int set, long offer) {
-    for (long seen; (seen = choice[set]) < offer; ) {
-      long _ = (long) LONGS.compareAndExchange(choice, set, seen, offer);
-    }
+    return Choices.among(candidates, hierarchy.levels() == 0 ? null : set, sets);
   }
 
   private record Round(char[] omitted, boolean goesOn) {}
 
   /** {@code followers} has sets that join without a choice, each before the one that it joins. */
   private Round join(long[] choice, char[] omitted, int... followers) {
-    DisjointSets trees = new DisjointSets(sets);
+    int[] target = new int[sets];
+    Parallel.forRange(sets, GRAIN, (from, to) -> aim(from, to, choice, omitted, target));
     for (int i = 0; i < followers.length; i += 2) {
-      trees.union(followers[i], followers[i + 1]);
+      target[followers[i]] = followers[i + 1];
     }
-    Parallel.forRange(
-        sets,
-        GRAIN,
-        (from, to) -> {
-          for (int s = from; s < to; s++) {
-            if (choice[s] != 0
-                && Candidates.levelOf((int) (choice[s] >>> Integer.SIZE)) + SLACK >= omitted[s]) {
-              trees.union(s, (int) choice[s]);
-            }
-          }
-        });
-    int[] parent = new int[sets];
-    Parallel.forRange(
-        sets,
-        GRAIN,
-        (from, to) -> {
-          for (int s = from; s < to; s++) {
-            parent[s] = choice[s] == 0 && omitted[s] == 0 ? -1 : trees.find(s);
-          }
-        });
-    boolean hasJoined = numberInPlace(parent);
+    int[] parent = roots(target);
+    boolean hasJoined = number(parent, choice, omitted, target);
+    Parallel.forRange(parent.length, GRAIN, (from, to) -> followInPlace(from, to, target, parent));
     char[] omittedAbove = carryUp(parent, omitted);
-    Parallel.forRange(
-        set.length,
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            set[v] = parent[set[v]];
-          }
-        });
+    Parallel.forRange(set.length, GRAIN, (from, to) -> followInPlace(from, to, parent, set));
     hierarchy.add(parent, sets);
     int largest = Arrays.stream(members, Hierarchy.NONE + 1, sets).max().orElse(0);
     return new Round(
@@ -174,21 +104,65 @@ final class Boruvka {
     return above;
   }
 
-  /** From each set's root, or -1 for a whole component. Returns whether a root has another set. */
-  private boolean numberInPlace(int[] root) {
-    boolean hasJoined = false;
+  /** Gives each set the one that it joins, or itself. */
+  private static void aim(int from, int to, long[] choice, char[] omitted, int[] target) {
+    Hoist.arrays(choice, omitted, target);
+    for (int s = from; s < to; s++) {
+      int level = Candidates.levelOf((int) (choice[s] >>> Integer.SIZE));
+      target[s] = choice[s] != 0 && level + SLACK >= omitted[s] ? (int) choice[s] : s;
+    }
+  }
+
+  /**
+   * By pointer jumping. All sets prefer pairs in one order, and break ties by the other end, so the
+   * only cycles are two sets that chose each other. A race only replaces one ancestor by another.
+   */
+  private static int[] roots(int[] target) {
+    int[] root = target.clone();
+    Parallel.forRange(
+        root.length,
+        GRAIN,
+        (from, to) -> {
+          followInPlace(from, to, target, root);
+          for (int s = from; s < to; s++) {
+            root[s] += Math.min(0, target[s] - s) & (root[s] ^ s) - 1 >> 31;
+          }
+        });
+    Parallel.forRange(
+        root.length,
+        GRAIN,
+        (from, to) -> {
+          boolean moved = true;
+          while (moved) {
+            moved = followInPlace(from, to, root, root);
+          }
+        });
+    return root;
+  }
+
+  /** Replaces some keys by what a table has for them, and returns whether any changed. */
+  private static boolean followInPlace(int from, int to, int[] table, int[] keys) {
+    Hoist.arrays(table, keys);
+    int changed = 0;
+    for (int i = from; i < to; i++) {
+      int value = table[keys[i]];
+      changed |= value ^ keys[i];
+      keys[i] = value;
+    }
+    return changed != 0;
+  }
+
+  /** Numbers the roots, but for whole components. Returns whether any set is not a root. */
+  private boolean number(int[] root, long[] choice, char[] omitted, int[] into) {
+    int joined = 0;
     int next = Hierarchy.NONE + 1;
     for (int s = 0; s < root.length; s++) {
-      if (root[s] < 0) {
-        root[s] = Hierarchy.NONE;
-      } else if (root[s] == s) {
-        root[s] = next++;
-      } else {
-        root[s] = root[root[s]];
-        hasJoined = true;
-      }
+      boolean isWhole = choice[s] == 0 && omitted[s] == 0;
+      into[s] = isWhole ? Hierarchy.NONE : next;
+      next += isWhole ? 0 : (root[s] ^ s) - 1 >>> 31;
+      joined |= root[s] ^ s;
     }
     sets = next;
-    return hasJoined;
+    return joined != 0;
   }
 }

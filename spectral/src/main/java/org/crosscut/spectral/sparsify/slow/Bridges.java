@@ -10,16 +10,18 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.Distinct;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.components.DisjointSets;
 
 /**
@@ -43,8 +45,11 @@ public final class Bridges {
   /** By own account, the lowest of its component in the sample. */
   private final int[] component;
 
-  /** The accounts outside the component of one that is probably in the largest. */
-  private final Distinct outliers;
+  /** A component that is probably the largest. The accounts outside it are <em>outliers</em>. */
+  private final int usual;
+
+  /** By own account, one for an outlier. */
+  private final byte[] outliers;
 
   private Bridges(int[] component) {
     int[] some =
@@ -52,25 +57,34 @@ public final class Bridges {
             .map(i -> component[(int) (i * (long) component.length / 99)])
             .sorted()
             .toArray();
-    int usual = some[some.length / 2];
+    this.usual = some[some.length / 2];
     this.component = component;
-    this.outliers =
-        Distinct.of(Indices.where(component.length, v -> component[v] != usual), component.length);
+    this.outliers = new byte[component.length];
+    Parallel.forRange(
+        component.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            outliers[v] = (byte) (-(component[v] ^ usual) >>> 31);
+          }
+        });
   }
 
   /**
    * Pairs of the share that are not kept, at their own weights. All ranks get the same. Collective.
    *
-   * @param kept on the share's tiles, with any weights
+   * @param kept files on the share's tiles, with any weights
    */
-  public static EdgeList find(Pairs share, Pairs kept, SlowResistances slow) {
+  public static EdgeList find(Pairs share, List<Pairs> kept, SlowResistances slow) {
     if (share.count() == 0) {
       return new EdgeList();
     }
     DisjointSets sets = new DisjointSets(share.own());
-    kept.pass(tile -> joinSome(tile, sets));
+    Layers sample = new Layers(kept);
+    sample.forEachTile(
+        index -> sample.read(index, Tile.INSIDE | Tile.LATER, tile -> joinSome(tile, sets)));
     Bridges rough = new Bridges(roots(0, share.own(), sets));
-    kept.pass(tile -> rough.joinOutliers(tile, sets));
+    share.tiles().forEachMine(index -> rough.joinOutliers(sample, index, sets));
     joinRanks(share.team(), share.own(), sets);
     int[] component = roots(0, share.own(), sets);
     EdgeList bridges = new EdgeList();
@@ -78,7 +92,7 @@ public final class Bridges {
       return bridges;
     }
     IntSet ghosts = new IntOpenHashSet();
-    for (Way way : new Bridges(component).heaviestFirst(share, kept)) {
+    for (Way way : new Bridges(component).heaviestFirst(share, sample)) {
       if (sets.find(way.from) != sets.find(way.to)) {
         sets.union(way.from, way.to);
         bridges.add(way.from, way.via, way.weight);
@@ -94,9 +108,7 @@ public final class Bridges {
    * A part of the pairs makes most of the largest component, as in Afforest (Sutton et al., 2018).
    */
   private static void joinSome(Tile tile, DisjointSets sets) {
-    while (tile.next(Tile.INSIDE | Tile.LATER)) {
-      join(tile.size(), tile.isInside() ? 2 : 16, tile.near, tile.far, sets);
-    }
+    join(tile.size(), tile.isInside() ? 2 : 16, tile.near, tile.far, sets);
   }
 
   private static void join(int size, int stride, int[] near, int[] far, DisjointSets sets) {
@@ -105,31 +117,51 @@ public final class Bridges {
     }
   }
 
-  private void joinOutliers(Tile tile, DisjointSets sets) {
-    long[] home = homes(tile);
+  private void joinOutliers(Layers sample, int index, DisjointSets sets) {
+    int[] account = new int[Tile.CHUNK];
+    readOutliers(
+        sample,
+        index,
+        homes(sample, index),
+        account,
+        tile -> join(tile.size(), 1, account, tile.far, sets));
+  }
+
+  /**
+   * Shows what a tile's chunks have of the outliers' pairs, a boundary pair at its ghost. The array
+   * is given the near ends, with its home in place of a ghost.
+   */
+  private void readOutliers(
+      Layers graph, int index, long[] home, int[] account, Consumer<Tile> chunk) {
+    Tiles tiles = graph.tiles();
+    byte[] marks =
+        home.length > 0
+            ? outliers
+            : Arrays.copyOfRange(outliers, tiles.from(index), tiles.to(index));
     int[] places = new int[Tile.CHUNK];
-    while (tile.next(kinds(tile))) {
-      moveHome(tile, home, tile.near);
-      flagOutliers(tile.size(), tile.near, tile.far, places);
-      int count = Flags.listInPlace(tile.size(), places);
-      Hierarchy.lookUp(count, tile.near, places, tile.near);
-      Hierarchy.lookUp(count, tile.far, places, tile.far);
-      join(count, 1, tile.near, tile.far, sets);
-    }
+    graph.read(
+        index,
+        tile -> {
+          if (home.length > 0) {
+            moveHome(tile, home, account);
+            flagOutliers(tile.size(), account, tile.far, places);
+            tile.keepInPlace(Columns.listInPlace(tile.size(), places), places);
+          } else {
+            tile.keepMarkedInPlace(marks);
+          }
+          moveHome(tile, home, account);
+          chunk.accept(tile);
+        });
   }
 
-  /** Those that show each pair once, and a boundary pair at its ghost. */
-  private static int kinds(Tile tile) {
-    return tile.isOfGhosts() ? Tile.ALL : Tile.INSIDE | Tile.LATER;
-  }
-
-  /** The heaviest pair of each of the tile's ghosts, if it has those. */
-  private static long[] homes(Tile tile) {
-    long[] home = new long[tile.isOfGhosts() ? tile.to() - tile.from() : 0];
-    while (tile.isOfGhosts() && tile.next()) {
-      Heaviest.keep(tile, home);
+  /** The heaviest pair of each of a tile's ghosts, if it has those. */
+  private static long[] homes(Layers graph, int index) {
+    Tiles tiles = graph.tiles();
+    if (tiles.from(index) < tiles.own()) {
+      return new long[0];
     }
-    tile.rewind();
+    long[] home = new long[tiles.to(index) - tiles.from(index)];
+    graph.read(index, tile -> Heaviest.keep(tile, home));
     return home;
   }
 
@@ -171,10 +203,10 @@ public final class Bridges {
     return root;
   }
 
-  private List<Way> heaviestFirst(Pairs share, Pairs kept) {
+  private List<Way> heaviestFirst(Pairs share, Layers kept) {
     List<Way> ways = new ArrayList<>();
     for (byte[] message :
-        share.gather(tile -> write(ways(tile, kept.read(tile.index(), Bridges::homes))))) {
+        share.tiles().gather(index -> write(ways(new Layers(share), index, homes(kept, index))))) {
       for (ByteBuffer in = ByteBuffer.wrap(message); in.hasRemaining(); ) {
         ways.add(new Way(in.getInt(), in.getInt(), in.getInt(), in.getFloat(), in.getFloat()));
       }
@@ -192,33 +224,35 @@ public final class Bridges {
   }
 
   /** The tile's heaviest way between each two components. */
-  private Collection<Way> ways(Tile tile, long[] keptHome) {
-    long[] home = homes(tile);
+  private Collection<Way> ways(Layers share, int index, long[] keptHome) {
+    long[] home = homes(share, index);
     Arrays.setAll(home, i -> keptHome[i] == 0 ? home[i] : Heaviest.of(0, (int) keptHome[i]));
     Long2ObjectMap<Way> heaviest = new Long2ObjectLinkedOpenHashMap<>();
     int[] to = new int[Tile.CHUNK];
-    int[] places = new int[Tile.CHUNK];
-    while (tile.next(kinds(tile))) {
-      moveHome(tile, home, to);
-      flagOutliers(tile.size(), to, tile.far, places);
-      for (int i = 0, count = Flags.listInPlace(tile.size(), places); i < count; i++) {
-        int at = places[i];
-        if (component[to[at]] != component[tile.far[at]]) {
-          float onward = tile.isOfGhosts() ? Heaviest.weight(home[tile.near[at] - tile.from()]) : 0;
-          heaviest.merge(
-              (long) component[to[at]] << Integer.SIZE | component[tile.far[at]],
-              new Way(tile.far[at], tile.near[at], to[at], tile.weight[at], onward),
-              (earlier, later) -> later.weight > earlier.weight ? later : earlier);
-        }
-      }
-    }
+    readOutliers(
+        share,
+        index,
+        home,
+        to,
+        tile -> {
+          for (int at = 0; at < tile.size(); at++) {
+            if (component[to[at]] != component[tile.far[at]]) {
+              float onward =
+                  tile.isOfGhosts() ? Heaviest.weight(home[tile.near[at] - tile.from()]) : 0;
+              heaviest.merge(
+                  (long) component[to[at]] << Integer.SIZE | component[tile.far[at]],
+                  new Way(tile.far[at], tile.near[at], to[at], tile.weight[at], onward),
+                  (earlier, later) -> later.weight > earlier.weight ? later : earlier);
+            }
+          }
+        });
     return heaviest.values();
   }
 
   private void flagOutliers(int size, int[] near, int[] far, int[] flags) {
-    Hoist.arrays(near, far, flags);
+    Hoist.arrays(near, far, flags, outliers);
     for (int i = 0; i < size; i++) {
-      flags[i] = outliers.oneIfHas(near[i]) | outliers.oneIfHas(far[i]);
+      flags[i] = outliers[near[i]] | outliers[far[i]];
     }
   }
 }

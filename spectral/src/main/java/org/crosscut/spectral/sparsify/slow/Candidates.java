@@ -46,8 +46,9 @@ final class Candidates {
                 index,
                 tile -> {
                   float[] variance = new float[Tile.CHUNK];
+                  float[] parts = new float[Modes.WORDS * Tile.CHUNK];
                   while (tile.next(Tile.ONCE)) {
-                    modes.variances(tile.size(), tile.near, tile.far, variance);
+                    modes.variances(tile.size(), tile.near, tile.far, variance, parts);
                     noteInPlace(tile.size(), variance, isRaised ? -1 : 0, tile.weight);
                     Layers.copy(tile, tile.size(), out);
                   }
@@ -63,14 +64,18 @@ final class Candidates {
     }
   }
 
-  /** Positive, and larger for a candidate that is preferred. Its last bits are the level. */
-  static int rank(float candidate) {
-    int level = Note.level(candidate);
-    int excess = Note.in(candidate) - AT_NOISE;
-    int merit =
-        (2 * level + Note.LARGEST << BELOW_NOISE_SHIFT)
-            - Math.max(excess, excess << BELOW_NOISE_SHIFT);
-    return merit << Note.LEVEL_BITS | level;
+  /** From the candidates' bits: positive, and larger if preferred. The last bits are the level. */
+  static void ranks(int size, int[] bits, int[] into) {
+    Hoist.arrays(bits, into);
+    for (int i = 0; i < size; i++) {
+      int excess = Note.inBits(bits[i]) - AT_NOISE;
+      into[i] = Math.max(excess, excess << BELOW_NOISE_SHIFT);
+    }
+    for (int i = 0; i < size; i++) {
+      int level = Note.levelOfBits(bits[i]);
+      into[i] =
+          ((2 * level + Note.LARGEST << BELOW_NOISE_SHIFT) - into[i]) << Note.LEVEL_BITS | level;
+    }
   }
 
   static int levelOf(int rank) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -59,7 +60,7 @@ final class CutSums {
 
   /** Sums the later levels from those pairs, and adds up the ranks' parts of all. Collective. */
   static void finish(Pairs between, Hierarchy hierarchy, int firstLevel) {
-    if (between.count() > 0) {
+    if (between.count() > 0 && firstLevel < hierarchy.levels()) {
       CutSums sums = new CutSums(new Layers(between), hierarchy, firstLevel);
       sums.graph.forEachTile(index -> {
         Rows rows = sums.new Rows(index);
@@ -95,6 +96,7 @@ final class CutSums {
 
     private final int[] pairs;
 
+    private final Paths.Counter counter = paths.new Counter();
     private final int[] nearSet = new int[Tile.CHUNK];
     private final int[] farSet = new int[Tile.CHUNK];
     private final int[] apart = new int[Tile.CHUNK];
@@ -108,7 +110,7 @@ final class CutSums {
 
     void add(Tile tile) {
       int size = tile.size();
-      paths.count(tile, apart, nearSet, farSet);
+      counter.count(tile, apart);
       add(size, tile.near, tile.weight);
       add(tile.isInside() ? size : 0, tile.far, tile.weight);
     }
@@ -120,7 +122,7 @@ final class CutSums {
         place[i] = (end[i] - from) * width + apart[i];
         pairs[end[i] - from]++;
       }
-      Touch.floats(size, place, sums);
+
       Hoist.arrays(weight, sums);
       for (int i = 0; i < size; i++) {
         sums[place[i]] += weight[i];
@@ -165,7 +167,7 @@ final class CutSums {
           count += Magnitudes.oneIfBelow(0, sums[row[count] + 1]);
         }
         for (int level = 0; level < hierarchy.levels(); level++) {
-          Hierarchy.lookUp(count, hierarchy.into(level), nearSet, nearSet);
+          Columns.lookUp(count, hierarchy.into(level), nearSet, nearSet);
           addToSets(
               level < firstLevel ? 0 : count, row, level - firstLevel + 1, hierarchy.cuts(level));
         }

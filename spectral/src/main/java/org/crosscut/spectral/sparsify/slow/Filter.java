@@ -1,9 +1,8 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Pool;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -28,25 +27,22 @@ final class Filter {
    */
   private static final double CUTOFF = 0.2;
 
-  /** Rows that are unpacked at once, and so stay in the first cache. */
-  private static final int ROWS_A_CALL = 1 << 8;
-
   private final Layers graph;
   private final Tiles tiles;
   private final float[] degree;
 
-  private final int largestTile;
-  private final Queue<Panel> idle = new ConcurrentLinkedQueue<>();
+  private final Pool<Panel> panels;
 
   private Filter(Pairs skeleton) {
     this.graph = new Layers(skeleton);
     this.tiles = skeleton.tiles();
     this.degree = new float[tiles.own()];
-    this.largestTile =
+    int largestTile =
         IntStream.range(0, tiles.count())
             .map(tile -> Math.min(tiles.to(tile), tiles.own()) - tiles.from(tile))
             .max()
             .orElse(0);
+    this.panels = new Pool<>(() -> new Panel(largestTile));
   }
 
   /** Collective. */
@@ -77,17 +73,13 @@ final class Filter {
    * pair gets less, by the part of its degree that leads anywhere: its local resistance already
    * counts it.
    */
-  private void fill(int v, float local, long bits, long[] rows) {
+  private void fill(int v, float local, long bits, int[] rows) {
     double inverse = degree[v] > 0 ? 1.0 / degree[v] : 0;
     float scale =
         (float) Math.sqrt(3 * Math.min(1, inverse / (local + Float.MIN_VALUE)) * inverse) / 128;
-    for (int word = 0; word < WORDS; word++, bits >>= Integer.SIZE) {
+    for (int word = 0; word < WORDS; word++) {
       rows[v * WORDS + word] =
-          Modes.word(
-              draw(bits, 0) * scale,
-              draw(bits, 1) * scale,
-              draw(bits, 2) * scale,
-              draw(bits, 3) * scale);
+          Halves.of(draw(bits, 2 * word) * scale, draw(bits, 2 * word + 1) * scale);
     }
   }
 
@@ -112,28 +104,16 @@ final class Filter {
       Modes x = current;
       Modes y = previous;
       x.share(tiles);
-      graph.forEachTile(index -> step(index, term, x.rows(), y.rows()));
+      graph.forEachTile(index ->
+          panels.use(panel -> {
+            graph.read(index, tile -> panel.add(tile, x));
+            panel.store(tiles.from(index), tiles.to(index), term, degree, x, y);
+          }));
       previous = x;
       current = y;
       ratio = next;
     }
     current.share(tiles);
     return current;
-  }
-
-  private void step(int index, Panel.Term term, long[] x, long[] y) {
-    int from = tiles.from(index);
-    int to = tiles.to(index);
-    Panel spare = idle.poll();
-    Panel panel = spare == null ? new Panel(largestTile) : spare;
-    panel.moveTo(from);
-    for (int v = from; v < to; v += ROWS_A_CALL) {
-      panel.load(v, Math.min(to, v + ROWS_A_CALL), x);
-    }
-    graph.read(index, tile -> panel.add(tile, x));
-    for (int v = from; v < to; v += ROWS_A_CALL) {
-      panel.store(v, Math.min(to, v + ROWS_A_CALL), term, degree, y);
-    }
-    idle.add(panel);
   }
 }

@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify.slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
-import org.crosscut.base.Hoist;
 import org.crosscut.base.Indices;
 
 /**
@@ -66,12 +65,5 @@ final class Hierarchy {
             .mapToLong(step -> Indices.where(step.length, s -> step[s] == NONE).length)
             .sum();
     return (int) ended - (levels() - 1);
-  }
-
-  static void lookUp(int size, int[] table, int[] keys, int[] into) {
-    Hoist.arrays(table, keys, into);
-    for (int i = 0; i < size; i++) {
-      into[i] = table[keys[i]];
-    }
   }
 }

@@ -47,17 +47,18 @@ record Layers(List<Pairs> files) {
     out.add(tile.kind(), size, tile.near, tile.far, tile.weight);
   }
 
-  /** Shows each chunk of a tile of own accounts. */
+  /** Shows each chunk of a tile, but for an own account's boundary pairs. */
   void read(int index, Consumer<Tile> chunk) {
+    read(index, Tile.ALL & ~Tile.GHOSTS, chunk);
+  }
+
+  void read(int index, int kinds, Consumer<Tile> chunk) {
     for (Pairs file : files) {
-      file.read(
-          index,
-          tile -> {
-            while (tile.next(Tile.ALL & ~Tile.GHOSTS)) {
-              chunk.accept(tile);
-            }
-            return index;
-          });
+      try (Tile tile = file.open(index)) {
+        while (tile.next(kinds)) {
+          chunk.accept(tile);
+        }
+      }
     }
   }
 }

@@ -13,6 +13,10 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
  * was. A leaf vanishes, and a ghost with two payers becomes their pairs in series.
  */
 final class Links {
+  /** Up to here, counting each pair's place is faster than a sort's guesses at branches. */
+  private static final int FEW = 24;
+
+  private final long[] unsorted = new long[FEW];
   private final PairsBuilder.Writer out;
   private final long seed;
 
@@ -60,7 +64,18 @@ final class Links {
     for (int i = 0; i < length; i++) {
       pairs[i] = Heaviest.of(rows.weight()[first + i], rows.target()[first + i]);
     }
-    LongArrays.quickSort(pairs, 0, length);
+    if (length > FEW) {
+      LongArrays.quickSort(pairs, 0, length);
+    } else {
+      System.arraycopy(pairs, 0, unsorted, 0, length);
+      for (int i = 0; i < length; i++) {
+        int place = 0;
+        for (int other = 0; other < length; other++) {
+          place += (int) ((unsorted[other] - unsorted[i]) >>> 63);
+        }
+        pairs[place] = unsorted[i];
+      }
+    }
     rest[length] = 0;
     for (int i = length - 1; i >= 0; i--) {
       rest[i] = rest[i + 1] + Heaviest.weight(pairs[i]);
@@ -73,13 +88,8 @@ final class Links {
       double point =
           rest[i + 1] * Hashing.unit(Hashing.mix(seed, (long) ghost << Integer.SIZE | i));
       int low = i + 1;
-      for (int high = length - 1; low < high; ) {
-        int middle = (low + high + 1) >>> 1;
-        if (rest[middle] > point) {
-          low = middle;
-        } else {
-          high = middle - 1;
-        }
+      for (int span = length - low; span > 1; span -= span / 2) {
+        low += span / 2 & (int) (Double.doubleToRawLongBits(point - rest[low + span / 2]) >> 63);
       }
       float weight = (float) (Heaviest.weight(pairs[i]) * rest[i + 1] / rest[0]);
       out.add((int) pairs[i], (int) pairs[low], Magnitudes.max(weight, Float.MIN_VALUE));

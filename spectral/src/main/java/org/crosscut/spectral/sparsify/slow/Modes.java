@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.slow;
 
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Tiles;
@@ -10,62 +11,46 @@ import org.crosscut.graph.pairs.Tiles;
  * {@link #WIDTH} vectors on the own accounts, in {@link Halves}, since a sparse product waits for
  * memory.
  */
-record Modes(long[] rows) {
+record Modes(int[] rows) {
   static final int WIDTH = 8;
 
-  /** The longs of an account's row, each with four columns. */
-  static final int WORDS = 2;
+  /** The ints of an account's row. */
+  static final int WORDS = WIDTH / 2;
 
   private static final int GRAIN = 1 << 14;
 
   Modes(int accounts) {
-    this(new long[Math.multiplyExact(accounts, WORDS)]);
-  }
-
-  static long word(float first, float second, float third, float fourth) {
-    return (long) Halves.of(first, second) << Integer.SIZE
-        | Integer.toUnsignedLong(Halves.of(third, fourth));
-  }
-
-  static float column(long word, int column) {
-    return Halves.first((int) (word << Short.SIZE * column >>> Integer.SIZE));
+    this(new int[Math.multiplyExact(accounts, WORDS)]);
   }
 
   /** See {@link Touch}. */
-  static void touch(int size, int[] accounts, long[] rows) {
-    Hoist.arrays(accounts, rows);
-    long sum = 0;
-    for (int i = 0; i < size; i++) {
-      sum += rows[accounts[i] * WORDS];
-    }
-    Touch.use((int) sum);
+  void touch(int size, int[] accounts) {
+    Touch.rows(size, accounts, WORDS, rows);
   }
 
-  /** For each entry, the mean square of the differences between its ends. */
-  void variances(int size, int[] near, int[] far, float[] into) {
-    touch(size, near, rows);
-    touch(size, far, rows);
-    Hoist.arrays(near, far, into, rows);
-    for (int i = 0; i < size; i++) {
-      into[i] = variance(near[i], rows[far[i] * WORDS], rows[far[i] * WORDS + 1]);
+  /** For each entry, the mean square of the differences between its ends. The last is scratch. */
+  void variances(int size, int[] near, int[] far, float[] into, float[] parts) {
+    touch(size, far);
+    Lanes.distances(size, near, far, rows, parts);
+    Hoist.arrays(parts, into);
+    for (int i = 0, at = 0; i < size; i++, at += WORDS) {
+      into[i] = (parts[at] + parts[at + 1] + (parts[at + 2] + parts[at + 3])) / WIDTH;
     }
   }
 
-  /** The same between an account and the row of these words. */
-  float variance(int v, long first, long second) {
-    return (squares(rows[v * WORDS], first) + squares(rows[v * WORDS + 1], second)) / WIDTH;
-  }
-
-  private static float squares(long word, long other) {
-    float a = column(word, 0) - column(other, 0);
-    float b = column(word, 1) - column(other, 1);
-    float c = column(word, 2) - column(other, 2);
-    float d = column(word, 3) - column(other, 3);
-    return a * a + b * b + (c * c + d * d);
+  /** The mean square of the differences between an account and a {@link #centre}. */
+  float variance(int v, int[] centre) {
+    float sum = 0;
+    for (int word = 0; word < WORDS; word++) {
+      float first = Halves.first(rows[v * WORDS + word]) - Halves.first(centre[word]);
+      float second = Halves.second(rows[v * WORDS + word]) - Halves.second(centre[word]);
+      sum += first * first + second * second;
+    }
+    return sum / WIDTH;
   }
 
   /** The weighted mean of all rows. */
-  long[] centre(IntToDoubleFunction weight) {
+  int[] centre(IntToDoubleFunction weight) {
     double[] sums =
         Parallel.sums(
             rows.length / WORDS,
@@ -74,8 +59,9 @@ record Modes(long[] rows) {
             (from, to, into) -> {
               for (int v = from; v < to; v++) {
                 double part = weight.applyAsDouble(v);
-                for (int c = 0; c < WIDTH; c++) {
-                  into[c] += part * column(rows[v * WORDS + c / 4], c % 4);
+                for (int word = 0; word < WORDS; word++) {
+                  into[word] += part * Halves.first(rows[v * WORDS + word]);
+                  into[WORDS + word] += part * Halves.second(rows[v * WORDS + word]);
                 }
                 into[WIDTH] += part;
               }
@@ -84,13 +70,13 @@ record Modes(long[] rows) {
     for (int column = 0; column < WIDTH && sums[WIDTH] > 0; column++) {
       mean[column] = (float) (sums[column] / sums[WIDTH]);
     }
-    return new long[] {
-      word(mean[0], mean[1], mean[2], mean[3]), word(mean[4], mean[5], mean[6], mean[7])
-    };
+    return IntStream.range(0, WORDS)
+        .map(word -> Halves.of(mean[word], mean[WORDS + word]))
+        .toArray();
   }
 
   /** Gives every rank the rows that the others wrote. Collective. */
   void share(Tiles tiles) {
-    tiles.share(MemorySegment.ofArray(rows), WORDS * Long.BYTES);
+    tiles.share(MemorySegment.ofArray(rows), WORDS * Integer.BYTES);
   }
 }

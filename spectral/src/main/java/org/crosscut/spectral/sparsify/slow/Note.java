@@ -21,10 +21,18 @@ final class Note {
   }
 
   static int level(float weight) {
-    return (Float.floatToRawIntBits(weight) & Integer.MAX_VALUE) >>> LEVEL_SHIFT;
+    return levelOfBits(Float.floatToRawIntBits(weight));
+  }
+
+  static int levelOfBits(int bits) {
+    return (bits & Integer.MAX_VALUE) >>> LEVEL_SHIFT;
   }
 
   static int in(float weight) {
-    return Float.floatToRawIntBits(weight) >>> NOTE_SHIFT & LARGEST;
+    return inBits(Float.floatToRawIntBits(weight));
+  }
+
+  static int inBits(int bits) {
+    return bits >>> NOTE_SHIFT & LARGEST;
   }
 }

@@ -3,9 +3,11 @@ package org.crosscut.spectral.sparsify.slow;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.sparsify.rows.Coins;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
@@ -29,8 +31,8 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
   /** A weight's last bits are random here, or equal ones would favour the farthest neighbour. */
   private static final int TIE_BITS = 11;
 
+  private static final int GOLDEN = 0x9e3779b9;
   private static final int HIGHEST_LEVEL = Note.level(Float.MAX_VALUE);
-  private static final long GOLDEN = 0x9e3779b97f4a7c15L;
 
   /** Collective. */
   static Skeleton of(Layers graph, char[] local, long seed) {
@@ -65,8 +67,10 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
     private final long seed;
     private final long[] heaviestOmitted;
     private final boolean[] hasPair;
-    private final float[] rate = new float[Tile.CHUNK];
+    private final float[] resistance = new float[Tile.CHUNK];
+    private final Coins coins = new Coins();
     private final int[] isKept = new int[Tile.CHUNK];
+    private final int[] bits = new int[Tile.CHUNK];
 
     Sieve(int from, int to, char[] local, long seed) {
       this.from = from;
@@ -79,43 +83,55 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
     /** Moves the chunk's kept entries to its front, and returns their number. */
     int keepInPlace(Tile tile) {
       int size = tile.size();
-      rate(size, tile.near, tile.far, local, rate);
-      toss(size, tile.near, tile.far, tile.weight);
-      omit(size, tile.near, tile.far, tile.weight);
-      omit(tile.isInside() ? size : 0, tile.far, tile.near, tile.weight);
-      int count = Flags.listInPlace(size, isKept);
+      Columns.lookUp(size, local, tile.near, bits);
+      Columns.lookUp(size, local, tile.far, isKept);
+      largerInPlace(size, isKept, bits);
+      Columns.toFloats(size, bits, resistance);
+      coins.toss(size, tile.near, tile.far, seed, bits);
+      toss(size, bits, tile.weight, resistance, isKept);
+      for (int side = tile.isInside() ? 1 : 0; side >= 0; side--) {
+        int[] other = side == 0 ? tile.far : tile.near;
+        breakTies(size, other, tile.weightBits, isKept, bits);
+        omit(size, side == 0 ? tile.near : tile.far, other);
+      }
+      int count = Columns.listInPlace(size, isKept);
       raiseInPlace(count, tile.near, tile.far, tile.weight);
       mark(count, tile.near);
       mark(tile.isInside() ? count : 0, tile.far);
       return count;
     }
 
-    private static void rate(int size, int[] near, int[] far, char[] local, float[] rate) {
-      Hoist.arrays(near, far, local, rate);
+    private static void largerInPlace(int size, int[] other, int[] brief) {
+      Hoist.arrays(other, brief);
       for (int i = 0; i < size; i++) {
-        rate[i] = QUANTA_A_VERTEX * Magnitudes.value(Math.max(local[near[i]], local[far[i]]));
+        brief[i] = Magnitudes.bitsOf(Math.max(brief[i], other[i]));
       }
     }
 
-    /** Both copies of a pair toss the same coin. */
-    private void toss(int size, int[] near, int[] far, float[] weight) {
-      Hoist.arrays(near, far, weight, rate, isKept);
+    private static void toss(
+        int size, int[] coin, float[] weight, float[] resistance, int[] isKept) {
+      Hoist.arrays(coin, weight, resistance, isKept);
       for (int i = 0; i < size; i++) {
-        long bits =
-            (((long) Math.min(near[i], far[i]) << Integer.SIZE | Math.max(near[i], far[i])) ^ seed)
-                * GOLDEN;
-        float coin = (int) ((bits ^ bits >>> Integer.SIZE) * GOLDEN >>> 40) * 0x1p-24f;
-        isKept[i] = Magnitudes.oneIfBelow(coin, weight[i] * rate[i]);
+        int chance =
+            (int) Math.min(weight[i] * resistance[i] * (QUANTA_A_VERTEX * 0x1p30f), 0x1p30f);
+        isKept[i] = ((coin[i] >>> 2) - chance) >>> 31;
       }
     }
 
-    private void omit(int size, int[] end, int[] other, float[] weight) {
-      Hoist.arrays(end, other, weight, heaviestOmitted, isKept);
+    /** The weights' bits for omitted pairs, and else zero. */
+    private static void breakTies(int size, int[] other, int[] weight, int[] isKept, int[] into) {
+      Hoist.arrays(other, weight, isKept, into);
+      for (int i = 0; i < size; i++) {
+        into[i] = (weight[i] | other[i] * GOLDEN >>> -TIE_BITS) & isKept[i] - 1;
+      }
+    }
+
+    private void omit(int size, int[] end, int[] other) {
+      Hoist.arrays(end, other, bits, heaviestOmitted);
       for (int i = 0; i < size; i++) {
         int at = end[i] - from;
-        long pair =
-            Heaviest.of(weight[i], other[i]) | other[i] * GOLDEN >>> -TIE_BITS << Integer.SIZE;
-        heaviestOmitted[at] = Heaviest.larger(heaviestOmitted[at], pair & isKept[i] - 1);
+        heaviestOmitted[at] =
+            Heaviest.larger(heaviestOmitted[at], (long) bits[i] << Integer.SIZE | other[i]);
       }
     }
 
@@ -123,7 +139,10 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
       int[] place = isKept;
       for (int i = 0; i < count; i++) {
         int level = Math.max(1, Note.level(weight[place[i]]));
-        int raised = Math.max(level, Math.min(Note.level(1 / rate[place[i]]), HIGHEST_LEVEL));
+        int raised =
+            Math.max(
+                level,
+                Math.min(Note.level(1 / QUANTA_A_VERTEX / resistance[place[i]]), HIGHEST_LEVEL));
         near[i] = near[place[i]];
         far[i] = far[place[i]];
         weight[i] = Note.of(raised, raised - level);
@@ -140,7 +159,7 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
     int[] finish(char[] omitted) {
       IntArrayList followers = new IntArrayList();
       for (int i = 0; i < hasPair.length; i++) {
-        long pair = heaviestOmitted[i];
+        long pair = heaviestOmitted[i] >>> Integer.SIZE == 0 ? 0 : heaviestOmitted[i];
         omitted[from + i] = (char) Math.max(Long.signum(pair), Note.level(Heaviest.weight(pair)));
         if (!hasPair[i] && pair != 0) {
           followers.add(from + i);

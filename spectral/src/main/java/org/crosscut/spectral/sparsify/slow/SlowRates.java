@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
@@ -12,6 +13,7 @@ public final class SlowRates {
   private final char[] ofCuts;
   private final float factor;
   private final StandIns standIns;
+  private final float[] parts = new float[Modes.WORDS * Tile.CHUNK];
 
   private final int[] account = new int[Tile.CHUNK];
   private final int[] places = new int[Tile.CHUNK];
@@ -19,6 +21,8 @@ public final class SlowRates {
   // Of the entries that are looked at.
   private final int[] one = new int[Tile.CHUNK];
   private final int[] other = new int[Tile.CHUNK];
+  private final int[] ofOne = new int[Tile.CHUNK];
+  private final int[] ofOther = new int[Tile.CHUNK];
   private final float[] variance = new float[Tile.CHUNK];
 
   SlowRates(
@@ -53,29 +57,44 @@ public final class SlowRates {
 
   private void raiseBetweenAccounts(int size, int[] near, int[] far, float[] rate) {
     flagRemote(size, near, far, rate);
-    int count = Flags.listInPlace(size, places);
-    Hierarchy.lookUp(count, near, places, one);
-    Hierarchy.lookUp(count, far, places, other);
-    modes.variances(count, one, other, variance);
+    int count = Columns.listInPlace(size, places);
+    Columns.lookUp(count, near, places, one);
+    Columns.lookUp(count, far, places, other);
+    modes.touch(count, one);
+    modes.variances(count, one, other, variance, parts);
     raiseListed(count, rate);
   }
 
   private void raiseListed(int count, float[] rate) {
+    Columns.lookUp(count, ofCuts, one, ofOne);
+    Columns.lookUp(count, ofCuts, other, ofOther);
+    int behindCuts = 0;
     for (int i = 0; i < count; i++) {
       float raised =
           Magnitudes.max(rate[places[i]], factor * WeakCuts.LEAST_SLOWNESS * variance[i]);
-      if (factor * Magnitudes.value(Math.max(ofCuts[one[i]], ofCuts[other[i]])) > raised) {
-        raised = Magnitudes.max(raised, factor * cuts.between(one[i], other[i], variance[i]));
-      }
       rate[places[i]] = raised;
+      places[behindCuts] = places[i];
+      one[behindCuts] = one[i];
+      other[behindCuts] = other[i];
+      variance[behindCuts] = variance[i];
+      behindCuts +=
+          Magnitudes.oneIfBelow(raised, factor * Magnitudes.value(Math.max(ofOne[i], ofOther[i])));
+    }
+    cuts.touch(behindCuts, one, ofOne);
+    cuts.touch(behindCuts, other, ofOther);
+    for (int i = 0; i < behindCuts; i++) {
+      rate[places[i]] =
+          Magnitudes.max(rate[places[i]], factor * cuts.between(one[i], other[i], variance[i]));
     }
   }
 
   /** The way through the bulk bounds the resistance, and for most pairs asks for nothing. */
   private void flagRemote(int size, int[] near, int[] far, float[] rate) {
-    Hoist.arrays(near, far, rate, toBulk, places);
+    Columns.lookUp(size, toBulk, near, ofOne);
+    Columns.lookUp(size, toBulk, far, ofOther);
+    Hoist.arrays(near, far, rate, places);
     for (int i = 0; i < size; i++) {
-      float most = factor * (Magnitudes.value(toBulk[near[i]]) + Magnitudes.value(toBulk[far[i]]));
+      float most = factor * (Magnitudes.value(ofOne[i]) + Magnitudes.value(ofOther[i]));
       places[i] = Magnitudes.oneIfBelow(rate[i], most) & -(near[i] ^ far[i]) >>> 31;
     }
   }

@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.slow;
 
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -43,7 +44,7 @@ public final class SlowResistances {
             ofCuts[v] = Magnitudes.brief(cuts.toBulk(v));
           }
         });
-    long[] centre =
+    int[] centre =
         modes.centre(v ->
             1.0 / (Magnitudes.value(local[v]) + Magnitudes.value(ofCuts[v]) + Float.MIN_VALUE));
     Parallel.forRange(
@@ -52,7 +53,7 @@ public final class SlowResistances {
         (from, to) -> {
           for (int v = from; v < to; v++) {
             float slowness = cuts.slowness(v);
-            char ofModes = Magnitudes.brief(slowness * modes.variance(v, centre[0], centre[1]));
+            char ofModes = Magnitudes.brief(slowness * modes.variance(v, centre));
             toBulk[v] = (char) Math.max(ofCuts[v], ofModes);
             ofCuts[v] = slowness > WeakCuts.LEAST_SLOWNESS ? (char) Magnitudes.INFINITE : ofCuts[v];
           }
@@ -100,6 +101,11 @@ public final class SlowResistances {
    */
   public float toBulk(int account) {
     return Magnitudes.value(toBulk[account]);
+  }
+
+  /** The briefs of that, for some accounts. */
+  public void toBulk(int size, int[] accounts, int[] into) {
+    Columns.lookUp(size, toBulk, accounts, into);
   }
 
   /** About how many other own accounts this one has a pair or a ghost's link with. */

@@ -60,10 +60,9 @@ final class StandIns {
       degree[row] += weight[i];
       int chance = (int) (weight[i] / degree[row] * (1 << 30));
       long coins = Hashing.mix(seed, (long) ghost[i] << Integer.SIZE | payer[i]);
-      for (int place = 0; place < DRAWN; place++) {
-        int takes = ((int) (coins >>> place * Integer.SIZE) >>> 2) - chance >> 31;
-        drawn[DRAWN * row + place] += payer[i] - drawn[DRAWN * row + place] & takes;
-      }
+      int at = DRAWN * row;
+      drawn[at] += payer[i] - drawn[at] & ((int) coins >>> 2) - chance >> 31;
+      drawn[at + 1] += payer[i] - drawn[at + 1] & (int) (coins >>> 34) - chance >> 31;
     }
   }
 

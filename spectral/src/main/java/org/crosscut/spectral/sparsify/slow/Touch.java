@@ -6,22 +6,31 @@ import org.crosscut.base.Hoist;
  * Brings scattered numbers into the cache. A loop that does nothing else has many more misses under
  * way at once than the one that uses them.
  */
-public final class Touch {
+final class Touch {
   /** Written now and then, so that the JIT cannot drop the reads. */
   static int sink;
 
   private Touch() {}
 
-  public static void floats(int size, int[] places, float[] table) {
-    Hoist.arrays(places, table);
+  static void rows(int size, int[] rows, int width, int offset, float[] table) {
+    Hoist.arrays(rows, table);
     int sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += Float.floatToRawIntBits(table[places[i]]);
+      sum += Float.floatToRawIntBits(table[width * rows[i] + offset]);
     }
     use(sum);
   }
 
-  static void use(int sum) {
+  static void rows(int size, int[] rows, int width, int[] table) {
+    Hoist.arrays(rows, table);
+    int sum = 0;
+    for (int i = 0; i < size; i++) {
+      sum += table[width * rows[i]];
+    }
+    use(sum);
+  }
+
+  private static void use(int sum) {
     if (sum == 1) {
       sink++;
     }

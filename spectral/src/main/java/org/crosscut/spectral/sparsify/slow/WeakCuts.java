@@ -1,6 +1,8 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import java.util.List;
+import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
@@ -31,6 +33,9 @@ final class WeakCuts {
 
   /** How much heavier than a vertex's own pairs those of its set may typically be. */
   private static final double TYPICAL_WEIGHT_SLACK = 4;
+
+  /** Higher levels have so few sets that they stay in the cache. */
+  private static final int LARGE_LEVELS = 3;
 
   /**
    * One level's sets. A climb reads all of a set's figures, so they stand side by side:
@@ -162,6 +167,18 @@ final class WeakCuts {
 
   WeakSets weakSets() {
     return weakSets;
+  }
+
+  /** {@linkplain Touch Touches} the lowest sets of some accounts. The last array is scratch. */
+  void touch(int size, int[] accounts, int[] sets) {
+    Columns.lookUp(size, firstSet, accounts, sets);
+    for (int height = 0; height < Math.min(levels.length, LARGE_LEVELS); height++) {
+      int[] figures = levels[height].figures;
+      Hoist.arrays(sets, figures);
+      for (int i = 0; i < size; i++) {
+        sets[i] = figures[Level.FIGURES * sets[i]];
+      }
+    }
   }
 
   /** The slow resistance between two accounts, given their variance in the slow modes. */

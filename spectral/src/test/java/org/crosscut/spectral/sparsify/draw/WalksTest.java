@@ -10,6 +10,21 @@ import org.junit.jupiter.api.Test;
 class WalksTest {
   private static final int ROWS = 100_000;
 
+  private static int pick(Walks walks, int row, float probability) {
+    return walks.pick(1, new int[] {row}, new float[] {probability}, new int[1]);
+  }
+
+  @Test
+  void aSureItemIsAlwaysPickedAndAnImpossibleOneNever() {
+    Random random = new Random(1);
+    Walks walks = new Walks(0, 1, Hashing.mix(1, 0));
+    for (int i = 0; i < ROWS; i++) {
+      assertEquals(1, pick(walks, 0, i % 2 == 0 ? 1 : Float.POSITIVE_INFINITY));
+      assertEquals(0, pick(walks, 0, i % 2 == 0 ? 0 : Float.NaN));
+      pick(walks, 0, i < ROWS / 2 ? 0.25f : random.nextFloat());
+    }
+  }
+
   @Test
   void eachItemHasItsProbabilityAndTheCountIsAlwaysWithinOne() {
     float[] probability = new float[40];
@@ -22,7 +37,7 @@ class WalksTest {
     for (int row = 0; row < ROWS; row++) {
       double surplus = 0;
       for (int i = 0; i < picks.length; i++) {
-        int picked = walks.picks(row, probability[i]) ? 1 : 0;
+        int picked = pick(walks, row, probability[i]);
         picks[i] += picked;
         surplus += picked - probability[i];
         assertTrue(Math.abs(surplus) < 1);
@@ -40,7 +55,7 @@ class WalksTest {
     for (int row = 0; row < ROWS; row++) {
       int firsts = 0;
       for (int i = 0; i < 8; i++) {
-        firsts += walks.picks(row, 0.25f) && i % 4 == 0 ? 1 : 0;
+        firsts += pick(walks, row, 0.25f) == 1 && i % 4 == 0 ? 1 : 0;
       }
       both += firsts / 2;
     }

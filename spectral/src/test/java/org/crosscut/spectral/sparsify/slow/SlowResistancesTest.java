@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
@@ -242,7 +243,7 @@ class SlowResistancesTest {
   private static EdgeList bridges(Team team, int own, int vertices, EdgeList edges, EdgeList kept) {
     try (Pairs share = Shares.of(team, own, vertices, edges);
         Pairs sample = Shares.beside(share, kept)) {
-      return Bridges.find(share, sample, estimate(share, edges));
+      return Bridges.find(share, List.of(sample), estimate(share, edges));
     }
   }
 
