@@ -118,7 +118,7 @@ public record Matrix(int rows, int columns, double[] data) {
     Matrix result = new Matrix(rows, right.columns);
     Product product = new Product(data, columns, 1, right.data, result.data, right.columns);
     Parallel.forRange(
-        rows, ROWS_PER_TASK, (from, to) -> DoubleKernel.FASTEST.add(product, from, to, 0, columns));
+        rows, ROWS_PER_TASK, (from, to) -> DoubleKernel.add(product, from, to, 0, columns));
     return result;
   }
 
@@ -137,7 +137,7 @@ public record Matrix(int rows, int columns, double[] data) {
               Parallel.forRange(
                   columns,
                   ROWS_PER_TASK,
-                  (first, last) -> DoubleKernel.FASTEST.add(product, first, last, from, to));
+                  (first, last) -> DoubleKernel.add(product, first, last, from, to));
             });
     return new Matrix(columns, right.columns, sums);
   }

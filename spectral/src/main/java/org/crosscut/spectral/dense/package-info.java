@@ -5,8 +5,7 @@
  * <ul>
  *   <li>{@link org.crosscut.spectral.dense.Matrix}: flat storage and parallel products.
  *   <li>{@link org.crosscut.spectral.dense.Vectors}: inner products and sums.
- *   <li>{@link org.crosscut.spectral.dense.DoubleKernel}: the inner loops, with the Vector API or
- *       without.
+ *   <li>{@link org.crosscut.spectral.dense.DoubleKernel}: the inner loops, with the Vector API.
  *   <li>{@link org.crosscut.spectral.dense.SymmetricEigen}: all eigenpairs of a small matrix,
  *       through its {@code Tridiagonal} form and {@code Rotations}.
  * </ul>

@@ -79,7 +79,7 @@ final class Laplacian {
         ROWS_PER_TASK,
         (from, to) -> {
           for (int vertex = from; vertex < to; vertex++) {
-            DoubleKernel.FASTEST.advance(step, vertex);
+            DoubleKernel.advance(step, vertex);
           }
         });
   }

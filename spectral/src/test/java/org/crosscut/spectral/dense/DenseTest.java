@@ -17,13 +17,12 @@ class DenseTest {
     Matrix left = random(137, 263, 1);
     Matrix right = random(263, 37, 2);
     Matrix expected = new Matrix(137, 37);
-    new ScalarDoubleKernel()
-        .add(
-            new DoubleKernel.Product(left.data(), 263, 1, right.data(), expected.data(), 37),
-            0,
-            137,
-            0,
-            263);
+    PlainKernel.add(
+        new DoubleKernel.Product(left.data(), 263, 1, right.data(), expected.data(), 37),
+        0,
+        137,
+        0,
+        263);
     assertArrayEquals(expected.data(), left.times(right).data());
     assertArrayEquals(expected.data(), left.transposed().transposeTimes(right).data(), 1e-11);
   }
@@ -37,10 +36,10 @@ class DenseTest {
     double[] scalar = random(3, Matrix.FAST_WIDTH, 3).data();
     double[] vector = scalar.clone();
     for (int row = 0; row < 3; row++) {
-      new ScalarDoubleKernel()
-          .advance(new DoubleKernel.Recurrence(start, target, entries, 0.3, 1.7, in, scalar), row);
-      new VectorDoubleKernel()
-          .advance(new DoubleKernel.Recurrence(start, target, entries, 0.3, 1.7, in, vector), row);
+      PlainKernel.advance(
+          new DoubleKernel.Recurrence(start, target, entries, 0.3, 1.7, in, scalar), row);
+      DoubleKernel.advance(
+          new DoubleKernel.Recurrence(start, target, entries, 0.3, 1.7, in, vector), row);
     }
     assertArrayEquals(scalar, vector);
   }

@@ -59,7 +59,7 @@ class VectorBoxingTest {
       }
     }
     assertEquals(
-        List.of("Lanes.java", "VectorDoubleKernel.java"),
+        List.of("DoubleKernel.java", "Lanes.java"),
         users.stream().sorted().toList(),
         "call each from this test's main, and then list it here");
   }
@@ -78,8 +78,8 @@ class VectorBoxingTest {
     for (int calls : new int[] {CALLS_TO_COMPILE, CALLS}) {
       long before = threads.getCurrentThreadAllocatedBytes();
       for (int call = 0; call < calls; call++) {
-        DoubleKernel.FASTEST.add(product, 0, 4, 0, 8);
-        DoubleKernel.FASTEST.advance(step, 0);
+        DoubleKernel.add(product, 0, 4, 0, 8);
+        DoubleKernel.advance(step, 0);
         panel.run();
       }
       allocated = (threads.getCurrentThreadAllocatedBytes() - before) / calls;

@@ -1,16 +1,17 @@
 package org.crosscut.spectral.dense;
 
-/** Plain loops: the fallback, and the oracle for the vector kernel. */
-final class ScalarDoubleKernel implements DoubleKernel {
-  @Override
-  public void add(Product product, int rowFrom, int rowTo, int depthFrom, int depthTo) {
+/** Plain loops: the oracle for the vector kernel. */
+final class PlainKernel {
+  private PlainKernel() {}
+
+  static void add(
+      DoubleKernel.Product product, int rowFrom, int rowTo, int depthFrom, int depthTo) {
     for (int row = rowFrom; row < rowTo; row++) {
-      addRow(product, row, 0, depthFrom, depthTo);
+      addRow(product, row, depthFrom, depthTo);
     }
   }
 
-  @Override
-  public void advance(Recurrence step, int row) {
+  static void advance(DoubleKernel.Recurrence step, int row) {
     for (int column = 0; column < Matrix.FAST_WIDTH; column++) {
       int at = row * Matrix.FAST_WIDTH + column;
       double sum = step.in()[at] * step.diagonal();
@@ -22,10 +23,9 @@ final class ScalarDoubleKernel implements DoubleKernel {
     }
   }
 
-  /** One row of a product, from {@code columnFrom} on. */
-  static void addRow(Product product, int row, int columnFrom, int depthFrom, int depthTo) {
+  private static void addRow(DoubleKernel.Product product, int row, int depthFrom, int depthTo) {
     int width = product.width();
-    for (int column = columnFrom; column < width; column++) {
+    for (int column = 0; column < width; column++) {
       double sum = product.c()[row * width + column];
       for (int depth = depthFrom; depth < depthTo; depth++) {
         double factor = product.a()[row * product.rowStride() + depth * product.depthStride()];
