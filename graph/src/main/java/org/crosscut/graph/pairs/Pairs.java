@@ -176,6 +176,7 @@ public final class Pairs implements AutoCloseable {
     if (!tiles.isMine(index)) {
       throw new IllegalArgumentException("tile " + index + " is at rank " + tiles.rankOf(index));
     }
+    tiles.noteRead(index);
     Tile spare = idle.poll();
     Tile tile = spare == null ? new Tile(tiles, pages.new Reader(), idle) : spare;
     tile.open(index, chunks.get(index));

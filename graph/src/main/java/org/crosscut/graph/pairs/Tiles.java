@@ -48,6 +48,9 @@ public final class Tiles {
 
   private final int shift;
 
+  /** Whether the last own tile has been read since the first was. */
+  private volatile boolean turnsBack;
+
   /**
    * Tiles that begin at the given vertices.
    *
@@ -146,10 +149,28 @@ public final class Tiles {
     return rankOf(tile) == team.rank();
   }
 
-  /** Runs this rank's tiles in parallel. */
+  /**
+   * Runs this rank's tiles in parallel. It begins at the end that was read last, so that if files
+   * are larger than the page cache, only the excess is read from disk.
+   */
   public void forEachMine(IntConsumer body) {
-    int mine = Math.ceilDiv(count() - team.rank(), team.size());
-    Parallel.forEach(mine, i -> body.accept(i * team.size() + team.rank()));
+    forEachMine(0, count(), turnsBack, body);
+  }
+
+  /** Makes the next pass begin its tiles in rising order. */
+  public void rewind() {
+    turnsBack = false;
+  }
+
+  private void forEachMine(int first, int end, boolean falling, IntConsumer body) {
+    int[] mine = IntStream.range(first, end).filter(this::isMine).toArray();
+    Parallel.forEach(mine.length, i -> body.accept(mine[falling ? mine.length - 1 - i : i]));
+  }
+
+  void noteRead(int tile) {
+    if (tile == 0 || to(tile) == own) {
+      turnsBack = tile > 0;
+    }
   }
 
   /** What each tile's rank makes of it, in order and at every rank. Collective. */
@@ -158,8 +179,13 @@ public final class Tiles {
   }
 
   private List<byte[]> gather(int first, int end, IntFunction<byte[]> body) {
-    int[] mine = IntStream.range(first, end).filter(this::isMine).toArray();
-    List<byte[]> made = Parallel.map(mine.length, i -> body.apply(mine[i]));
+    byte[][] byTile = new byte[end - first][];
+    forEachMine(first, end, turnsBack, tile -> byTile[tile - first] = body.apply(tile));
+    List<byte[]> made =
+        IntStream.range(first, end)
+            .filter(this::isMine)
+            .mapToObj(tile -> byTile[tile - first])
+            .toList();
     if (team.size() == 1) {
       return made;
     }

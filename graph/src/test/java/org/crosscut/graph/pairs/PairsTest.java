@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -145,13 +146,25 @@ class PairsTest {
           for (int i = 0; i < tile.size(); i++) {
             int far = tile.far[i];
             int later = far < own ? Tile.LATER : Tile.GHOSTS;
-            assertEquals(far < tile.from() ? Tile.EARLIER : far < tile.to() ? Tile.INSIDE : later, tile.kind());
+            assertEquals(
+                far < tile.from() ? Tile.EARLIER : far < tile.to() ? Tile.INSIDE : later,
+                tile.kind());
             assertTrue(Tile.order(tile.near[i], far) > last);
             last = Tile.order(tile.near[i], far);
           }
         }
       });
     }
+  }
+
+  @Test
+  void aPassBeginsWhereTheLastOneEnded() {
+    List<Integer> order = new ArrayList<>();
+    try (Pairs pairs = Graphs.pairsOf(Team.SOLO, 6, 9, 3, random(9, 30, 1))) {
+      Parallel.alone(
+          () -> IntStream.range(0, 3).forEach(_ -> pairs.pass(tile -> order.add(tile.index()))));
+    }
+    assertEquals(List.of(0, 1, 2, 2, 1, 0, 0, 1, 2), order);
   }
 
   @Test

@@ -35,6 +35,8 @@ final class CutSums {
     this.firstLevel = firstLevel;
     this.levels = hierarchy.levels() - firstLevel;
     this.nextTile = graph.tiles().team().rank();
+    // In falling order, all tiles would wait in the heap for the first.
+    graph.tiles().rewind();
   }
 
   /**
