@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * cluster.json  ca/SITE.pem        all that a client needs
  * authorities/SITE/                the keys that sign nodes; no node reads them
  * authorities/SITE/banks           once the members have changed, the banks that its nodes list
+ * authorities/SITE/voters          once its voters have changed: see {@link VoterFiles}
  * nodes/NODE/node.json  keys/      all that one node needs
  * nodes/NODE/data/  process.log    a local node's disk and output
  * local.json  link/                a local cluster's settings, and its link process's files
@@ -295,12 +296,12 @@ public record ClusterFolder(Path path) {
         settings.link,
         settings.audit,
         settings.capture,
-        settings.policy);
+        settings.policy,
+        new VoterFiles(this, site).voting());
   }
 
   private static @Nullable String urlOf(Member member) {
-    String host = member.host().contains(":") ? "[" + member.host() + "]" : member.host();
-    return member.voter() ? "https://" + host + ":" + member.httpPort() : null;
+    return member.voter() ? member.url() : null;
   }
 
   private static String certificateName(String site) {

@@ -1,7 +1,5 @@
 package org.crosscut.cluster;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,20 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
-import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.ClusterFile.Node;
-import org.crosscut.client.http.MemberChanges;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.Readiness.Goal;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.NodeConfig.Member;
-import org.crosscut.site.http.MemberList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration PORT_PATIENCE = Duration.ofSeconds(10);
-
-  private static final Duration MEETING = Duration.ofSeconds(5);
 
   private final ClusterFolder folder;
   private final Lifetime lifetime;
@@ -135,20 +126,27 @@ public final class LocalCluster implements AutoCloseable {
     List<PortBlock> claim = new ArrayList<>();
     try {
       folder.locked(() -> {
-        prepare(spec, claim, reporter);
+        requireOpen();
+        new LocalSetup(this, folder, repeatable).prepare(spec, claim, reporter);
         allNodes().stream().map(Node::name).filter(this::spawn).forEach(started::add);
       });
       closeClient();
       Readiness readiness = readiness(reporter);
       Tasks.await(Readiness.PATIENCE, () -> linkAnswers(readiness));
-      readiness.await(nodes(), Goal.READY, Readiness.PATIENCE);
+      List<String> inDoubt = voters(reporter).inDoubt();
+      readiness.await(
+          nodes().stream().filter(node -> !inDoubt.contains(node)).toList(),
+          Goal.READY,
+          Readiness.PATIENCE);
+      voters(reporter).settle();
       Goal goal = link().awaitCutSites(Readiness.PATIENCE).isEmpty() ? Goal.CONNECTED : Goal.READY;
       // An admission or a departure may have been cut short.
       List<Node> members = client().amongMembers().file().nodes();
       readiness.await(members.stream().map(Node::name).toList(), goal, Readiness.PATIENCE);
       reopenClient();
     } catch (RuntimeException failure) {
-      processes.kill(started.stream().map(this::node).toList());
+      if (!started.isEmpty())
+        processes.kill(allNodes().stream().filter(node -> started.contains(node.name())).toList());
       throw failure;
     } finally {
       claim.forEach(PortBlock::close);
@@ -193,60 +191,38 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Makes and starts a bank that is yet to be admitted. It takes batches already. */
   public void startNewcomer(String bank, Reporter reporter) {
-    Admissions admissions = new Admissions(folder, reporter);
-    MemberList now = admissions.checkNew(bank);
-    for (String other : settings().banks()) {
-      if (!other.equals(bank) && !now.knows(other)) {
-        throw new Failure(
-            "the admission of %s has not ended. Run 'admit' or 'leave' for it first."
-                .formatted(other));
-      }
-    }
-    try (PortBlock block = PortBlock.claimAny(settings().spec().bank().nodes())) {
-      folder.locked(() -> {
-        if (!settings().banks().contains(bank))
-          settings().admitting(bank, block).write(folder.path());
-        LocalSettings settings = settings();
-        if (!file().sites().containsKey(bank))
-          admissions.list(bank, settings.topology(), settings.shared(), settings.banks(), null);
-        file().site(bank).all().map(Node::name).forEach(this::spawn);
-      });
-      reopenClient();
-      List<String> nodes = file().site(bank).all().map(Node::name).toList();
-      readiness(reporter).await(nodes, Goal.READY, Readiness.PATIENCE);
-    }
+    new LocalBanks(this, folder, reporter).start(bank);
   }
 
   /** Starts a bank, has all members admit it, and waits until it is one of them. */
   public void admit(String bank, Reporter reporter) {
-    startNewcomer(bank, reporter);
-    new Admissions(folder, reporter).admit(bank, settings().banks().indexOf(bank));
-    // Its sessions with the other banks follow at once, unless one of those is out.
-    Tasks.await(
-        MEETING,
-        () ->
-            client().statuses().values().stream()
-                .flatMap(Optional::stream)
-                .allMatch(status -> status.unreachable().isEmpty()));
+    new LocalBanks(this, folder, reporter).admit(bank);
   }
 
   /** Has a bank leave, and stops its nodes. Their data stays in the folder. */
   public void leave(String bank, Reporter reporter) {
-    Admissions admissions = new Admissions(folder, reporter);
-    admissions.release(bank);
-    boolean wasMember = new MemberChanges(client()).current().knows(bank);
-    folder.locked(() -> {
-      if (file().sites().containsKey(bank)) processes.stop(file().site(bank).all().toList());
-      folder.relist(file -> {
-        (wasMember ? settings().leaving(bank) : settings().forgetting(bank)).write(folder.path());
-        return file.withoutBanks(bank::equals);
-      });
-    });
-    reopenClient();
+    new LocalBanks(this, folder, reporter).leave(bank);
+  }
+
+  /** Adds, removes and moves voters. */
+  public VoterChanges voters(Reporter reporter) {
+    return new VoterChanges(this, reporter);
+  }
+
+  void await(List<String> nodes, Goal goal, Reporter reporter) {
+    readiness(reporter).await(nodes, goal, Readiness.PATIENCE);
+  }
+
+  void stopSite(String site) {
+    processes.stop(file().site(site).all().toList());
+  }
+
+  boolean isAnyRunning() {
+    return allNodes().stream().anyMatch(node -> processes.find(node).isPresent());
   }
 
   /** Has the client, which others may be using, go by cluster.json as it is now. */
-  private synchronized void reopenClient() {
+  synchronized void reopenClient() {
     if (client != null) client.reread();
   }
 
@@ -350,52 +326,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Writes the configuration, unless processes are running on it, and claims its ports. */
-  private void prepare(ClusterSpec spec, List<PortBlock> claims, Reporter reporter) {
-    requireOpen();
-    if (!folder.isMade()) {
-      claims.add(LocalSettings.makeCluster(folder, spec));
-      if (repeatable) {
-        fixSecrets(spec);
-      }
-      return;
-    }
-    for (String worker : Retirement.cutShort(folder)) {
-      stop(worker);
-      Retirement.unlist(folder, file().siteOf(worker), worker);
-    }
-    LocalSettings old = settings();
-    boolean running = allNodes().stream().anyMatch(node -> processes.find(node).isPresent());
-    Changes.check(
-        old.presentSpec(),
-        spec.banks().equals(old.spec().banks()) ? spec.withBanks(old.presentSpec().banks()) : spec,
-        running);
-    if (running) {
-      return;
-    }
-    LocalSettings settings = old.reclaim(spec.withBanks(old.spec().banks()), claims);
-    if (settings.basePort() != old.basePort()) {
-      reporter.note("The cluster's ports were taken, so it has new ones: see cluster.json.");
-    }
-    if (spec.standby() && !old.spec().standby()) {
-      NewStandby.add(folder, settings.topology(), settings.banks(), true);
-    }
-    folder.reconfigure(settings.topology(), settings.shared());
-    settings.write(folder.path());
-  }
-
-  private void fixSecrets(ClusterSpec spec) {
-    for (String bank : spec.banks()) {
-      byte[] secret = new Sha256().add(bank).hex().getBytes(US_ASCII);
-      settings().topology().members(bank).stream()
-          .filter(Member::voter)
-          .map(voter -> folder.keys(voter.name()).resolve(NodeConfig.SECRET_FILE))
-          .forEach(file -> Folders.writePrivate(file, secret));
-    }
-  }
-
   /** Starts a process unless it is running, and says whether it did. The lock must be held. */
-  private boolean spawn(String name) {
+  boolean spawn(String name) {
     requireOpen();
     if (isRunning(name)) {
       return false;
@@ -436,11 +368,11 @@ public final class LocalCluster implements AutoCloseable {
     return new Readiness(client(), processes, reporter);
   }
 
-  private LocalSettings settings() {
+  LocalSettings settings() {
     return LocalSettings.read(folder.path());
   }
 
-  private ClusterFile file() {
+  ClusterFile file() {
     return ClusterFile.read(folder.path());
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,11 @@ import org.crosscut.site.Tokens;
  *
  * @param basePort the start of its {@link PortBlock}
  * @param linkToken the secret that commands the link process
- * @param added the workers that joined later, in order
- * @param retired the workers that have left for good; their numbers and ports stay taken
+ * @param added the nodes that joined later, in order
+ * @param retired the nodes that have left for good; their numbers and ports stay taken
  * @param admitted the banks beyond the spec's, in order
  * @param left the banks that have left; their numbers and ports stay taken too
+ * @param moved the first ports of the voters that have been given new ones
  */
 record LocalSettings(
     int version,
@@ -42,21 +44,23 @@ record LocalSettings(
     List<Added> added,
     List<String> retired,
     List<Added> admitted,
-    List<String> left) {
+    List<String> left,
+    Map<String, Integer> moved) {
   private static final int VERSION = 1;
   private static final String NAME = "local.json";
 
   /**
-   * A worker or a bank beyond the spec's. The cluster's block had no room, so its ports lie
+   * A node or a bank beyond the spec's. The cluster's block had no room, so its ports lie
    * elsewhere.
    */
-  record Added(String site, int firstPort) {}
+  record Added(String site, int firstPort, boolean voter) {}
 
   LocalSettings {
     added = List.copyOf(Objects.requireNonNullElse(added, List.of()));
     retired = List.copyOf(Objects.requireNonNullElse(retired, List.of()));
     admitted = List.copyOf(Objects.requireNonNullElse(admitted, List.of()));
     left = List.copyOf(Objects.requireNonNullElse(left, List.of()));
+    moved = Map.copyOf(Objects.requireNonNullElse(moved, Map.of()));
     if (version != VERSION) {
       throw new IllegalArgumentException("expected version " + VERSION + ", found " + version);
     }
@@ -67,7 +71,15 @@ record LocalSettings(
     PortBlock block = PortBlock.claimAny(spec.nodes());
     LocalSettings settings =
         new LocalSettings(
-            VERSION, spec, block.base(), Tokens.draw(), List.of(), List.of(), List.of(), List.of());
+            VERSION,
+            spec,
+            block.base(),
+            Tokens.draw(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of());
     Path draft = folder.path().resolve(ClusterFolder.UNFINISHED);
     try {
       folder.begin(settings.topology(), settings.shared(), settings.topology().sites().keySet());
@@ -122,11 +134,28 @@ record LocalSettings(
       boolean apart = spec.apart().contains(worker.site);
       members.add(
           Topology.member(
-              worker.site, members.size() + 1, Topology.LOOPBACK, worker.firstPort, false, apart));
+              worker.site,
+              members.size() + 1,
+              Topology.LOOPBACK,
+              worker.firstPort,
+              worker.voter,
+              apart));
     }
     sites.values().forEach(members -> members.removeIf(node -> retired.contains(node.name())));
+    sites.values().forEach(members -> members.replaceAll(this::whereItIs));
     left.forEach(sites::remove);
     return new Topology(sites);
+  }
+
+  private Member whereItIs(Member node) {
+    return Topology.moved(node, node.host(), moved.getOrDefault(node.name(), node.httpPort()));
+  }
+
+  LocalSettings moving(String voter, PortBlock block) {
+    Map<String, Integer> all = new HashMap<>(moved);
+    all.put(voter, PortBlock.firstNodePort(block.base()));
+    return new LocalSettings(
+        version, spec, basePort, linkToken, added, retired, admitted, left, all);
   }
 
   /** All that have ever joined, by number. */
@@ -150,7 +179,7 @@ record LocalSettings(
   }
 
   LocalSettings admitting(String bank, PortBlock block) {
-    Added newcomer = new Added(bank, PortBlock.firstNodePort(block.base()));
+    Added newcomer = new Added(bank, PortBlock.firstNodePort(block.base()), false);
     return with(Stream.concat(admitted.stream(), Stream.of(newcomer)).toList(), left);
   }
 
@@ -169,42 +198,45 @@ record LocalSettings(
         added.stream().filter(stays).toList(),
         retired,
         admitted.stream().filter(stays).toList(),
-        left);
+        left,
+        moved);
   }
 
   private LocalSettings with(List<Added> later, List<String> gone) {
-    return new LocalSettings(version, spec, basePort, linkToken, added, retired, later, gone);
+    return new LocalSettings(
+        version, spec, basePort, linkToken, added, retired, later, gone, moved);
   }
 
   LocalSettings retiring(String worker) {
     List<String> all = Stream.concat(retired.stream(), Stream.of(worker)).distinct().toList();
-    return new LocalSettings(version, spec, basePort, linkToken, added, all, admitted, left);
+    return new LocalSettings(version, spec, basePort, linkToken, added, all, admitted, left, moved);
   }
 
-  /**
-   * With so many new workers. An addition that was cut short may have left a retired name ahead.
-   */
-  LocalSettings joining(String site, int count, PortBlock block) {
+  /** With so many new nodes. An addition that was cut short may have left a retired name ahead. */
+  LocalSettings joining(String site, int count, boolean voters, PortBlock block) {
     int before = topology().members(site).size();
     LocalSettings grown = this;
     for (int joined = 0; joined < count; joined = grown.topology().members(site).size() - before) {
       int port = PortBlock.firstNodePort(block.base()) + joined * Topology.PORTS_A_NODE;
       List<Added> all =
-          Stream.concat(grown.added.stream(), Stream.of(new Added(site, port))).toList();
-      grown = new LocalSettings(version, spec, basePort, linkToken, all, retired, admitted, left);
+          Stream.concat(grown.added.stream(), Stream.of(new Added(site, port, voters))).toList();
+      grown =
+          new LocalSettings(
+              version, spec, basePort, linkToken, all, retired, admitted, left, moved);
     }
     return grown;
   }
 
-  /** With a further worker at each of these sites, on the block's ports. */
-  private LocalSettings adding(List<String> sites, PortBlock block) {
+  /** With these further nodes, on the block's ports. */
+  private LocalSettings adding(List<Added> nodes, PortBlock block) {
     List<Added> all = new ArrayList<>(added);
     int port = PortBlock.firstNodePort(block.base());
-    for (String site : sites) {
-      all.add(new Added(site, port));
+    for (Added node : nodes) {
+      all.add(new Added(node.site, port, node.voter));
       port += Topology.PORTS_A_NODE;
     }
-    return new LocalSettings(version, spec, basePort, linkToken, all, retired, admitted, left);
+    return new LocalSettings(
+        version, spec, basePort, linkToken, all, retired, admitted, left, moved);
   }
 
   /** For a new start, on the same ports where they are free. Adds its claims to {@code claims}. */
@@ -214,7 +246,7 @@ record LocalSettings(
     for (Added bank : admitted) {
       claims.add(
           PortBlock.reclaim(bank.firstPort - PortBlock.firstNodePort(0), spec.bank().nodes()));
-      later.add(new Added(bank.site, PortBlock.firstNodePort(claims.getLast().base())));
+      later.add(new Added(bank.site, PortBlock.firstNodePort(claims.getLast().base()), false));
     }
     return first.with(later, left);
   }
@@ -223,12 +255,15 @@ record LocalSettings(
     claims.add(PortBlock.reclaim(basePort, wanted.nodes()));
     int base = claims.getLast().base();
     if (base == basePort
+        && moved.values().stream().allMatch(PortBlock::isFreeFrom)
         && added.stream().allMatch(worker -> PortBlock.isFreeFrom(worker.firstPort))) {
-      return new LocalSettings(version, wanted, base, linkToken, added, retired, admitted, left);
+      return new LocalSettings(
+          version, wanted, base, linkToken, added, retired, admitted, left, moved);
     }
     claims.add(PortBlock.claimAny(added.size()));
-    return new LocalSettings(version, wanted, base, linkToken, List.of(), retired, admitted, left)
-        .adding(added.stream().map(Added::site).toList(), claims.getLast());
+    return new LocalSettings(
+            version, wanted, base, linkToken, List.of(), retired, admitted, left, Map.of())
+        .adding(added, claims.getLast());
   }
 
   Address link() {

@@ -62,7 +62,7 @@ public final class NewStandby {
       if (!file.hubs().contains(SITE)) {
         List<Address> addresses = Objects.requireNonNull(topology.gateways().get(SITE));
         configs.forEach(
-            old -> Folders.writeJson(folder.config(old.name()), reaching(old, addresses)));
+            old -> Folders.writeJson(folder.config(old.name()), reaching(old, SITE, addresses)));
         SiteTokens tokens = withKeys ? NewSite.makeKeys(folder, SITE, topology, banks) : null;
         NodeConfig like =
             configs.stream()
@@ -78,9 +78,9 @@ public final class NewStandby {
     }
   }
 
-  private static NodeConfig reaching(NodeConfig old, List<Address> standby) {
+  static NodeConfig reaching(NodeConfig old, String site, List<Address> addresses) {
     Map<String, List<Address>> gateways = new LinkedHashMap<>(old.gateways());
-    gateways.put(SITE, standby);
+    gateways.put(site, addresses);
     return new NodeConfig(
         old.version(),
         old.site(),
@@ -94,6 +94,7 @@ public final class NewStandby {
         old.link(),
         old.audit(),
         old.capture(),
-        old.policy());
+        old.policy(),
+        old.voting());
   }
 }

@@ -28,18 +28,25 @@ public final class NewWorkers {
     hosts.forEach(HostList::checkHost);
     List<Member> added = new ArrayList<>();
     folder.locked(() -> {
-      NodeConfig voter = voterConfig(folder, site);
-      Map<String, Integer> lastPorts = lastPortsTaken(folder);
-      int firstPort = voter.voters().stream().mapToInt(Member::httpPort).min().orElseThrow();
-      long before = lastNumber(folder, site);
-      for (String host : hosts) {
-        int port = lastPorts.getOrDefault(host, firstPort - 1) + 1;
-        added.add(Topology.member(site, before + added.size() + 1, host, port, false, false));
-        lastPorts.put(host, added.getLast().gatewayPort());
-      }
-      requireReachable(voter, added);
+      added.addAll(place(folder, site, hosts, false));
       write(folder, site, added);
     });
+    return added;
+  }
+
+  /** Names a new node on each of these hosts, and gives it ports. */
+  static List<Member> place(ClusterFolder folder, String site, List<String> hosts, boolean voting) {
+    NodeConfig voter = voterConfig(folder, site);
+    Map<String, Integer> lastPorts = lastPortsTaken(folder);
+    int firstPort = voter.listedVoters().stream().mapToInt(Member::httpPort).min().orElseThrow();
+    long before = lastNumber(folder, site);
+    List<Member> added = new ArrayList<>();
+    for (String host : hosts) {
+      int port = lastPorts.getOrDefault(host, firstPort - 1) + 1;
+      added.add(Topology.member(site, before + added.size() + 1, host, port, voting, false));
+      lastPorts.put(host, added.getLast().gatewayPort());
+    }
+    requireReachable(voter, added);
     return added;
   }
 
@@ -48,7 +55,7 @@ public final class NewWorkers {
     List<String> listed =
         ClusterFile.read(folder.path()).site(site).all().map(ClusterFile.Node::name).toList();
     Set<String> retired = SiteKeys.retired(folder, site);
-    long last = listed.size();
+    long last = listed.size() + retired.stream().filter(name -> !listed.contains(name)).count();
     while (listed.contains(site + "-" + (last + 1))
         || retired.contains(site + "-" + (last + 1))
         || Files.exists(folder.node(site + "-" + (last + 1)))) {
@@ -59,7 +66,7 @@ public final class NewWorkers {
 
   /** Workers of a local cluster, on the block's ports. The lock must be held. */
   static List<String> here(ClusterFolder folder, String site, int count, PortBlock block) {
-    LocalSettings settings = LocalSettings.read(folder.path()).joining(site, count, block);
+    LocalSettings settings = LocalSettings.read(folder.path()).joining(site, count, false, block);
     List<Member> all = settings.topology().members(site);
     List<Member> added = all.subList(all.size() - count, all.size());
     write(folder, site, added);
@@ -91,13 +98,13 @@ public final class NewWorkers {
         .write(folder.path());
   }
 
-  private static NodeConfig configOf(Member worker, NodeConfig voter) {
+  static NodeConfig configOf(Member worker, NodeConfig voter) {
     Path data = Path.of(voter.data());
     return configOf(
         voter,
         worker.name(),
         (data.endsWith(voter.name()) ? data.resolveSibling(worker.name()) : data).toString(),
-        Stream.concat(voter.voters().stream(), Stream.of(worker)).toList());
+        Stream.concat(voter.listedVoters().stream(), Stream.of(worker)).toList());
   }
 
   /** The settings that a site's nodes share, with those in which they differ. */
@@ -115,7 +122,8 @@ public final class NewWorkers {
         shared.link(),
         shared.audit(),
         shared.capture(),
-        shared.policy());
+        shared.policy(),
+        shared.voting());
   }
 
   private static void requireReachable(NodeConfig voter, List<Member> workers) {
@@ -129,14 +137,14 @@ public final class NewWorkers {
   }
 
   /** As it was written, with its paths still relative. */
-  private static NodeConfig voterConfig(ClusterFolder folder, String site) {
+  static NodeConfig voterConfig(ClusterFolder folder, String site) {
     List<ClusterFile.Node> voters = ClusterFile.read(folder.path()).site(site).nodes();
     SiteKeys.requireAuthority(folder, site);
     return configs(folder, voters)
         .findFirst()
         .orElseThrow(() ->
             new Failure(
-                "a worker's settings come from a voter's. Copy one back, as %s."
+                "a new node's settings come from a voter's. Copy one back, as %s."
                     .formatted(folder.config(voters.getFirst().name()))));
   }
 

@@ -22,7 +22,7 @@ public final class Retirement {
     ClusterClient client = cluster.client();
     String site = client.file().siteOf(worker);
     if (client.site(site).nodes().contains(worker)) {
-      throw new Failure(worker + " is a voter, and a site's voters are fixed. See 'replace'.");
+      throw new Failure(worker + " is a voter. See 'remove-voter'.");
     }
     SiteKeys.requireAuthority(folder, site);
     if (client.file().link() != null) {

@@ -115,7 +115,10 @@ public final class SiteKeys {
   }
 
   static Instant issue(ClusterFolder folder, String site, Member node) throws IOException {
-    Instant end = KeyFolders.issue(folder.authority(site), folder.keyPlan(node));
+    KeyFolders.Node plan =
+        new KeyFolders.Node(
+            node.name(), List.of(node.host()), folder.keys(node.name()), node.voter());
+    Instant end = KeyFolders.issue(folder.authority(site), plan);
     KeyFolders.copyAuthority(
         folder.authority(site).resolve(KeyFolders.AUTHORITY_CERTIFICATE), folder.certificate(site));
     return end;

@@ -61,6 +61,12 @@ public record Topology(Map<String, List<Member>> sites) {
     return new Member(name, host, apart ? name : null, voter, port, port + 1, gatewayPort(port));
   }
 
+  /** The same node at another address. */
+  static Member moved(Member node, String host, int port) {
+    return new Member(
+        node.name(), host, node.machine(), node.voter(), port, port + 1, gatewayPort(port));
+  }
+
   /** That of the node whose first port, for HTTPS, this is. */
   static int gatewayPort(int httpPort) {
     return httpPort + 2;

@@ -5,8 +5,9 @@
  * org.crosscut.cluster.ClusterSpec} and a {@code PortBlock} on this machine, or from a {@link
  * org.crosscut.cluster.HostList}. {@link org.crosscut.cluster.ClusterFolder} writes its keys and
  * configuration, {@link org.crosscut.cluster.SiteKeys} exchanges and renews certificates, and
- * {@link org.crosscut.cluster.NewWorkers} adds nodes. {@link org.crosscut.cluster.LocalCluster}
- * starts, stops and disturbs {@code Processes}: the nodes, and the {@link
- * org.crosscut.cluster.Link}, which enters through {@link org.crosscut.cluster.LinkMain}.
+ * {@link org.crosscut.cluster.NewWorkers} and {@link org.crosscut.cluster.VoterChanges} add nodes.
+ * {@link org.crosscut.cluster.LocalCluster} starts, stops and disturbs {@code Processes}: the
+ * nodes, and the {@link org.crosscut.cluster.Link}, which enters through {@link
+ * org.crosscut.cluster.LinkMain}.
  */
 package org.crosscut.cluster;

@@ -71,11 +71,19 @@ public final class ProcessMain {
     BankSecret secret = hub || !config.self().voter() ? null : BankSecret.read(config);
     Engine.Launch engine = JvmOptions.engine(config);
     Node node = closeAtExit(hub ? HubNode.start(config, engine) : BankNode.start(config, engine));
+    node.removal()
+        .thenAccept(notice -> Thread.ofPlatform().name("removal").start(() -> leave(notice)));
     Preparation.schedule(node);
     if (secret != null) {
       secret.guard(node);
     }
     return node;
+  }
+
+  /** Stops as on SIGTERM, so that calls under way are answered. */
+  private static void leave(String notice) {
+    System.err.println(notice);
+    System.exit(0);
   }
 
   /** Neither closes nor unwinds, since either could write to the disk. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Charter;
 import org.crosscut.protocol.control.HubSite;
@@ -39,6 +40,8 @@ import tools.jackson.core.JacksonException;
  *     link.capture}. That shows a reviewer what leaves a site. It is off because the file holds
  *     account ids and round keys and is never trimmed; turn it on only with test data
  *     (journal/operating.md).
+ * @param voting the voters when this file was written, if one has ever been added or removed. A
+ *     later set in the log counts instead.
  */
 public record NodeConfig(
     int version,
@@ -53,7 +56,8 @@ public record NodeConfig(
     @Nullable Address link,
     boolean audit,
     boolean capture,
-    Policy policy) {
+    Policy policy,
+    @Nullable VoterSet voting) {
   public static final int VERSION = 1;
   public static final String HUB = "hub";
   public static final String STANDBY = "standby";
@@ -80,6 +84,11 @@ public record NodeConfig(
     /** The same for all nodes that share their cores and memory. */
     public String place() {
       return machine == null ? host : machine;
+    }
+
+    /** Where a voter answers HTTP. */
+    public String url() {
+      return "https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + httpPort;
     }
 
     public boolean sharesWith(Member other) {
@@ -197,6 +206,32 @@ public record NodeConfig(
     }
   }
 
+  /** For a site that has the voters that it was made with. */
+  public NodeConfig(
+      int version,
+      String site,
+      String name,
+      String data,
+      String keys,
+      String bind,
+      List<String> banks,
+      List<Member> members,
+      Map<String, List<Address>> gateways,
+      @Nullable Address link,
+      boolean audit,
+      boolean capture,
+      Policy policy) {
+    this(
+        version, site, name, data, keys, bind, banks, members, gateways, link, audit, capture,
+        policy, null);
+  }
+
+  public NodeConfig withMembers(List<Member> all, @Nullable VoterSet voters) {
+    return new NodeConfig(
+        version, site, name, data, keys, bind, banks, all, gateways, link, audit, capture, policy,
+        voters);
+  }
+
   /** Reads the file, and makes its folders absolute. */
   public static NodeConfig read(Path file) {
     try {
@@ -215,7 +250,8 @@ public record NodeConfig(
           read.link,
           read.audit,
           read.capture,
-          read.policy);
+          read.policy,
+          read.voting);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the configuration " + file, e);
     } catch (JacksonException e) {
@@ -227,8 +263,16 @@ public record NodeConfig(
     return members.stream().filter(member -> member.name.equals(name)).findFirst().orElseThrow();
   }
 
-  public List<Member> voters() {
+  /** Those that this file lists. A running node goes by {@code Node.voters()}. */
+  public List<Member> listedVoters() {
     return members.stream().filter(Member::voter).toList();
+  }
+
+  /** The set that this node goes by until it knows a later one. */
+  public VoterSet voterSet() {
+    return voting != null
+        ? voting
+        : VoterSet.first(listedVoters().stream().map(Member::name).toList());
   }
 
   /** Which hub this site is, unless it is a bank. */

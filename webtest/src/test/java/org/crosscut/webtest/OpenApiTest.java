@@ -51,6 +51,7 @@ class OpenApiTest {
             switch (call.route()) {
               case "POST /v1/rounds", "POST /v1/members/admit", "POST /v1/members/leave" -> 400;
               case "POST /v1/rounds/{id}/cancel", "POST /v1/accept-loss" -> 409;
+              case "POST /v1/voters/add", "POST /v1/voters/remove" -> 400;
               case "POST /v1/promote" -> 202;
               case String route when route.matches("POST .*/(watchlist/.*|dismiss|pin)") -> 400;
               case "POST /v1/cases/{case}/unpin" -> 404;

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Watermark;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
@@ -79,7 +80,9 @@ final class LedgerMarks {
     @Override
     public String seal(long loss) {
       settled = true;
-      return seal.seal(new Mark(ledger.watermark(), loss, origin.age()));
+      return seal.seal(
+          new Mark(
+              ledger.watermark(), loss, origin.age(), site.join().voter.log().voters().number()));
     }
 
     @Override
@@ -131,8 +134,13 @@ final class LedgerMarks {
   private BankEvent.Doubted doubtDespite(String sealed) {
     Site here = site.join();
     Optional<Long> told = seal.open(sealed).map(Mark::age);
+    VoterSet voters = here.voter.log().voters();
+    // A watermark from under an earlier set may tell the age of another voter's folder.
     boolean rolledBack =
-        here.voter.node().config().voters().size() == 1 && told.orElse(0L) > origin.age();
+        voters.counted().size() == 1
+            && seal.open(sealed)
+                .filter(mark -> mark.voters() >= voters.number() && mark.age() > origin.age())
+                .isPresent();
     String copy = here.origins.unvouchedCopy(told).orElse(rolledBack ? sealed : null);
     if (copy == null) {
       // So this tenure's first watermark already outdates all earlier copies.

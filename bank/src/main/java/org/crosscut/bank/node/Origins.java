@@ -68,9 +68,9 @@ final class Origins {
     List<Answer> heard = new CopyOnWriteArrayList<>();
     CompletableFuture<Boolean> enough = new CompletableFuture<>();
     CompletableFuture<?>[] calls =
-        node.config().voters().stream()
+        node.voterSet().counted().stream()
             .map(voter ->
-                ask(voter.name())
+                ask(voter)
                     .thenAccept(answer -> {
                       heard.add(answer);
                       if (isMostlyVouched(heard)) enough.complete(true);
@@ -83,7 +83,7 @@ final class Origins {
 
   private boolean isMostlyVouched(List<Answer> heard) {
     return heard.stream().filter(answer -> answer.standing.vouched()).count()
-        > node.config().voters().size() / 2;
+        > node.voterSet().counted().size() / 2;
   }
 
   private static Optional<String> anyCopy(List<Answer> heard) {
@@ -109,7 +109,7 @@ final class Origins {
   private void look() {
     if (own.standing().vouched() || !log.caughtUp()) return;
     List<Answer> heard = poll();
-    boolean noCopies = heard.size() == node.config().voters().size() && anyCopy(heard).isEmpty();
+    boolean noCopies = heard.size() == node.voterSet().counted().size() && anyCopy(heard).isEmpty();
     if (noCopies || isMostlyVouched(heard) || heard.stream().anyMatch(Answer::vouches)) own.vouch();
   }
 }

@@ -21,7 +21,7 @@ import org.crosscut.ledger.Watermark;
  *
  * <pre>
  * Sealed = base64(nonce:u8{12} AES-GCM(Mark))    the key is SHA-256(purpose 0x00 bank.secret)
- * Mark   = Watermark openLoss:u64 age:u64    release 0.3 has only the first
+ * Mark   = Watermark openLoss:u64 age:u64 voters:u64    0.4 lacks the last, and 0.3 has only the first
  * </pre>
  */
 final class WatermarkSeal {
@@ -31,8 +31,9 @@ final class WatermarkSeal {
   /**
    * @param openLoss names the loss that awaited an operator, or is 0
    * @param age that of the leader's {@link Origin}, or 0
+   * @param voters the number of the set of voters that it led
    */
-  record Mark(Watermark watermark, long openLoss, long age) {}
+  record Mark(Watermark watermark, long openLoss, long age, long voters) {}
 
   private final SecureRandom random = new SecureRandom();
   private final List<String> keys;
@@ -48,7 +49,11 @@ final class WatermarkSeal {
 
   String seal(Mark mark) {
     ByteWriter plain =
-        mark.watermark.write(new ByteWriter()).writeLong(mark.openLoss).writeLong(mark.age);
+        mark.watermark
+            .write(new ByteWriter())
+            .writeLong(mark.openLoss)
+            .writeLong(mark.age)
+            .writeLong(mark.voters);
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     try {
@@ -73,8 +78,12 @@ final class WatermarkSeal {
       Watermark watermark = Watermark.read(in);
       return Optional.of(
           in.remaining() == 0
-              ? new Mark(watermark, 0, 0)
-              : new Mark(watermark, in.readLong(), in.readLong()));
+              ? new Mark(watermark, 0, 0, 0)
+              : new Mark(
+                  watermark,
+                  in.readLong(),
+                  in.readLong(),
+                  in.remaining() == 0 ? 0 : in.readLong()));
     } catch (GeneralSecurityException | IllegalArgumentException notOurs) {
       return Optional.empty();
     }

@@ -17,16 +17,16 @@ class WatermarkSealTest {
 
   @Test
   void theHubCannotTellAnIdleBankFromABusyOne() {
-    Mark small = new Mark(new Watermark(1, 2, KEY), 0, 0);
+    Mark small = new Mark(new Watermark(1, 2, KEY), 0, 0, 0);
     assertNotEquals(seal.seal(small), seal.seal(small));
     assertEquals(
         seal.seal(small).length(),
-        seal.seal(new Mark(new Watermark(1L << 50, 1L << 40, KEY), -1, 1L << 40)).length());
+        seal.seal(new Mark(new Watermark(1L << 50, 1L << 40, KEY), -1, 1L << 40, 900)).length());
   }
 
   @Test
   void onlyTheSameSecretOpensIt() {
-    Mark mark = new Mark(new Watermark(7, 9, KEY), 3, 4);
+    Mark mark = new Mark(new Watermark(7, 9, KEY), 3, 4, 5);
     String sealed = seal.seal(mark);
     assertEquals(Optional.of(mark), seal.open(sealed));
     String later = WatermarkSeal.keyOf(BankSecret.draw());

@@ -1,5 +1,6 @@
 package org.crosscut.client.http;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -59,9 +60,18 @@ public final class ClusterClient implements AutoCloseable {
     return this;
   }
 
-  /** Reads cluster.json again, after a bank has joined or left. */
+  /** Reads cluster.json again, after a bank or a voter has joined or left. */
   public void reread() {
     file = ClusterFile.read(folder);
+    file.sites()
+        .forEach((name, entry) ->
+            Optional.ofNullable(sites.get(name)).ifPresent(site -> site.relist(entry)));
+  }
+
+  private Optional<ClusterFile.Site> entryNow(String site) {
+    return Files.exists(folder.resolve(ClusterFile.NAME))
+        ? Optional.ofNullable(ClusterFile.read(folder).sites().get(site))
+        : Optional.empty();
   }
 
   public Path folder() {
@@ -118,7 +128,8 @@ public final class ClusterClient implements AutoCloseable {
       throw new Failure(
           "%s has no token for %s.".formatted(folder.resolve(ClusterFile.NAME), name));
     }
-    return sites.computeIfAbsent(name, _ -> new SiteClient(folder, name, file.site(name)));
+    return sites.computeIfAbsent(
+        name, _ -> new SiteClient(folder, name, file.site(name), () -> entryNow(name)));
   }
 
   /** The hub that publishes now. */

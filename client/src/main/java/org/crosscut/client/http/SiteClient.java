@@ -18,20 +18,20 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.site.http.NodeStatus;
+import org.crosscut.site.http.VoterList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,19 +50,28 @@ public final class SiteClient implements AutoCloseable {
 
   private final String site;
   private final String token;
-  private final Map<String, String> urls = new LinkedHashMap<>();
-  private final List<String> nodes;
+  private final VoterUrls urls;
   private final HttpClient http;
-  private final AtomicInteger preferred = new AtomicInteger();
+  private final Supplier<Optional<ClusterFile.Site>> reread;
+  private final AtomicReference<String> preferred = new AtomicReference<>("");
 
   /**
    * @param folder the cluster's, against which a relative certificate path is resolved
    */
   public SiteClient(Path folder, String site, ClusterFile.Site entry) {
+    this(folder, site, entry, () -> Optional.of(entry));
+  }
+
+  /** {@code reread} gives the site's entry as it is now, and is asked when no node answers. */
+  SiteClient(
+      Path folder,
+      String site,
+      ClusterFile.Site entry,
+      Supplier<Optional<ClusterFile.Site>> reread) {
+    this.reread = reread;
     this.site = site;
     token = entry.token();
-    entry.nodes().forEach(node -> urls.put(node.name(), String.valueOf(node.url())));
-    nodes = List.copyOf(urls.keySet());
+    urls = new VoterUrls(entry);
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -94,7 +103,11 @@ public final class SiteClient implements AutoCloseable {
 
   /** The names of the nodes that answer HTTP. */
   public List<String> nodes() {
-    return nodes;
+    return urls.listed();
+  }
+
+  void relist(ClusterFile.Site entry) {
+    urls.list(entry);
   }
 
   /** Asks one node, once. After an exception, a POST may or may not have taken effect. */
@@ -153,7 +166,7 @@ public final class SiteClient implements AutoCloseable {
 
   /** Whether any node says that it is. */
   boolean isReady() {
-    return nodes.stream().anyMatch(node -> status(node).filter(NodeStatus::ready).isPresent());
+    return nodes().stream().anyMatch(node -> status(node).filter(NodeStatus::ready).isPresent());
   }
 
   /**
@@ -162,7 +175,7 @@ public final class SiteClient implements AutoCloseable {
   Optional<NodeStatus> readyStatus() {
     CompletableFuture<Optional<NodeStatus>> first = new CompletableFuture<>();
     CompletableFuture<?>[] asked =
-        nodes.stream()
+        nodes().stream()
             .map(node ->
                 CompletableFuture.runAsync(
                     () ->
@@ -179,8 +192,10 @@ public final class SiteClient implements AutoCloseable {
   /** The node that says that it leads. Later requests go there first, which saves them a hop. */
   public Optional<String> findLeader() {
     Optional<String> leader =
-        nodes.stream().filter(node -> status(node).filter(NodeStatus::leads).isPresent()).findAny();
-    leader.ifPresent(node -> preferred.set(nodes.indexOf(node)));
+        nodes().stream()
+            .filter(node -> status(node).filter(NodeStatus::leads).isPresent())
+            .findAny();
+    leader.ifPresent(preferred::set);
     return leader;
   }
 
@@ -191,7 +206,9 @@ public final class SiteClient implements AutoCloseable {
       Reply unavailable = null;
       Reply behind = null;
       String silence = "";
-      int first = preferred.get();
+      List<String> nodes = urls.all();
+      String favourite = preferred.get();
+      int first = Math.max(0, nodes.indexOf(favourite));
       for (int step = 0; step < nodes.size(); step++) {
         int index = (first + step) % nodes.size();
         try {
@@ -203,11 +220,11 @@ public final class SiteClient implements AutoCloseable {
           } else if (file == null && reply.mayBeBehind()) {
             behind = behind == null || reply.clustering() > behind.clustering() ? reply : behind;
           } else {
-            preferred.compareAndSet(first, index);
+            preferred.compareAndSet(favourite, nodes.get(index));
             return reply;
           }
         } catch (IOException e) {
-          silence = urls.get(nodes.get(index)) + ": " + describe(e);
+          silence = urls.of(nodes.get(index)) + ": " + describe(e);
         }
       }
       if (behind != null) {
@@ -219,6 +236,7 @@ public final class SiteClient implements AutoCloseable {
         }
         return unavailable;
       }
+      if (unavailable == null) reread.get().ifPresent(this::relist);
       Tasks.sleep(pause);
       pause = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
     }
@@ -236,7 +254,7 @@ public final class SiteClient implements AutoCloseable {
 
   private Reply exchange(String node, Request request, @Nullable Download file) throws IOException {
     HttpRequest.Builder builder =
-        HttpRequest.newBuilder(URI.create(urls.get(node) + request.path()))
+        HttpRequest.newBuilder(URI.create(urls.of(node) + request.path()))
             .timeout(request.timeout())
             .header("Authorization", "Bearer " + token);
     request.headers().forEach(builder::header);
@@ -247,6 +265,7 @@ public final class SiteClient implements AutoCloseable {
         http.sendAsync(builder.build(), head -> bodyOf(head.statusCode(), file));
     try {
       HttpResponse<byte[]> response = await(pending, request.timeout(), file);
+      response.headers().firstValue(VoterList.HEADER).ifPresent(urls::learn);
       return new Reply(node, response.statusCode(), response.headers(), response.body());
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());

@@ -3,8 +3,9 @@ package org.crosscut.hub.node;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -15,7 +16,6 @@ import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubEvent.Refused;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.control.Timing;
-import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,6 @@ final class Jury {
   private record Proposed(Refused refusal, long atMillis) {}
 
   private final Voter<HubState, ?, ?> voter;
-  private final NodeConfig config;
   private final Juror juror;
   private volatile @Nullable Proposed proposed;
   private volatile @Nullable Refused verdict;
@@ -72,7 +71,6 @@ final class Jury {
 
   Jury(Voter<HubState, ?, ?> voter, Juror juror) {
     this.voter = voter;
-    this.config = voter.node().config();
     this.juror = juror;
     serve(CONSENT, body -> juror.consent(Json.read(body, Open.class)));
     serve(CLEAR, body -> juror.isClear(Json.read(body, Open.class)));
@@ -142,7 +140,7 @@ final class Jury {
     byte[] asked = Json.write(round);
     if (!juror.followed(round.id())) {
       var _ =
-          poll(FOLLOWED, asked, 1)
+          poll(FOLLOWED, asked, _ -> true)
               .thenAccept(followed -> {
                 if (followed) juror.takeOver(round.id());
               });
@@ -199,21 +197,24 @@ final class Jury {
 
   /** Completes as soon as a majority have said yes, or else when all have had their time. */
   private CompletableFuture<Boolean> poll(String method, byte[] body) {
-    return poll(method, body, config.voters().size() / 2 + 1);
+    return poll(method, body, voter.node().voterSet()::isQuorum);
   }
 
-  private CompletableFuture<Boolean> poll(String method, byte[] body, int enough) {
+  private CompletableFuture<Boolean> poll(
+      String method, byte[] body, Predicate<Set<String>> enough) {
     CompletableFuture<Boolean> carried = new CompletableFuture<>();
-    AtomicInteger lacking = new AtomicInteger(enough);
+    Set<String> ayes = ConcurrentHashMap.newKeySet();
     CompletableFuture<?>[] votes =
-        config.voters().stream()
+        voter.node().voterSet().counted().stream()
             .map(other ->
                 voter
                     .node()
                     .rpc()
-                    .call(other.name(), method, body, CALL_LIMIT)
+                    .call(other, method, body, CALL_LIMIT)
                     .thenAccept(vote -> {
-                      if (new ByteReader(vote).readBoolean() && lacking.decrementAndGet() == 0) {
+                      if (new ByteReader(vote).readBoolean()
+                          && ayes.add(other)
+                          && enough.test(ayes)) {
                         carried.complete(true);
                       }
                     }))

@@ -162,7 +162,7 @@ final class MarkBook implements Witness.Book {
   }
 
   private void copyFromOthers(Node node) {
-    for (Member voter : node.config().voters()) {
+    for (Member voter : node.voters()) {
       if (!voter.name().equals(node.config().name())) {
         var _ =
             node.rpc().call(voter.name(), METHOD, new byte[0], CALL_LIMIT).thenAccept(this::merge);

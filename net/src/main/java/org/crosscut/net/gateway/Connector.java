@@ -37,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens the sessions between leaders. The lower-numbered site dials, but for a {@link Porter}. The
- * two hubs have no session.
+ * Opens the sessions between leaders. The lower-numbered site dials, but for a {@link Porter} and
+ * to leave a {@link Card}. The two hubs have no session.
  *
  * <p>A leader calls every voter of such a site. One that does not lead leaves the call ringing, its
  * TLS greeting unanswered, and takes it up the moment that it does. So a voter that restarts costs
@@ -51,6 +51,9 @@ final class Connector implements AutoCloseable {
   private static final int REDIAL_MILLIS = 200;
   private static final int MOST_SPREAD_MILLIS = 10_000;
   private static final int MAX_RINGING_CALLS = 4096;
+  private static final int MOST_CARD_CALLS = 4;
+  private static final int CARD_CALL_SECONDS = 3;
+  private static final int MOST_BYTES_AFTER_A_CARD = 16 << 10;
 
   /**
    * Linux lets one connection have 4 MB in flight by default, and 200 Mbps at 250 ms needs 6.25.
@@ -63,11 +66,12 @@ final class Connector implements AutoCloseable {
   private final Meter meter;
   private final IntFunction<Peer> peers;
   private final Listener listener;
-  private final Map<LinkRequest.Dial, Future<?>> diallers = new HashMap<>();
+  private final Map<Route, Future<?>> diallers = new HashMap<>();
   private final Door toHub = new Door();
   private final Door toBanks = new Door();
   private final Semaphore ringing = new Semaphore(MAX_RINGING_CALLS);
   private volatile Map<Integer, List<InetSocketAddress>> sites = Map.of();
+  private final Semaphore cardCalls = new Semaphore(MOST_CARD_CALLS);
   private volatile boolean crowd;
   private final AtomicInteger redialling = new AtomicInteger();
 
@@ -86,7 +90,7 @@ final class Connector implements AutoCloseable {
     sites = new TreeMap<>(all);
     crowd = isCrowd;
     int own = credentials.site();
-    List<LinkRequest.Dial> routes =
+    List<Route> routes =
         sites.keySet().stream()
             .filter(site -> site > own && !isHub(own))
             .flatMap(this::routesTo)
@@ -95,7 +99,7 @@ final class Connector implements AutoCloseable {
       if (!routes.contains(route)) dialler.cancel(true);
     });
     diallers.keySet().retainAll(routes);
-    for (LinkRequest.Dial route : routes) {
+    for (Route route : routes) {
       if (!diallers.containsKey(route))
         diallers.put(route, threadsFor(route.to()).submit(() -> keepConnected(route)));
     }
@@ -106,13 +110,45 @@ final class Connector implements AutoCloseable {
   }
 
   /** From this site to each voter of each bank. */
-  List<LinkRequest.Dial> routesToBanks() {
+  List<Route> routesToBanks() {
     return sites.keySet().stream().filter(site -> !isHub(site)).flatMap(this::routesTo).toList();
   }
 
-  private Stream<LinkRequest.Dial> routesTo(int site) {
-    return IntStream.range(0, sites.getOrDefault(site, List.of()).size())
-        .mapToObj(voter -> new LinkRequest.Dial(credentials.site(), site, voter));
+  private Stream<Route> routesTo(int site) {
+    return sites.getOrDefault(site, List.of()).stream().map(address -> new Route(site, address));
+  }
+
+  /**
+   * Tells a site that is to call this one where it is, in the background. Says whether it has begun
+   * to.
+   */
+  boolean leaveCard(int site, Packet.Carded card) {
+    if (site > credentials.site() || isHub(site) || !toBanks.isOpen() || !cardCalls.tryAcquire())
+      return false;
+    List<Callable<Boolean>> calls =
+        routesTo(site).<Callable<Boolean>>map(route -> () -> leaveCard(route, card)).toList();
+    Threads.LIGHT.execute(() -> {
+      try {
+        Threads.LIGHT.invokeAll(calls, CARD_CALL_SECONDS, TimeUnit.SECONDS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } finally {
+        cardCalls.release();
+      }
+    });
+    return true;
+  }
+
+  /** Only the site's leader answers. It hangs up once it has the card. */
+  private boolean leaveCard(Route route, Packet.Carded card) throws IOException {
+    try (RawSocket socket = new RawSocket()) {
+      long session = ThreadLocalRandom.current().nextLong();
+      Connection connection = dial(route, socket, session);
+      new Packet.Hello(session, Packet.CARD_LANE).writeTo(connection);
+      card.writeTo(connection);
+      return socket.getInputStream().readNBytes(MOST_BYTES_AFTER_A_CARD).length
+          < MOST_BYTES_AFTER_A_CARD;
+    }
   }
 
   /** Says with whom new sessions may open. */
@@ -154,13 +190,16 @@ final class Connector implements AutoCloseable {
     boolean porter = hello.lane() == Packet.PORTER_LANE && isHub(site);
     if (site == credentials.site()
         || (isHub(site) && isHub(credentials.site()))
-        || (site > credentials.site() && !porter)) {
+        || (site > credentials.site() && !porter && hello.lane() != Packet.CARD_LANE)) {
       throw new ProtocolException("site " + site + " may not dial");
     }
     meter.watch(socket, site, hello.session());
     String node = Credentials.nodeOf(connection.peer());
     if (porter) {
       peers.apply(site).servePorter(node, connection);
+    } else if (hello.lane() == Packet.CARD_LANE) {
+      if (Packet.readFrom(connection) instanceof Packet.Carded left)
+        peers.apply(site).takeCard(left);
     } else {
       peers.apply(site).attach(node, hello.session()).run(hello.lane(), connection);
     }
@@ -180,7 +219,7 @@ final class Connector implements AutoCloseable {
     }
   }
 
-  private void keepConnected(LinkRequest.Dial route) {
+  private void keepConnected(Route route) {
 
     try {
       while (true) {
@@ -212,7 +251,7 @@ final class Connector implements AutoCloseable {
   }
 
   /** Returns whether one end would not accept the other. */
-  private boolean runSession(LinkRequest.Dial route) throws InterruptedException {
+  private boolean runSession(Route route) throws InterruptedException {
     Peer peer = peers.apply(route.to());
     Session session = peer.call();
     List<Callable<Boolean>> work = new ArrayList<>();
@@ -233,7 +272,7 @@ final class Connector implements AutoCloseable {
   }
 
   /** Returns whether the lane ended because one end would not accept the other. */
-  private boolean runLane(LinkRequest.Dial route, Session session, Packet.Hello hello) {
+  private boolean runLane(Route route, Session session, Packet.Hello hello) {
     boolean shookHands = false;
     try (RawSocket socket = new RawSocket()) {
       session.onClose(socket::close);
@@ -248,7 +287,7 @@ final class Connector implements AutoCloseable {
       if (e instanceof OtherRelease other) credentials.noteRelease(route.to(), other);
       if (isOverCertificates(e)) credentials.noteDistrust(route.to());
       if (isRefusal(e)) {
-        LOG.warn("no session with site {}, voter {}: {}", route.to(), route.voter(), e.toString());
+        LOG.warn("no session with site {} at {}: {}", route.to(), route.address(), e.toString());
         return true;
       }
       LOG.debug("session with site {} ended: {}", route.to(), e.toString());
@@ -274,15 +313,15 @@ final class Connector implements AutoCloseable {
   }
 
   /** Returns once the voter answers, which it does when it leads. */
-  Connection dial(LinkRequest.Dial route, RawSocket socket, long session) throws IOException {
+  Connection dial(Route route, RawSocket socket, long session) throws IOException {
+    if (!sites.containsKey(route.to())) throw new ConnectException("the site has left");
     if (config.link() == null) {
-      List<InetSocketAddress> voters = sites.getOrDefault(route.to(), List.of());
-      if (route.voter() >= voters.size()) throw new ConnectException("the site has left");
-      socket.dial(voters.get(route.voter()));
+      socket.dial(route.address());
     } else {
-      route.open(socket, config.link());
+      new LinkRequest.Dial(credentials.site(), route.to(), route.address().getPort())
+          .open(socket, config.link());
     }
-    if (isLight(route.to()) && !isHub(route.from())) lighten(socket);
+    if (isLight(route.to()) && !isHub(credentials.site())) lighten(socket);
     meter.watch(socket, route.to(), session);
     Connection connection =
         Connection.patientClient(

@@ -11,6 +11,10 @@ final class Door {
     open = nowOpen;
   }
 
+  synchronized boolean isOpen() {
+    return open;
+  }
+
   synchronized void await() throws InterruptedException {
     while (!open) wait();
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.crosscut.base.Aborted;
@@ -49,6 +50,8 @@ public final class Gateway implements AutoCloseable {
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
 
+  private volatile BiConsumer<Integer, Card> cardListener = (_, _) -> {};
+  private volatile @Nullable Card ownCard;
   private List<Integer> banks = List.of();
   private HubSite publisher = HubSite.HUB;
   private boolean active;
@@ -86,6 +89,7 @@ public final class Gateway implements AutoCloseable {
           for (Peer peer : peers.values()) {
             peer.turnAway(node -> credentials.isRevoked(peer.site(), node));
             peer.tick();
+            leaveCardIfDue(peer);
             if (peer.reachable()) credentials.handshakes().accepted(peer.site());
           }
         };
@@ -117,8 +121,30 @@ public final class Gateway implements AutoCloseable {
             (attempt, topic, body) -> capture.message(false, site, attempt, topic, body));
     mail.release(roundsOver);
     Peer peer = new Peer(site, mail, new Dispatch(), capture);
+    peer.setOwnCard(ownCard);
     peer.setActive(active, term);
     peers.put(site, peer);
+  }
+
+  /** Says what to tell other sites of this one's addresses, while active. */
+  public synchronized void setOwnCard(Card card) {
+    if (card.equals(ownCard)) return;
+    ownCard = card;
+    peers.values().forEach(peer -> peer.setOwnCard(card));
+  }
+
+  /** Sets who hears other sites' cards, by their numbers. */
+  public void onCard(BiConsumer<Integer, Card> listener) {
+    cardListener = listener;
+  }
+
+  private void leaveCardIfDue(Peer peer) {
+    Card card = ownCard;
+    if (card == null || !peer.isCardDue()) return;
+    Packet.Carded packet = new Packet.Carded(card);
+    if (!connector.leaveCard(peer.site(), packet)) return;
+    capture.packet(true, peer.site(), packet);
+    peer.noteCardLeft();
   }
 
   /** Where this gateway listens. */
@@ -303,6 +329,11 @@ public final class Gateway implements AutoCloseable {
 
   /** Moves listeners off the readers, so that a slow one cannot make this node look dead. */
   private final class Dispatch implements Peer.Events {
+    @Override
+    public void card(int site, Card card) {
+      dispatcher.execute(() -> cardListener.accept(site, card));
+    }
+
     @Override
     public void signal(int site, byte[] body) {
       dispatcher.execute(() -> signalListener.onSignal(site, body));

@@ -16,7 +16,7 @@ import org.crosscut.net.socket.Connection;
  * parcels have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
- * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms
+ * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms | Card
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
  * Signal  = 2:u8 number:varint                         its body is in {@link Shorthand}
@@ -25,6 +25,7 @@ import org.crosscut.net.socket.Connection;
  * Parcel  = 5:u8 round:varint Label                    a whole message, to a porter
  * Lost    = 6:u8 round:varint Fingerprint losses:varint
  * Terms   = 7:u8 leastBacklogBytes:varint
+ * Card    = 9:u8 changed:u8 count:varint (host:string port:varint){count}
  * Part    = 0:u8 Label                                 a message, and its first bytes
  *         | 1:u8                                       the next bytes of the unfinished message
  *         | 2:u8 Label                                 a message whose body the receiver holds
@@ -50,6 +51,9 @@ sealed interface Packet {
 
   /** The lane that a porter names. */
   int PORTER_LANE = 127;
+
+  /** The lane of a call that only leaves a {@link Card}. */
+  int CARD_LANE = 125;
 
   /** As many fingerprints as fit in a body. */
   int MOST_HELD_BODIES = MAX_BODY_BYTES / 21;
@@ -135,6 +139,9 @@ sealed interface Packet {
     }
   }
 
+  /** Is sent by a leader. */
+  record Carded(Card card) implements Packet {}
+
   /** What a chunk's bytes are. */
   sealed interface Part {}
 
@@ -166,7 +173,7 @@ sealed interface Packet {
         holding.bodies().forEach(body -> write(out, body));
         yield out.toArray();
       }
-      case Hello _, State _, Lost _, Terms _ -> new byte[0];
+      case Hello _, State _, Lost _, Terms _, Carded _ -> new byte[0];
     };
   }
 
@@ -186,6 +193,7 @@ sealed interface Packet {
         write(out.writeByte(6).writeVarLong(lost.round()), lost.body());
         out.writeVarInt(lost.losses());
       }
+      case Carded(Card card) -> card.write(out.writeByte(9));
       case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
@@ -224,8 +232,9 @@ sealed interface Packet {
           case 4 -> new Chunk(position(in), part(in, body), body);
           case 5 -> new Parcel(in.readVarLong(), label(in), body);
           case 6 -> new Lost(in.readVarLong(), fingerprint(in), in.readVarInt());
+          case 9 -> new Carded(Card.read(in));
           case 7 -> new Terms(in.readVarInt());
-          default -> throw new FormatException("expected a packet kind below 8, found " + kind);
+          default -> throw new FormatException("no packet has the kind " + kind);
         };
     in.expectEnd();
     return packet;

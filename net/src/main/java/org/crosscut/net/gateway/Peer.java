@@ -48,12 +48,17 @@ final class Peer {
    */
   private static final int BELIEVE_LOW_TERM_AFTER_TICKS = 30_000 / TICK_MILLIS;
 
+  /** A site that should call, and has not for this long, may know none of this one's addresses. */
+  private static final int LEAVE_CARD_EVERY_TICKS = 8_000 / TICK_MILLIS;
+
   /** Time for the news of its departure to leave for a bank. */
   private static final int FAREWELL_TICKS = 1_000 / TICK_MILLIS;
 
   /** What a peer tells the gateway. These must not block. */
   interface Events {
     void signal(int site, byte[] body);
+
+    void card(int site, Card card);
   }
 
   private final int site;
@@ -64,6 +69,8 @@ final class Peer {
   private final Set<Session> calls = new HashSet<>();
   private final Set<PorterLane> porters = ConcurrentHashMap.newKeySet();
   private byte @Nullable [] unsentSignal;
+  private @Nullable Card ownCard;
+  private int uncalledTicks;
   private boolean active;
   private long ownTerm;
   private long highestTerm;
@@ -122,7 +129,7 @@ final class Peer {
         });
     calls.remove(session);
     voters.put(session, new Voter(node, null));
-    sendState(session, false);
+    introduce(session);
     return session;
   }
 
@@ -144,7 +151,7 @@ final class Peer {
     if (!active) List.copyOf(calls).forEach(this::forget);
     for (Session session : voters.keySet()) {
       session.resetSilence();
-      sendState(session, false);
+      introduce(session);
     }
   }
 
@@ -197,6 +204,27 @@ final class Peer {
       capture.packet(false, site, packet);
       receivedControl(from, packet);
     }
+  }
+
+  synchronized void setOwnCard(@Nullable Card card) {
+    ownCard = card;
+    voters.keySet().forEach(this::sendCard);
+  }
+
+  /** Counts a tick, and says whether to call the site with this one's card. */
+  synchronized boolean isCardDue() {
+    uncalledTicks = active && member && voters.isEmpty() ? uncalledTicks + 1 : 0;
+    return uncalledTicks >= LEAVE_CARD_EVERY_TICKS;
+  }
+
+  synchronized void noteCardLeft() {
+    uncalledTicks = 0;
+  }
+
+  /** Takes a card that came in a call of its own. A leader's word comes before that. */
+  synchronized void takeCard(Packet.Carded left) {
+    capture.packet(false, site, left);
+    if (leader == null) events.card(site, left.card());
   }
 
   synchronized void setMember(boolean isMember) {
@@ -266,6 +294,8 @@ final class Peer {
       receivedState(from, state);
     } else if (from == leader && packet instanceof Packet.Holding holding) {
       mail.learn(holding);
+    } else if (from == leader && packet instanceof Packet.Carded(Card card)) {
+      events.card(site, card);
     } else if (from == leader && packet instanceof Packet.Lost lost) {
       mail.lose(lost);
     } else if (from == leader && active && packet instanceof Packet.Signal signal) {
@@ -292,6 +322,15 @@ final class Peer {
   private void loseLeader() {
     leader = null;
     mail.suspend();
+  }
+
+  private void introduce(Session session) {
+    sendState(session, false);
+    sendCard(session);
+  }
+
+  private void sendCard(Session session) {
+    if (active && ownCard != null) send(session, new Packet.Carded(ownCard));
   }
 
   private void sendState(Session session, boolean probe) {

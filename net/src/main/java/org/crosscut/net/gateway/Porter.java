@@ -17,7 +17,6 @@ import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Holding;
 import org.crosscut.net.gateway.Packet.Label;
 import org.crosscut.net.gateway.Packet.Parcel;
-import org.crosscut.net.link.LinkRequest;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.socket.Threads;
@@ -64,7 +63,7 @@ final class Porter {
     this.spool = new Spool(folder);
     this.connector = connector;
     this.capture = capture;
-    for (LinkRequest.Dial route : connector.routesToBanks()) {
+    for (Route route : connector.routesToBanks()) {
       long session = ThreadLocalRandom.current().nextLong();
       for (int lane = 0; lane < LANES; lane++) {
         boolean lists = lane == 0;
@@ -100,7 +99,7 @@ final class Porter {
     return offsetsByBank.computeIfAbsent(bank, _ -> new ConcurrentHashMap<>());
   }
 
-  private void keepCalling(LinkRequest.Dial route, long session, boolean lists) {
+  private void keepCalling(Route route, long session, boolean lists) {
     try {
       while (true) {
         working.await();
@@ -112,7 +111,7 @@ final class Porter {
     }
   }
 
-  private void call(LinkRequest.Dial route, long session, boolean lists) {
+  private void call(Route route, long session, boolean lists) {
     RawSocket socket = new RawSocket();
     sockets.add(socket);
     try (socket) {

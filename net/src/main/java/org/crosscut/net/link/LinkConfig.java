@@ -11,8 +11,8 @@ import java.util.function.Supplier;
  *
  * @param port on loopback; 0 for any
  * @param token the secret that {@link LinkControl} must show
- * @param sites gives them by number. It is asked again when an unknown one is named, since a bank
- *     may have joined. The process connects nowhere else.
+ * @param sites gives them by number. It is asked again when an unknown one is named, or an unknown
+ *     port, since a bank or a voter may have joined. The process connects nowhere else.
  * @param megabitsPerSecond of each link, each way; 0 for no limit and no delay
  * @param timelineFile keeps the count of bytes across restarts
  */

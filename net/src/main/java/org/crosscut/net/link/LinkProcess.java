@@ -47,6 +47,7 @@ public final class LinkProcess implements AutoCloseable {
   private final Listener listener;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Periodic saver;
+  private long rereadNanos = System.nanoTime();
 
   private LinkProcess(LinkConfig config) throws IOException {
     this.config = config;
@@ -87,15 +88,14 @@ public final class LinkProcess implements AutoCloseable {
       throws IOException, InterruptedException {
     Link there = link(dial.from(), dial.to());
     Link back = link(dial.to(), dial.from());
-    List<InetSocketAddress> voters = site(dial.to()).gateways();
-    if (dial.voter() >= voters.size()) throw new ProtocolException("no such voter: " + dial);
+    InetSocketAddress voter = gatewayOf(dial);
     // Past this the dialler has given up, so closing tells it nothing.
     if (!there.awaitWhole(TimeUnit.MILLISECONDS.toNanos(RawSocket.CONNECT_TIMEOUT_MILLIS))) return;
     // TCP's own handshake.
     Thread.sleep(there.delay().plus(back.delay()));
     try (RawSocket gateway = new RawSocket()) {
       LinkRequest.limitBuffers(gateway);
-      gateway.dial(voters.get(dial.voter()));
+      gateway.dial(voter);
       gateway.probeRarely();
       dialler.uncountedOutput().write(LinkRequest.CONNECTED);
       threads.execute(new Pump(gateway, dialler, back, timeline)::run);
@@ -141,6 +141,16 @@ public final class LinkProcess implements AutoCloseable {
     Link fresh = new Link(site(from).turn(), site(to).turn(), config.megabitsPerSecond());
     fresh.setCut(cut.get((int) from) || cut.get((int) to));
     return links.computeIfAbsent(List.of((int) from, (int) to), _ -> fresh);
+  }
+
+  private synchronized InetSocketAddress gatewayOf(LinkRequest.Dial dial) throws ProtocolException {
+    for (InetSocketAddress gateway : site(dial.to()).gateways()) {
+      if (gateway.getPort() == dial.port()) return gateway;
+    }
+    if (System.nanoTime() - rereadNanos < 0) throw new ProtocolException("no such voter: " + dial);
+    sites.putAll(config.sites().get());
+    rereadNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+    return gatewayOf(dial);
   }
 
   private synchronized LinkConfig.Site site(long number) throws ProtocolException {

@@ -10,12 +10,12 @@ import java.net.ProtocolException;
 import org.crosscut.net.socket.RawSocket;
 
 /**
- * The first bytes of a connection to the link process, version 2. Numbers are big-endian, and a
+ * The first bytes of a connection to the link process, version 3. Numbers are big-endian, and a
  * string is a u16 length and modified UTF-8.
  *
  * <pre>
  * Request = version:u8 (Dial | Command)
- * Dial    = 0:u8 from:u16 to:u16 voter:u8
+ * Dial    = 0:u8 from:u16 to:u16 port:u16
  * Command = 1:u8 token:string verb:u8 first:i64 second:i64
  *
  * the answer to a Dial    = 1:u8, after which bytes flow both ways; or the connection closes
@@ -23,16 +23,16 @@ import org.crosscut.net.socket.RawSocket;
  * </pre>
  */
 public sealed interface LinkRequest {
-  int VERSION = 2;
+  int VERSION = 3;
   int CONNECTED = 1;
 
-  /** Asks to be connected to one voter of another site. */
-  record Dial(int from, int to, int voter) implements LinkRequest {
+  /** Asks to be connected to one voter of another site, by its gateway's port. */
+  record Dial(int from, int to, int port) implements LinkRequest {
     /** Connects the socket through the link process, failing as a direct connection would. */
     public void open(RawSocket socket, InetSocketAddress link) throws IOException {
       send(socket, link);
       if (socket.uncountedInput().read() != CONNECTED) {
-        throw new ConnectException("voter " + voter + " of site " + to + " is not listening");
+        throw new ConnectException("port " + port + " of site " + to + " is not listening");
       }
     }
   }
@@ -74,7 +74,7 @@ public sealed interface LinkRequest {
         out.writeByte(0);
         out.writeShort(dial.from());
         out.writeShort(dial.to());
-        out.writeByte(dial.voter());
+        out.writeShort(dial.port());
       }
       case Command command -> {
         out.writeByte(1);
@@ -97,7 +97,7 @@ public sealed interface LinkRequest {
       throw new ProtocolException("expected version " + VERSION + ", found " + version);
     }
     if (in.readUnsignedByte() == 0) {
-      return new Dial(in.readUnsignedShort(), in.readUnsignedShort(), in.readUnsignedByte());
+      return new Dial(in.readUnsignedShort(), in.readUnsignedShort(), in.readUnsignedShort());
     }
     String token = in.readUTF();
     int verb = in.readUnsignedByte();

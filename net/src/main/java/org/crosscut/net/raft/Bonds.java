@@ -1,6 +1,7 @@
 package org.crosscut.net.raft;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -73,8 +74,25 @@ final class Bonds {
     kept.clear();
   }
 
+  /**
+   * Among other voters, one can be admitted without hearing its partner, and so without learning of
+   * its bond. No such change is committed without the partner, which vouches no longer from then
+   * on.
+   */
+  void onNewVoters() {
+    kept.clear();
+    tokens.clear();
+    leave();
+  }
+
+  /** So a partner that was removed keeps no surety, and need not say so. */
+  void endWithAnyOf(List<String> removed) {
+    if (own != null && removed.contains(own.partner)) own = null;
+  }
+
   /** Returns the token for the next pulse. */
-  long onPulse(String voter, Pulse pulse) {
+  long onPulse(String voter, Pulse pulse, boolean mayVouch) {
+    if (!mayVouch) tokens.remove(voter);
     Surety surety = pulse.surety();
     if (surety != null && pulse.token() == tokenOf(voter)) {
       kept.put(voter, surety);

@@ -11,8 +11,8 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 
 /**
- * The manifest of the files that hold a machine's state at one position. Version 2; version 1 has a
- * Position in place of the {@link History}:
+ * The manifest of the files that hold a machine's state at one position. Version 3. In version 2
+ * the {@link History} ends before its seatings, and version 1 has a Position in its place:
  *
  * <pre>
  * Checkpoint = Envelope("checkpoint") of History count:varint Part{count}
@@ -50,13 +50,18 @@ record Checkpoint(History history, List<Part> parts) {
     for (Part part : parts) {
       out.writeString(part.path).writeVarLong(part.bytes).writeString(part.contentName);
     }
-    return Envelope.seal("checkpoint", 2, out.toArray());
+    return Envelope.seal("checkpoint", 3, out.toArray());
   }
 
   static Checkpoint decode(byte[] bytes) {
-    boolean first = Envelope.version("checkpoint", 1, 2, bytes) == 1;
-    ByteReader in = Envelope.read("checkpoint", first ? 1 : 2, bytes);
-    History history = first ? History.NONE.with(Position.read(in)).committed() : History.read(in);
+    int version = Envelope.version("checkpoint", 1, 3, bytes);
+    ByteReader in = Envelope.read("checkpoint", version, bytes);
+    History history =
+        switch (version) {
+          case 1 -> History.NONE.with(Position.read(in)).committed();
+          case 2 -> History.readWithoutSeatings(in);
+          default -> History.read(in);
+        };
     List<Part> parts = new ArrayList<>();
     for (int left = in.readVarInt(); left > 0; left--) {
       parts.add(new Part(in.readString(), in.readVarLong(), in.readString()));

@@ -34,7 +34,7 @@ final class CommitMark {
 
   private final Path file;
   private final Path logFolder;
-  private final boolean synced;
+
   private final byte[] written = new byte[2 * SLOT_BYTES];
   private volatile long index = NOTHING;
   private int nextSlot;
@@ -44,7 +44,6 @@ final class CommitMark {
     file = config.folder().resolve("committed");
     logFolder = LogFiles.folderOf(config);
     tails = new LogTail.Reader(logFolder);
-    synced = config.others().isEmpty();
   }
 
   /** The highest index that the file, or this process, knows to have been committed here. */
@@ -85,7 +84,7 @@ final class CommitMark {
   }
 
   /** Only one thread may call this. */
-  void advance(long committedIndex) throws IOException {
+  void advance(long committedIndex, boolean synced) throws IOException {
     LogTail tail = synced ? tails.upTo(committedIndex).orElse(null) : null;
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
       synchronized (this) {

@@ -262,8 +262,12 @@ final class DiskStorage implements Storage, Closeable {
 
   @Override
   public byte[] apply(Entry entry, long committedIndex) throws IOException {
-    if (entry.data() != null && entry.index() > folder.mark().index())
-      folder.mark().advance(committedIndex);
+    VoterSet voters = current().applier.applied().voters(config.voters()).orLater(entry.voters());
+    if (entry.voters() != null || (entry.data() != null && entry.index() > folder.mark().index())) {
+      folder
+          .mark()
+          .advance(Math.max(committedIndex, folder.mark().index()), voters.isOnly(config.self()));
+    }
     return current().applier.apply(entry);
   }
 

@@ -57,7 +57,7 @@ final class Election {
     this.diskHangs = diskHangs;
     votedFor = config.self();
     abstainUntilNanos = run.nanos();
-    if (config.others().isEmpty()) {
+    if (replica.isAlone()) {
       standNanos = run.nanos();
     } else {
       retrySoon();
@@ -98,7 +98,7 @@ final class Election {
     vacatedTerm = replica.term();
     silent.clear();
     standNanos = run.afterBetween(config.electionTimeout().dividedBy(2), config.electionTimeout());
-    if (heir.equals(config.self()) && supports(replica.entries().last(), true)) stand();
+    if (heir.equals(config.self()) && mayStand()) stand();
   }
 
   void tick() {
@@ -109,7 +109,7 @@ final class Election {
     // A trial goes on, so that an answer counts however long it takes.
     Campaign trial = campaign != null && campaign.trial ? campaign : new Campaign(true);
     campaign = trial;
-    silent.addAll(config.others());
+    silent.addAll(others());
     canvass(trial, replica.term() + 1, config.electionTimeout());
     count(trial, config.self());
   }
@@ -142,7 +142,12 @@ final class Election {
   }
 
   private boolean mayStand() {
-    return supports(replica.entries().last(), isVacated(replica.term()));
+    return replica.voters().counted().contains(config.self())
+        && supports(replica.entries().last(), isVacated(replica.term()));
+  }
+
+  private List<String> others() {
+    return replica.voters().counted().stream().filter(name -> !name.equals(config.self())).toList();
   }
 
   /** A log that ends before the floor may lack an entry which this voter has acknowledged. */
@@ -168,7 +173,7 @@ final class Election {
 
   private void canvass(Campaign own, long term, Duration timeout) {
     Vote vote = new Vote(term, replica.entries().last(), own.trial, isVacated(term - 1));
-    for (String voter : config.others()) {
+    for (String voter : others()) {
       if (!own.awaited.contains(voter)
           && run.call(voter, vote, timeout, reply -> onBallot(own, voter, reply))) {
         own.awaited.add(voter);
@@ -189,7 +194,7 @@ final class Election {
     own.granted.add(voter);
     if (own != campaign
         || !own.granted.contains(config.self())
-        || own.granted.size() < config.majority()) {
+        || !replica.voters().isQuorum(own.granted)) {
       return;
     }
     campaign = null;

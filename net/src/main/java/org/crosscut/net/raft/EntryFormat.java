@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Frame = length:varint Entry crc32c:u32          big-endian, over the length and the entry
- * Entry = 1:term 2:index (3:Data | 5:empty)       Ratis opened a term with field 4
+ * Entry = 1:term 2:index (3:Data | 5:empty | 15:VoterSet)      Ratis opened a term with field 4
  * Data  = 1:bytes 14:leader                       the leader has 16 bytes
  * </pre>
  */
@@ -34,6 +34,7 @@ final class EntryFormat {
   private static final int INDEX = 2 << 3 | VARINT;
   private static final int DATA = 3 << 3 | SIZED;
   private static final int OPENING = 5 << 3 | SIZED;
+  private static final int VOTERS = 15 << 3 | SIZED;
   private static final int BYTES = 1 << 3 | SIZED;
   private static final int LEADER = 14 << 3 | SIZED;
   private static final int LEADER_BYTES = 16;
@@ -49,7 +50,10 @@ final class EntryFormat {
     fields.writeByte(INDEX).writeVarLong(entry.index());
     byte[] data = Objects.requireNonNullElse(entry.data(), new byte[0]);
     byte[] after = {};
-    if (entry.data() == null) {
+    VoterSet voters = entry.voters();
+    if (voters != null) {
+      fields.writeByte(VOTERS).writeBytes(voters.write(new ByteWriter()).toArray());
+    } else if (entry.data() == null) {
       fields.writeByte(OPENING).writeVarInt(0);
     } else {
       byte[] before = new ByteWriter().writeByte(BYTES).writeVarInt(data.length).toArray();
@@ -104,6 +108,7 @@ final class EntryFormat {
     long index = 0;
     UUID leader = Entry.UNNAMED;
     byte[] data = null;
+    VoterSet voters = null;
     while (in.remaining() > 0) {
       int tag = in.readVarInt();
       switch (tag) {
@@ -113,6 +118,7 @@ final class EntryFormat {
           var _ = in.readVarInt();
           data = new byte[0];
         }
+        case VOTERS -> voters = VoterSet.read(new ByteReader(in.readBytes()));
         case BYTES -> data = in.readBytes();
         case LEADER -> {
           ByteBuffer id = ByteBuffer.wrap(Arrays.copyOf(in.readBytes(), LEADER_BYTES));
@@ -121,7 +127,7 @@ final class EntryFormat {
         default -> skip(in, tag);
       }
     }
-    return new Entry(term, index, leader, data);
+    return new Entry(term, index, leader, data, voters);
   }
 
   private static void skip(ByteReader in, int tag) {

@@ -45,6 +45,7 @@ final class Follower {
   private long answeredRound;
   private long heardNanos;
   private boolean doubted;
+  private boolean keptUp;
   private int patienceFactor = LEAST_PATIENCE_FACTOR;
 
   /** When the latest call that it accepted as its leader's was made. */
@@ -93,6 +94,11 @@ final class Follower {
     return !probing && answeredWithin(config.electionTimeout());
   }
 
+  /** Whether a quorum that needs it would wait for one batch at most. */
+  boolean keepsUp() {
+    return isInStep() && keptUp;
+  }
+
   /**
    * One connection can be dead while the heartbeats pass on others. But a batch may also be only
    * slow, and copies of it would then pile up, so the next one is given twice as long.
@@ -113,14 +119,14 @@ final class Follower {
 
   /** Makes whatever call is due. */
   void advance() {
-    if (leader.hasEnded() || run.shuns(name)) return;
+    if (!leader.leads(this) || run.shuns(name)) return;
     Entries entries = replica.entries();
     boolean due = run.isPast(beatNanos) || calledRound < leader.round();
     if (appending || !run.isPast(restUntilNanos)) {
       if (due && !beating) beat(false);
     } else if (due
         || probing
-        || nextIndex <= entries.lastIndex()
+        || nextIndex <= leader.lastIndexFor(name)
         || sentCommittedIndex < entries.committedIndex()) {
       append(entries);
     }
@@ -137,15 +143,16 @@ final class Follower {
     long serial = ++appends;
     appending = true;
     appendedNanos = run.nanos();
-    if (probing || nextIndex > entries.lastIndex()) {
+    long lastIndex = leader.lastIndexFor(name);
+    if (probing || nextIndex > lastIndex) {
       send(serial, previous, List.of());
     } else {
-      entries.fetch(nextIndex, entries.lastIndex(), batch -> send(serial, previous, batch));
+      entries.fetch(nextIndex, lastIndex, batch -> send(serial, previous, batch));
     }
   }
 
   private void send(long serial, Position previous, List<Entry> batch) {
-    if (serial != appends || leader.hasEnded()) return;
+    if (serial != appends || !leader.leads(this)) return;
     sentCommittedIndex = replica.entries().committedIndex();
     Append append = new Append(leader.term(), previous, batch, sentCommittedIndex);
     Duration timeout = batch.isEmpty() ? patience() : BATCH_TIMEOUT;
@@ -171,6 +178,7 @@ final class Follower {
       if (stored.durableIndex() > matchIndex) leader.doubtThoseSilentSince(appendedNanos);
       nextIndex = stored.nextIndex();
       matchIndex = stored.durableIndex();
+      keptUp = matchIndex >= append.committedIndex();
     } else {
       probing = true;
       nextIndex = stored.nextIndex();
@@ -196,7 +204,7 @@ final class Follower {
     calledRound = round;
     Consumer<Message> hear =
         reply -> {
-          if (leader.hasEnded()) return;
+          if (!leader.leads(this)) return;
           if (reply instanceof Ballot ballot && replica.learn(ballot.term())) return;
           if (reply instanceof Stored stored) {
             if (replica.learn(stored.term())) return;

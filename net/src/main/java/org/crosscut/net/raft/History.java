@@ -14,13 +14,17 @@ import org.crosscut.base.codec.ByteWriter;
  *
  * <pre>
  * History = count:varint Tenure{count} last:signed-varlong committed:signed-varlong
+ *           count:varint Seating{count}
  * Tenure  = term:varlong first:varlong leader:u64
+ * Seating = index:varlong VoterSet
  * </pre>
  *
  * @param tenures oldest first; the oldest may have begun before its first index
+ * @param seatings the last two changes of the voters. One begins only once the last is committed.
  */
-record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
-  static final History NONE = new History(List.of(), Position.NONE.index(), Position.NONE.index());
+record History(List<Tenure> tenures, long lastIndex, long committedIndex, List<Seating> seatings) {
+  static final History NONE =
+      new History(List.of(), Position.NONE.index(), Position.NONE.index(), List.of());
 
   /** The entry that opens a term does not name its leader. */
   private static final long UNNAMED = 0;
@@ -31,8 +35,33 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
   /** The entries of one term, and the random id of the {@link Leadership} that made them. */
   record Tenure(long term, long firstIndex, long leader) {}
 
+  record Seating(long index, VoterSet voters) {}
+
   History with(Entry entry) {
-    return with(entry.position(), entry.leader());
+    History longer = with(entry.position(), entry.leader());
+    VoterSet voters = entry.voters();
+    if (voters == null || entry.index() <= lastIndex) return longer;
+    Seating next = new Seating(entry.index(), voters);
+    return new History(
+        longer.tenures,
+        longer.lastIndex,
+        committedIndex,
+        seatings.isEmpty() ? List.of(next) : List.of(seatings.getLast(), next));
+  }
+
+  /** The set that holds at the log's end, given one that is known to be committed. */
+  VoterSet voters(VoterSet known) {
+    return seatings.isEmpty() ? known : known.orLater(seatings.getLast().voters);
+  }
+
+  VoterSet committedVoters(VoterSet known) {
+    if (seatings.isEmpty() || seatings.getLast().index <= committedIndex) return voters(known);
+    return seatings.size() == 1 ? known : known.orLater(seatings.getFirst().voters);
+  }
+
+  /** The number of the last set that the log itself has. */
+  long votersNumber() {
+    return seatings.isEmpty() ? 0 : seatings.getLast().voters.number();
   }
 
   History with(Position position) {
@@ -44,7 +73,7 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
     long index = position.index();
     if (index < lastIndex || position.equals(Position.NONE)) return this;
     long term = position.term();
-    if (namesLeaderOf(term)) return new History(tenures, index, committedIndex);
+    if (namesLeaderOf(term)) return new History(tenures, index, committedIndex, seatings);
     List<Tenure> longer = new ArrayList<>(tenures);
     long firstIndex =
         !tenures.isEmpty() && last().term() == term ? longer.removeLast().firstIndex : index;
@@ -52,7 +81,7 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
     // A term whose entries may yet be replaced is still needed.
     while (longer.size() > MOST_TENURES && longer.get(1).firstIndex <= committedIndex)
       longer.removeFirst();
-    return new History(List.copyOf(longer), index, committedIndex);
+    return new History(List.copyOf(longer), index, committedIndex, seatings);
   }
 
   /** Without the entries from that index on, none of which is committed. */
@@ -60,7 +89,14 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
     return new History(
         tenures.stream().filter(each -> each.firstIndex < index).toList(),
         index - 1,
-        committedIndex);
+        committedIndex,
+        seatings.stream().filter(each -> each.index < index).toList());
+  }
+
+  /** As it was when it ended at that index. */
+  History upTo(long index) {
+    History shorter = before(index + 1);
+    return new History(shorter.tenures, index, Math.min(committedIndex, index), shorter.seatings);
   }
 
   History committed() {
@@ -68,7 +104,8 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
   }
 
   History committedTo(long index) {
-    return new History(tenures, lastIndex, Math.max(committedIndex, Math.min(index, lastIndex)));
+    return new History(
+        tenures, lastIndex, Math.max(committedIndex, Math.min(index, lastIndex)), seatings);
   }
 
   /** Whether that term is the last, and its leader is known. */
@@ -130,14 +167,28 @@ record History(List<Tenure> tenures, long lastIndex, long committedIndex) {
     for (Tenure each : tenures) {
       out.writeVarLong(each.term).writeVarLong(each.firstIndex).writeLong(each.leader);
     }
-    return out.writeSignedVarLong(lastIndex).writeSignedVarLong(committedIndex);
+    out.writeSignedVarLong(lastIndex)
+        .writeSignedVarLong(committedIndex)
+        .writeVarInt(seatings.size());
+    seatings.forEach(each -> each.voters.write(out.writeVarLong(each.index)));
+    return out;
   }
 
   static History read(ByteReader in) {
+    History plain = readWithoutSeatings(in);
+    List<Seating> seatings = new ArrayList<>();
+    for (int left = in.readVarInt(); left > 0; left--)
+      seatings.add(new Seating(in.readVarLong(), VoterSet.read(in)));
+    return new History(plain.tenures, plain.lastIndex, plain.committedIndex, List.copyOf(seatings));
+  }
+
+  /** As release 0.4 wrote it. */
+  static History readWithoutSeatings(ByteReader in) {
     List<Tenure> tenures = new ArrayList<>();
     for (int left = in.readVarInt(); left > 0; left--) {
       tenures.add(new Tenure(in.readVarLong(), in.readVarLong(), in.readLong()));
     }
-    return new History(List.copyOf(tenures), in.readSignedVarLong(), in.readSignedVarLong());
+    return new History(
+        List.copyOf(tenures), in.readSignedVarLong(), in.readSignedVarLong(), List.of());
   }
 }

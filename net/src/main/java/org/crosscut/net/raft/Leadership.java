@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -13,14 +14,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.raft.Message.Confirmed;
 import org.crosscut.net.raft.Message.Failed;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A leader's term: it takes entries, commits them, confirms reads, and may hand over. */
+/**
+ * A leader's term: it takes entries, commits them, confirms reads, changes the voters, and may hand
+ * over.
+ */
 final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+  private static final String COMMITTING = "a change of the voters is being committed";
   private static final int MOST_PENDING_BYTES = 64 << 20;
   private static final int LEAST_COST_BYTES = 16 << 10;
 
@@ -39,9 +46,15 @@ final class Leadership {
   private final long term;
   private final long firstIndex;
   private final long beganNanos;
-  private final List<Follower> followers;
+
   private final Deque<Pending> pending = new ArrayDeque<>();
   private final Deque<Read> reads = new ArrayDeque<>();
+  private List<Follower> followers = List.of();
+
+  /** How far a majority of the established voters has stored the log. */
+  private long storedIndex = Position.NONE.index();
+
+  private long seatedIndex;
   private long pendingBytes;
   private long round;
   private @Nullable Handover handover;
@@ -56,8 +69,6 @@ final class Leadership {
     term = replica.term();
     firstIndex = entries.lastIndex() + 1;
     beganNanos = run.nanos();
-    followers =
-        config.others().stream().map(name -> new Follower(name, config, replica, this)).toList();
   }
 
   UUID id() {
@@ -73,14 +84,25 @@ final class Leadership {
     return round;
   }
 
-  boolean hasEnded() {
-    return ended;
+  boolean leads(Follower follower) {
+    return !ended && followers.contains(follower);
+  }
+
+  /**
+   * How much of the log that voter may be sent. A site can restart without hearing a newcomer, so
+   * that must never have the longest log.
+   */
+  long lastIndexFor(String voter) {
+    return replica.voters().established().contains(voter)
+        ? entries.lastIndex()
+        : Math.max(storedIndex, entries.committedIndex());
   }
 
   /** Entries of earlier terms are committed only by one of its own. */
   void open() {
-    entries.put(List.of(Entry.opening(term, firstIndex)));
-    followers.forEach(Follower::advance);
+    VoterSet voters = replica.voters();
+    // A log that was restored, or founded anew, may lack the set that the settings have.
+    seat(entries.history().votersNumber() < voters.number() ? voters : null);
   }
 
   /** False at once after a long pause. */
@@ -130,6 +152,67 @@ final class Leadership {
   }
 
   /**
+   * Takes the next step toward that change, if it can. Says what it waits for, unless it is done.
+   */
+  Optional<String> pursue(VoterChange change) {
+    VoterSet now = replica.voters();
+    if (!isInCharge() || handover != null) return Optional.of("the lead is changing hands");
+    if (now.joint() || !now.equals(replica.committedVoters())) return Optional.of(COMMITTING);
+    if (change.isMetBy(now)) return Optional.empty();
+    return change.refusalBy(now).or(() -> Optional.of(begin(change.appliedTo(now))));
+  }
+
+  private String begin(VoterSet next) {
+    List<String> lagging =
+        followers.stream()
+            .filter(each -> !each.keepsUp() || each.matchIndex() < seatedIndex)
+            .map(Follower::name)
+            .filter(next.counted()::contains)
+            .toList();
+    List<String> ready = next.counted().stream().filter(name -> !lagging.contains(name)).toList();
+    if (!next.isQuorum(ready) || !next.established().containsAll(lagging)) {
+      return "waiting for %s to catch up".formatted(String.join(", ", lagging));
+    }
+    if (!next.voters().contains(config.self())) {
+      handOver(Set.copyOf(ready), config.electionTimeout());
+      return config.self() + " is handing over the lead";
+    }
+    seat(next);
+    return COMMITTING;
+  }
+
+  /** Ends a joint set once that is committed. A leader that is to leave has its heir do so. */
+  private void concludeChange() {
+    VoterSet now = replica.voters();
+    if (!now.joint()
+        || ended
+        || handover != null
+        || entries.committedIndex() < firstIndex
+        || !now.equals(replica.committedVoters())) return;
+    if (now.voters().contains(config.self())) seat(now.concluded());
+    else handover = new Handover(Set.copyOf(now.voters()), run.after(config.electionTimeout()));
+  }
+
+  /** Logs an entry without data, and deals with the voters that hold from then on. */
+  private void seat(@Nullable VoterSet next) {
+    if (next != null) LOG.info("{} logs {}", config.self(), next);
+    seatedIndex = entries.lastIndex() + 1;
+    replica.put(List.of(Entry.seating(term, seatedIndex, next)));
+    followers =
+        replica.voters().allBut(config.self()).stream()
+            .map(name ->
+                Objects.requireNonNullElseGet(
+                    follower(name), () -> new Follower(name, config, replica, this)))
+            .toList();
+    followers.forEach(Follower::advance);
+  }
+
+  private @Nullable Follower follower(String name) {
+    for (Follower each : followers) if (each.name().equals(name)) return each;
+    return null;
+  }
+
+  /**
    * Replies with an index that covers every entry acknowledged before this call, once a majority
    * has accepted this leader anew. It relies on no clock.
    */
@@ -176,13 +259,17 @@ final class Leadership {
 
   /** Acts on whatever a follower or this disk has newly reached. */
   void onProgress() {
-    long stored = reachedByMajority(entries.durableIndex(), Follower::countedIndex);
+    VoterSet voters = replica.voters();
+    ToLongFunction<String> indexes = figures(entries.durableIndex(), Follower::countedIndex);
+    storedIndex = VoterSet.reachedByMajority(voters.established(), indexes);
+    long stored = voters.reachedByQuorum(indexes);
     if (stored >= firstIndex) replica.commit(stored);
-    long confirmed = reachedByMajority(round, Follower::answeredRound);
+    long confirmed = voters.reachedByQuorum(figures(round, Follower::answeredRound));
     while (!reads.isEmpty() && reads.getFirst().round <= confirmed) {
       Read read = reads.removeFirst();
       read.reply.accept(new Confirmed(read.index));
     }
+    concludeChange();
     followers.forEach(Follower::advance);
     resignIfDue();
   }
@@ -208,20 +295,21 @@ final class Leadership {
   private Optional<Follower> heir(Set<String> heirs) {
     return followers.stream()
         .filter(each -> heirs.contains(each.name()) && each.isInStep())
+        .filter(each -> replica.voters().voters().contains(each.name()))
         .max(Comparator.comparingLong(Follower::matchIndex));
   }
 
   private boolean isAnsweredWithin(Duration time) {
-    int answered = 1;
-    for (Follower each : followers) if (each.answeredWithin(time)) answered++;
-    return answered >= config.majority();
+    return replica.voters().reachedByQuorum(figures(1, each -> each.answeredWithin(time) ? 1 : 0))
+        == 1;
   }
 
-  private long reachedByMajority(long own, ToLongFunction<Follower> reached) {
-    long[] all =
-        LongStream.concat(LongStream.of(own), followers.stream().mapToLong(reached))
-            .sorted()
-            .toArray();
-    return all[all.length - config.majority()];
+  private ToLongFunction<String> figures(long own, ToLongFunction<Follower> reached) {
+    return name -> {
+      Follower follower = follower(name);
+      return follower != null
+          ? reached.applyAsLong(follower)
+          : name.equals(config.self()) ? own : Position.NONE.index();
+    };
   }
 }

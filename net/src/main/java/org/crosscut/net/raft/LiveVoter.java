@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.crosscut.base.Errors;
 import org.crosscut.net.raft.Message.Append;
 import org.crosscut.net.raft.Message.Stamped;
@@ -47,7 +48,9 @@ final class LiveVoter implements Closeable {
   /** Loads the disk, and does the rest in the background. */
   void start() throws IOException {
     Storage.Found found = storage.load();
-    if (found.damage() != null && config.others().isEmpty() && !storage.look().overruled()) {
+    if (found.damage() != null
+        && found.history().voters(config.voters()).isOnly(config.self())
+        && !storage.look().overruled()) {
       throw new IOException(
           found.damage()
               + ", and this site has no other voter to copy from. Nothing was changed: restore the"
@@ -62,7 +65,7 @@ final class LiveVoter implements Closeable {
     Scrub scrub = storage.newScrub(this::failOnDamageTo);
     repeat("scrub", Scrub.STEP_EVERY, () -> scrubWhileServing(scrub));
     tell(own -> own.start(found));
-    repeat("log-ticks", config.tick(), () -> tell(Voter::tick));
+    repeat("log-ticks", () -> config.tick(ask(Voter::voters)), () -> tell(Voter::tick));
   }
 
   DiskStorage storage() {
@@ -147,6 +150,10 @@ final class LiveVoter implements Closeable {
   }
 
   private void repeat(String name, Duration pause, Runnable task) {
+    repeat(name, () -> pause, task);
+  }
+
+  private void repeat(String name, Supplier<Duration> pause, Runnable task) {
     Runnable loop =
         () -> {
           while (!isClosed()) {
@@ -156,7 +163,7 @@ final class LiveVoter implements Closeable {
               Errors.outlive(e);
               LOG.error("a task of {} failed, and will be run again", config.self(), e);
             }
-            pause(pause);
+            pause(pause.get());
           }
         };
     threads.add(Thread.ofPlatform().daemon().name(name + "-" + config.self()).start(loop));

@@ -3,7 +3,6 @@ package org.crosscut.net.raft;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -11,7 +10,8 @@ import java.util.function.LongSupplier;
  * The settings of one voter.
  *
  * @param folder holds the log and its checkpoints; on the same file system as the machine's files
- * @param voters the names of all voters, as the site's {@code Rpc} knows them; fixed for good
+ * @param voters a set that was once committed, with names as the site's {@code Rpc} knows them. Any
+ *     later one in a log counts instead.
  * @param electionTimeout the least that a follower waits in silence before it stands
  * @param checkpointBytes how much log forces a checkpoint; a quarter of it does for a small state
  * @param checkpointIdle how long the log must be idle before a checkpoint empties it
@@ -22,7 +22,7 @@ import java.util.function.LongSupplier;
 public record LogConfig(
     Path folder,
     String self,
-    List<String> voters,
+    VoterSet voters,
     Duration electionTimeout,
     long checkpointBytes,
     Duration checkpointIdle,
@@ -33,11 +33,6 @@ public record LogConfig(
   public static final long DEFAULT_FLOOR_BYTES = 512L << 20;
 
   public LogConfig {
-    voters = List.copyOf(voters);
-    if (!voters.contains(self) || Set.copyOf(voters).size() != voters.size()) {
-      throw new IllegalArgumentException(
-          "the voters must be distinct and include " + self + ", got " + voters);
-    }
     if (checkpointBytes <= 0 || floorBytes < 0 || electionTimeout.toMillis() < 10) {
       throw new IllegalArgumentException(
           "need checkpointBytes > 0, floorBytes >= 0 and electionTimeout >= 10 ms, got %d, %d, %s"
@@ -46,7 +41,7 @@ public record LogConfig(
   }
 
   /** The defaults. */
-  public static LogConfig of(Path folder, String self, List<String> voters) {
+  public static LogConfig of(Path folder, String self, VoterSet voters) {
     return new LogConfig(
         folder,
         self,
@@ -103,27 +98,24 @@ public record LogConfig(
         when);
   }
 
-  List<String> others() {
-    return voters.stream().filter(voter -> !voter.equals(self)).toList();
-  }
-
-  int majority() {
-    return voters.size() / 2 + 1;
-  }
-
   /** The pace of heartbeats, and of every retry. */
   Duration heartbeat() {
     return electionTimeout.dividedBy(8);
   }
 
-  /** How often a voter looks at its clock. An only voter has no heartbeats to time. */
+  /** How often a voter looks at its clock. */
   Duration tick() {
-    return others().isEmpty() ? heartbeat() : heartbeat().dividedBy(4);
+    return heartbeat().dividedBy(4);
+  }
+
+  /** The same among these. An only voter has no heartbeats to time. */
+  Duration tick(VoterSet among) {
+    return among.all().equals(List.of(self)) ? heartbeat() : tick();
   }
 
   /** How often a voter calls each other one, whoever leads. */
-  Duration pulse() {
-    return heartbeat().multipliedBy(voters.size() == 3 ? 2 : 4);
+  Duration pulse(VoterSet among) {
+    return heartbeat().multipliedBy(among.isTrio() ? 2 : 4);
   }
 
   /**

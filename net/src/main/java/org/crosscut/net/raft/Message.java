@@ -47,23 +47,30 @@ sealed interface Message {
   /** Is sent by a voter that waits to be admitted, and answered by {@link Told}. */
   record Ask() implements Message {}
 
-  /** The surety is the one that the asker has left with this voter. */
-  record Told(Report report, @Nullable Surety surety) implements Message {}
+  /**
+   * @param surety the one that the asker has left with this voter
+   * @param voters the latest set that its settings, or its runs, show to be committed
+   */
+  record Told(Report report, @Nullable Surety surety, VoterSet voters) implements Message {}
 
   /**
    * Goes to each other voter a few times a second, and is answered by {@link Pulsed}.
    *
    * @param surety asks the callee to keep it; without one an admitted caller takes back its last
    * @param token from the callee's last answer
+   * @param voters the latest committed set, if the caller takes part and they have ever changed
    */
-  record Pulse(boolean admitted, @Nullable Surety surety, long token) implements Message {}
+  record Pulse(boolean admitted, @Nullable Surety surety, long token, @Nullable VoterSet voters)
+      implements Message {}
 
   /**
    * @param loading whether the voter has yet to read its disk, and to ask to be admitted
    * @param fit whether it could take over the lead
    * @param obstacle what keeps it from helping to elect a leader, or nothing
    */
-  record Pulsed(long token, boolean loading, boolean fit, String obstacle) implements Message {}
+  record Pulsed(
+      long token, boolean loading, boolean fit, String obstacle, @Nullable VoterSet voters)
+      implements Message {}
 
   /** {@code gone} is whether the callee's machine said that no such process listens. */
   record Failed(String reason, boolean gone) implements Message {

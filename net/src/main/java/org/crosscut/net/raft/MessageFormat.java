@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * raft.1   Message  →  Message
- * Entry  = term index hasData:u8 [leader:u64{2} data:bytes]
+ * Entry  = term index (1:u8 leader:u64{2} data:bytes | 0:u8 [VoterSet])
  * </pre>
  */
 final class MessageFormat {
@@ -80,16 +80,21 @@ final class MessageFormat {
       case Barrier() -> out.writeByte(8);
       case Confirmed(long index) -> out.writeByte(9).writeSignedVarLong(index);
       case Ask() -> out.writeByte(10);
-      case Told(Report report, Surety surety) ->
-          writeSurety(out.writeByte(11).writeBytes(report.encode()), surety);
-      case Pulse(boolean admitted, Surety surety, long token) ->
-          writeSurety(out.writeByte(12).writeBoolean(admitted), surety).writeSignedVarLong(token);
-      case Pulsed(long token, boolean loading, boolean fit, String obstacle) ->
-          out.writeByte(13)
-              .writeSignedVarLong(token)
-              .writeBoolean(loading)
-              .writeBoolean(fit)
-              .writeString(obstacle);
+      case Told(Report report, Surety surety, VoterSet voters) ->
+          voters.write(writeSurety(out.writeByte(11).writeBytes(report.encode()), surety));
+      case Pulse(boolean admitted, Surety surety, long token, VoterSet voters) ->
+          writeVoters(
+              writeSurety(out.writeByte(12).writeBoolean(admitted), surety)
+                  .writeSignedVarLong(token),
+              voters);
+      case Pulsed(long token, boolean loading, boolean fit, String obstacle, VoterSet voters) ->
+          writeVoters(
+              out.writeByte(13)
+                  .writeSignedVarLong(token)
+                  .writeBoolean(loading)
+                  .writeBoolean(fit)
+                  .writeString(obstacle),
+              voters);
       case Failed(String reason, var _) -> out.writeByte(14).writeString(reason);
     };
   }
@@ -115,10 +120,16 @@ final class MessageFormat {
       case 8 -> new Barrier();
       case 9 -> new Confirmed(in.readSignedVarLong());
       case 10 -> new Ask();
-      case 11 -> new Told(Report.decode(in.readBytes()), readSurety(in));
-      case 12 -> new Pulse(in.readBoolean(), readSurety(in), in.readSignedVarLong());
+      case 11 -> new Told(Report.decode(in.readBytes()), readSurety(in), VoterSet.read(in));
+      case 12 ->
+          new Pulse(in.readBoolean(), readSurety(in), in.readSignedVarLong(), readVoters(in));
       case 13 ->
-          new Pulsed(in.readSignedVarLong(), in.readBoolean(), in.readBoolean(), in.readString());
+          new Pulsed(
+              in.readSignedVarLong(),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readString(),
+              readVoters(in));
       case 14 -> new Failed(in.readString());
       default -> throw new FormatException("no message between voters has the tag " + tag);
     };
@@ -131,7 +142,10 @@ final class MessageFormat {
       out.writeSignedVarLong(entry.term())
           .writeSignedVarLong(entry.index())
           .writeBoolean(data != null);
-      if (data == null) continue;
+      if (data == null) {
+        writeVoters(out, entry.voters());
+        continue;
+      }
       out.writeLong(entry.leader().getMostSignificantBits());
       out.writeLong(entry.leader().getLeastSignificantBits()).writeBytes(data);
     }
@@ -146,7 +160,7 @@ final class MessageFormat {
       entries.add(
           in.readBoolean()
               ? new Entry(term, index, new UUID(in.readLong(), in.readLong()), in.readBytes())
-              : Entry.opening(term, index));
+              : Entry.seating(term, index, readVoters(in)));
     }
     return entries;
   }
@@ -158,5 +172,14 @@ final class MessageFormat {
 
   private static @Nullable Surety readSurety(ByteReader in) {
     return in.readBoolean() ? new Surety(in.readSignedVarLong(), Position.read(in)) : null;
+  }
+
+  private static ByteWriter writeVoters(ByteWriter out, @Nullable VoterSet voters) {
+    out.writeBoolean(voters != null);
+    return voters == null ? out : voters.write(out);
+  }
+
+  private static @Nullable VoterSet readVoters(ByteReader in) {
+    return in.readBoolean() ? VoterSet.read(in) : null;
   }
 }

@@ -1,12 +1,12 @@
 package org.crosscut.net.raft;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.crosscut.net.raft.Message.Failed;
 import org.crosscut.net.raft.Message.Pulse;
@@ -46,16 +46,24 @@ final class Neighbours {
   private final LogConfig config;
   private final Host host;
   private final Bonds bonds;
-  private final Supplier<Optional<Surety>> promises;
+  private final Voter self;
   private final Map<String, Neighbour> all = new LinkedHashMap<>();
+  private Optional<Bonds.Bond> seatedUnder = Optional.empty();
 
-  /** {@code promises} bounds this voter's own, while it is admitted. */
-  Neighbours(LogConfig config, Host host, Bonds bonds, Supplier<Optional<Surety>> promises) {
+  Neighbours(LogConfig config, Host host, Bonds bonds, Voter self) {
     this.config = config;
     this.host = host;
     this.bonds = bonds;
-    this.promises = promises;
-    config.others().forEach(name -> all.put(name, new Neighbour(name, host.nanos())));
+    this.self = self;
+  }
+
+  /** A partner stays until it has ended the bond. */
+  void seat(VoterSet voters) {
+    List<String> names = new ArrayList<>(voters.allBut(config.self()));
+    bonds.own().ifPresent(bond -> names.add(bond.partner()));
+    all.keySet().retainAll(names);
+    names.forEach(name -> all.computeIfAbsent(name, _ -> new Neighbour(name, host.nanos())));
+    seatedUnder = bonds.own();
   }
 
   /** Those that could take over the lead. */
@@ -73,24 +81,29 @@ final class Neighbours {
   }
 
   boolean answers(String voter) {
-    return Objects.requireNonNull(all.get(voter)).said != null;
+    Neighbour neighbour = all.get(voter);
+    return neighbour != null && neighbour.said != null;
   }
 
   boolean keepsSurety(String voter) {
-    return Objects.requireNonNull(all.get(voter)).keepsSurety;
+    Neighbour neighbour = all.get(voter);
+    return neighbour != null && neighbour.keepsSurety;
   }
 
   void tick() {
+    if (!self.voters().isTrio()) bonds.leave();
+    if (!seatedUnder.equals(bonds.own())) seat(self.voters());
     all.values().forEach(this::pulseIfDue);
   }
 
-  /** That voter takes part, or asks to. */
-  void notePresent(String voter) {
+  /** That voter takes part, or asks to. A stranger that takes part has been added meanwhile. */
+  void notePresent(String voter, boolean takesPart) {
     Neighbour neighbour = all.get(voter);
-    if (neighbour == null) return;
-    neighbour.presentNanos = host.nanos();
-    neighbour.restarting = false;
-    if (!bonds.shuns(voter)) return;
+    if (neighbour != null) {
+      neighbour.presentNanos = host.nanos();
+      neighbour.restarting = false;
+    }
+    if (!bonds.shuns(voter) || (neighbour == null && !takesPart)) return;
     Bonds.Bond bond = bonds.own().orElseThrow();
     bonds.leave();
     if (!bond.leaving()) hasten(bond.partner());
@@ -100,15 +113,20 @@ final class Neighbours {
     long sentNanos = host.nanos();
     if (neighbour.calling || sentNanos - neighbour.dueNanos < 0) return;
     neighbour.calling = true;
-    neighbour.dueNanos = sentNanos + config.pulse().toNanos();
+    neighbour.dueNanos = sentNanos + config.pulse(self.voters()).toNanos();
     Optional<Bonds.Bond> bond = bonds.own();
     Pulse pulse =
-        new Pulse(promises.get().isPresent(), bonds.suretyFor(neighbour.name), neighbour.token);
+        new Pulse(
+            self.promises().isPresent(),
+            bonds.suretyFor(neighbour.name),
+            neighbour.token,
+            self.news());
     host.call(
         neighbour.name,
         pulse,
         config.electionTimeout(),
         reply -> {
+          if (all.get(neighbour.name) != neighbour) return;
           neighbour.calling = false;
           neighbour.said = reply instanceof Pulsed pulsed ? pulsed : null;
           neighbour.keepsSurety =
@@ -119,6 +137,7 @@ final class Neighbours {
             if (pulse.admitted()) bond.ifPresent(sent -> bonds.onAnswered(neighbour.name, sent));
             if (pulse.surety() != null && !neighbour.keepsSurety) neighbour.dueNanos = sentNanos;
             neighbour.token = pulsed.token();
+            self.hearOf(pulsed.voters());
           }
           judge(neighbour, reply, sentNanos);
           pulseIfDue(neighbour);
@@ -127,7 +146,7 @@ final class Neighbours {
 
   private void judge(Neighbour neighbour, Message reply, long sentNanos) {
     if (reply instanceof Pulsed pulsed && !pulsed.loading()) {
-      notePresent(neighbour.name);
+      notePresent(neighbour.name, false);
     } else if (sentNanos - neighbour.presentNanos > 0) {
       neighbour.restarting |=
           reply instanceof Pulsed || (reply instanceof Failed failed && failed.gone());
@@ -137,12 +156,11 @@ final class Neighbours {
 
   /** Five voters outlast a restart beside a dead one as they are. */
   private void bindIfOneIsGone() {
-    if (all.size() != 2 || bonds.own().isPresent()) return;
+    if (!self.voters().isTrio() || all.size() != 2 || bonds.own().isPresent()) return;
     List<Neighbour> left = all.values().stream().filter(each -> !isGone(each)).toList();
     if (left.size() != 1 || left.getFirst().said == null) return;
     String partner = left.getFirst().name;
-    promises
-        .get()
+    self.promises()
         .ifPresent(surety -> {
           LOG.info(
               "{} goes on with {} alone, until the third voter is back", config.self(), partner);
@@ -158,7 +176,8 @@ final class Neighbours {
   }
 
   private void hasten(String voter) {
-    Neighbour neighbour = Objects.requireNonNull(all.get(voter));
+    Neighbour neighbour = all.get(voter);
+    if (neighbour == null) return;
     neighbour.dueNanos = host.nanos();
     pulseIfDue(neighbour);
   }

@@ -9,7 +9,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.crosscut.net.rpc.Rpc;
 
-/** The calls among voters. Workers share the site's {@link Rpc}, but have no say in its log. */
+/**
+ * The calls among voters. Workers share the site's {@link Rpc}, but have no say in its log.
+ *
+ * @param voters those in the settings. One that was added since has it in its certificate.
+ */
 record Peers(Rpc rpc, List<String> voters) {
   static final byte[] EMPTY = {};
 
@@ -17,7 +21,8 @@ record Peers(Rpc rpc, List<String> voters) {
     rpc.handle(
         method,
         (from, body) -> {
-          if (!voters.contains(from)) throw new IOException(from + " is not a voter");
+          if (!voters.contains(from) && !rpc.isCertifiedVoter(from))
+            throw new IOException(from + " is not a voter");
           return handler.handle(from, body);
         });
   }

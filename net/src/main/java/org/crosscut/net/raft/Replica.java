@@ -30,6 +30,8 @@ final class Replica {
   private final Run run;
   private final Storage storage;
   private final Survey.Admit admitted;
+  private final VoterSet knownVoters;
+  private final Consumer<VoterSet> onVoters;
   private final Entries entries;
   private final Election election;
   private final Contact contact;
@@ -42,12 +44,26 @@ final class Replica {
   private @Nullable String followed;
   private @Nullable String checkpointSource;
 
-  /** The machine must be in the checkpoint's state. */
-  Replica(LogConfig config, Run run, Storage storage, Storage.Found found, Survey.Admit admitted) {
+  /**
+   * The machine must be in the checkpoint's state.
+   *
+   * @param knownVoters a committed set, which holds until the log has a later one
+   * @param onVoters hears which set holds, whenever the log has changed
+   */
+  Replica(
+      LogConfig config,
+      Run run,
+      Storage storage,
+      Storage.Found found,
+      Survey.Admit admitted,
+      VoterSet knownVoters,
+      Consumer<VoterSet> onVoters) {
     this.config = config;
     this.run = run;
     this.storage = storage;
     this.admitted = admitted;
+    this.knownVoters = knownVoters;
+    this.onVoters = onVoters;
     term = admitted.term();
     appliedIndex = found.checkpoint().index();
     entries = new Entries(run, storage, found, this::onDurable);
@@ -85,6 +101,26 @@ final class Replica {
     return entries.last().reaches(floor());
   }
 
+  /** A set holds as soon as it is in the log. */
+  VoterSet voters() {
+    return entries.history().voters(knownVoters);
+  }
+
+  VoterSet committedVoters() {
+    return entries.history().committedVoters(knownVoters);
+  }
+
+  /** Whether it is its site's only voter, and not just passing through the time when it was. */
+  boolean isAlone() {
+    return voters().isOnly(config.self()) && isWhole();
+  }
+
+  /** See {@link Entries#put}. */
+  void put(List<Entry> fresh) {
+    entries.put(fresh);
+    onVoters.accept(voters());
+  }
+
   /** Present from its election on. */
   Optional<Leadership> leadership() {
     return Optional.ofNullable(leadership);
@@ -113,7 +149,13 @@ final class Replica {
 
   Report report() {
     History history = entries.history();
-    Standing standing = isWhole() ? Standing.WHOLE : Standing.UNPROVEN;
+    if (storage.hung() && entries.durableIndex() < entries.lastIndex()) {
+      // It cannot wait for a sync. Only a leader's unsynced entries can hold another's promise, and
+      // that soon gives way.
+      if (leadership != null) return Report.LOADING;
+      history = history.upTo(entries.durableIndex());
+    }
+    Standing standing = history.last().reaches(floor()) ? Standing.WHOLE : Standing.UNPROVEN;
     if (leadership != null) {
       standing = Standing.LEADING;
       history = history.with(history.last(), leadership.id());
@@ -137,6 +179,10 @@ final class Replica {
 
   /** {@code hasRoom} is whether the disk can take the call's entries. */
   void onCall(String from, Message call, boolean hasRoom, Consumer<Message> reply) {
+    if (isAlone() && !(call instanceof Barrier)) {
+      reply.accept(new Failed(config.self() + " is its site's only voter"));
+      return;
+    }
     switch (call) {
       case Vote vote -> election.onVote(from, vote, reply);
       case Append append when follow(from, append.term()) -> onAppend(append, hasRoom, reply);
@@ -178,7 +224,7 @@ final class Replica {
   void resign(String heir) {
     stepDown();
     election.abstain();
-    for (String voter : config.others()) {
+    for (String voter : voters().allBut(config.self())) {
       run.call(voter, new Resigned(term, heir), config.electionTimeout(), _ -> {});
     }
   }
@@ -242,7 +288,7 @@ final class Replica {
         hasRoom && !storage.hung() && !backlog.isFull(appliedIndex, entries.committedIndex());
     long matchIndex = append.previous().index() + (takes ? append.entries().size() : 0);
     if (takes && !fresh.isEmpty()) {
-      entries.put(fresh);
+      put(fresh);
       backlog.add(fresh);
     }
     commit(Math.min(append.committedIndex(), matchIndex));

@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,7 +44,7 @@ public final class ReplicatedLog implements AutoCloseable {
    * @throws IOException if the folder is in use or another voter's, or is damaged and the only copy
    */
   public static ReplicatedLog start(LogConfig config, Machine machine, Rpc rpc) throws IOException {
-    Peers peers = new Peers(rpc, config.voters());
+    Peers peers = new Peers(rpc, config.voters().all());
     VoterFolder folder = new VoterFolder(config);
     Closeable begun = folder;
     try {
@@ -91,6 +93,31 @@ public final class ReplicatedLog implements AutoCloseable {
     requests.awaitCurrent();
     Optional<String> unreadable = machine.unreadable();
     if (unreadable.isPresent()) throw new Unavailable(unreadable.get());
+  }
+
+  /** The voters as this one knows them. The set may not be committed yet. */
+  public VoterSet voters() {
+    return voter.ask(Voter::voters);
+  }
+
+  /** The latest set that is known to be committed, while this voter takes part. */
+  public Optional<VoterSet> committedVoters() {
+    return voter.ask(own -> own.replica().map(Replica::committedVoters));
+  }
+
+  /** Whether the site has gone on without this voter, for good. */
+  public boolean isRemoved() {
+    return voter.ask(Voter::isRemoved);
+  }
+
+  /**
+   * Has the leader take the next step toward a change, and gives what that now waits for. Call it
+   * until that is nothing. The result fails with {@link Unavailable} without a quorum.
+   */
+  public CompletableFuture<Optional<String>> pursue(VoterChange change) {
+    return requests
+        .submit(Requests.Kind.VOTERS, change.encode())
+        .thenApply(reply -> Optional.of(new String(reply, UTF_8)).filter(text -> !text.isEmpty()));
   }
 
   /** Whether this voter leads, has applied all earlier terms, and lately heard from a majority. */

@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
@@ -24,7 +25,9 @@ final class Requests {
     DATA,
     CONTROL,
     /** Has no body. Its reply is {@code index:signed-varlong}. */
-    BARRIER
+    BARRIER,
+    /** A {@link VoterChange}. Its reply is what that waits for, in UTF-8, or nothing. */
+    VOTERS
   }
 
   /** For a leader that stays in contact but does not finish. One that is lost fails much sooner. */
@@ -121,6 +124,8 @@ final class Requests {
             result.completeExceptionally(notLeading());
           } else if (kind == Kind.BARRIER) {
             leader.confirm(reply -> answerBarrier(reply, result));
+          } else if (kind == Kind.VOTERS) {
+            result.complete(leader.pursue(VoterChange.decode(body)).orElse("").getBytes(UTF_8));
           } else {
             leader.submit(body, result);
           }
@@ -152,7 +157,7 @@ final class Requests {
     boolean room =
         switch (kind) {
           case DATA -> config.hasRoomForData();
-          case CONTROL -> config.hasRoomForControl(body.length);
+          case CONTROL, VOTERS -> config.hasRoomForControl(body.length);
           case BARRIER -> true;
         };
     if (!room) throw new Unavailable("the disk of " + config.self() + " is nearly full");
@@ -178,7 +183,8 @@ final class Requests {
   }
 
   private boolean canRetry(Kind kind, Throwable failure) {
-    return !voter.isClosed() && (kind == Kind.BARRIER || failure instanceof NotSubmitted);
+    return !voter.isClosed()
+        && (kind == Kind.BARRIER || kind == Kind.VOTERS || failure instanceof NotSubmitted);
   }
 
   private static Unavailable unavailable(Throwable cause) {

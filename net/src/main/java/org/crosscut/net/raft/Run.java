@@ -118,6 +118,10 @@ final class Run {
     unanswered.clear();
   }
 
+  boolean hasEnded() {
+    return ended;
+  }
+
   /** Whether none of its work is still under way. */
   boolean isIdle() {
     return jobs == 0;

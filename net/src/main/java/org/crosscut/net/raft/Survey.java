@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,14 +30,13 @@ import org.crosscut.net.raft.Traits.Kinship;
  *
  * <p>A disk from before 0.4 counts only if its {@link Traits} show that it holds the site's log.
  *
- * @param voters the names of all voters
- * @param reports the answers so far, this voter's own included
+ * @param reports the answers of those that count, and this voter's own
  * @param sureties that this voter has left with others, by their names: see {@link Bonds}
  * @param settled whether every election that it voted in before it started has timed out
  */
 record Survey(
     String self,
-    List<String> voters,
+    Electorate electorate,
     Map<String, Report> reports,
     Map<String, Surety> sureties,
     boolean settled,
@@ -74,6 +72,8 @@ record Survey(
   record SetAside() implements Verdict {}
 
   Verdict verdict() {
+    Optional<String> exclusion = electorate.exclusionOf(self);
+    if (exclusion.isPresent()) return new Wait(exclusion.get());
     return siteLineage()
         .flatMap(site -> pastOf(site).flatMap(past -> verdictAmongKin(site, past)))
         .orElseGet(() ->
@@ -91,7 +91,8 @@ record Survey(
 
   /**
    * Whether this voter, which runs, can elect nobody as it was admitted. No log may reach its floor
-   * any more. Or voters that started at once have begun different generations after it.
+   * any more. Or voters that started at once have begun different generations after it, or one has
+   * gone on without a new one.
    */
   boolean showsADeadEnd() {
     Report own = reportOf(self);
@@ -99,9 +100,11 @@ record Survey(
     if (silent().isEmpty() && those(each -> each.last().reaches(own.floor())).isEmpty())
       return true;
     Lineage parent = lineage.upTo(own.floor());
-    return lineage.continues(parent, own.floor())
-        && own.floor().reaches(own.last())
-        && !begun(parent, own.floor(), each -> !each.isWaiting())
+    if (!lineage.continues(parent, own.floor()) || !own.floor().reaches(own.last())) return false;
+    return !those(each ->
+            !each.isWaiting() && parent.equals(each.lineage()) && !own.floor().reaches(each.last()))
+            .isEmpty()
+        || !begun(parent, own.floor(), each -> !each.isWaiting())
             .findFirst()
             .equals(Optional.of(lineage));
   }
@@ -114,12 +117,12 @@ record Survey(
   }
 
   private List<String> silent() {
-    return voters.stream().filter(name -> !hasAnswered(name)).toList();
+    return voters().stream().filter(name -> !hasAnswered(name)).toList();
   }
 
   /** Empty if it cannot be told which disks are the site's. */
   private Optional<Verdict> verdictAmongKin(Lineage site, Traits past) {
-    Forks forks = new Forks(voters.size(), members(site));
+    Forks forks = new Forks(voters().size(), members(site));
     if (!forks.canBeSettled()) return Optional.empty();
     List<String> outvoted = forks.outvoted();
     if (outvoted.contains(self)) return Optional.of(staysOut());
@@ -128,7 +131,7 @@ record Survey(
     List<String> unknown = related(site, past, Kinship.UNKNOWN);
     Survey kin = withEmptyDisks(strangers, unknown);
     Position floor = kin.floor(site);
-    if (!strangers.isEmpty() && kin.those(each -> !isLost(each, site)).size() < majority()) {
+    if (!strangers.isEmpty() && !set().isQuorum(kin.those(each -> !isLost(each, site)))) {
       return Optional.empty();
     }
     List<String> ahead =
@@ -140,6 +143,14 @@ record Survey(
                   .formatted(names(ahead), advice(CHOOSE))));
     }
     if (strangers.contains(self) || !reportOf(self).belongsTo(site)) return Optional.of(staysOut());
+    if (!voters().contains(self)) {
+      // A learner has no say in which log goes on, so it joins only one that does.
+      List<String> leaders = kin.those(each -> each.standing() == Standing.LEADING);
+      if (leaders.isEmpty()) return Optional.of(new Wait("waiting for a leader to copy from"));
+      History own = reportOf(self).history();
+      if (leaders.stream().anyMatch(name -> own.contradicts(reportOf(name).history())))
+        return Optional.of(staysOut());
+    }
     Verdict verdict = kin.verdictWithin(site, past);
     return Optional.of(
         verdict instanceof Admit && unknown.contains(self) ? new SetAside() : verdict);
@@ -184,7 +195,7 @@ record Survey(
     Map<String, Report> emptied = new HashMap<>(reports);
     strangers.forEach(name -> emptied.put(name, reportOf(name).emptied(0)));
     unknown.forEach(name -> emptied.put(name, reportOf(name).emptied(reportOf(name).term())));
-    return new Survey(self, voters, emptied, sureties, settled, order, random);
+    return new Survey(self, electorate, emptied, sureties, settled, order, random);
   }
 
   /** The end of the site's longest log. */
@@ -207,31 +218,39 @@ record Survey(
     Position floor = floor(site);
     List<String> silent = silent();
     List<String> lost = lost(site, floor);
-    boolean heardEnough =
-        silent.isEmpty() || hasLiveQuorum(members, term) || isVouchedFor(site, floor);
+    // One that does not count may yet stand, with this voter's forgotten vote.
+    boolean heardAll = silent.isEmpty() && (electorate.unheard().isEmpty() || settled);
+    boolean heardEnough = heardAll || hasLiveQuorum(site, term) || isVouchedFor(site, floor);
     // If no other voter is admitted, the disks may all be old, so an order always counts.
     boolean cold =
         silent.isEmpty()
-            && voters.stream().allMatch(name -> name.equals(self) || reportOf(name).isWaiting());
+            && voters().stream().allMatch(name -> name.equals(self) || reportOf(name).isWaiting());
     boolean doubted = cold && order != Order.NONE && !floor.equals(Position.NONE);
-    boolean proved = heardEnough && lost.size() < majority() && !doubted;
+    boolean outdated = hasHistory() && !electorate.isLoggedIn(members);
+    boolean proved = heardEnough && !set().hasAMajorityIn(lost) && !outdated && !doubted;
     // The voter that drew it has spent its order, and may have been killed since.
     boolean ordered =
         silent.isEmpty()
             && begun(site, floor, _ -> true)
                 .anyMatch(each -> each.generations().getLast().overruled());
-    if (!proved && !ordered && !mayOverrule(silent, floor)) {
+    if (!heardEnough && (silent.isEmpty() || !mayOverrule(silent, floor))) {
       return new Wait(
-          heardEnough
-              ? "%s, so %s".formatted(describe(lost, site), BRING_BACK)
-              : "waiting to compare logs with " + names(silent));
+          "waiting to compare logs with "
+              + names(silent.isEmpty() ? electorate.unheard() : silent));
+    }
+    if (!proved && !ordered && !mayOverrule(silent, floor)) {
+      String cause =
+          set().hasAMajorityIn(lost)
+              ? describe(lost, site)
+              : "every disk is from before the last change of the voters";
+      return new Wait("%s, so %s".formatted(cause, BRING_BACK));
     }
     // On a disk that only waits it may be a backup's, in which another history has since gone on.
     Optional<Lineage> begun =
         begun(site, floor, each -> !each.isWaiting() || floor.equals(Position.NONE)).findFirst();
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
     if (proved && !ordered && !site.equals(Lineage.NONE)) {
-      boolean mayFork = cold && voters.size() > 1 && members.size() == voters.size();
+      boolean mayFork = cold && set().all().size() > 1 && members.size() == voters().size();
       return new Admit(term, floor, mayFork ? site.restarted(floor, nonces()) : site);
     }
     String source =
@@ -253,7 +272,7 @@ record Survey(
     if (silent.isEmpty()) return order != Order.NONE;
     return order == Order.RIPE
         && !floor.equals(Position.NONE)
-        && voters.size() - silent.size() >= majority()
+        && set().isQuorum(those(_ -> true))
         && silent.stream().noneMatch(reports::containsKey);
   }
 
@@ -272,7 +291,7 @@ record Survey(
             .filter(site -> held.stream().noneMatch(other -> other.descendsFrom(site)))
             .filter(site ->
                 those(each -> !each.belongsTo(site)).isEmpty()
-                    || those(each -> !isLost(each, site)).size() >= majority())
+                    || set().isQuorum(those(each -> !isLost(each, site))))
             .toList();
     return credible.size() == 1 ? Optional.of(credible.getFirst()) : Optional.empty();
   }
@@ -281,11 +300,12 @@ record Survey(
    * Whether whole voters that meet every majority have answered, their leader among them. Only the
    * leader is sure to have the entries that this voter acknowledged and that are not yet committed.
    */
-  private boolean hasLiveQuorum(Collection<Report> members, long term) {
-    List<Report> whole = members.stream().filter(Report::isWhole).toList();
+  private boolean hasLiveQuorum(Lineage site, long term) {
+    List<String> whole = those(each -> each.belongsTo(site) && each.isWhole());
     return settled
-        && whole.size() > voters.size() - majority()
+        && set().needsOneOf(whole)
         && whole.stream()
+            .map(this::reportOf)
             .anyMatch(each -> each.standing() == Standing.LEADING && each.term() == term);
   }
 
@@ -302,15 +322,18 @@ record Survey(
    * none has, it is lost whatever it holds by now: a repair leaves no other sign of damage.
    */
   private List<String> lost(Lineage site, Position floor) {
-    boolean hasHistory =
-        reports.values().stream()
-            .anyMatch(each ->
-                each.last().index() > 0
-                    || each.floor().index() > 0
-                    || each.standing() == Standing.DAMAGED);
+    boolean hasHistory = hasHistory();
     return those(each ->
         !floor.reaches(each.floor())
             || (hasHistory && isLost(each, site) && !isCatchingUp(each, site, floor)));
+  }
+
+  private boolean hasHistory() {
+    return reports.values().stream()
+        .anyMatch(each ->
+            each.last().index() > 0
+                || each.floor().index() > 0
+                || each.standing() == Standing.DAMAGED);
   }
 
   private String describe(List<String> lost, Lineage site) {
@@ -350,7 +373,7 @@ record Survey(
   }
 
   private List<Long> nonces() {
-    return voters.stream().sorted().map(name -> reportOf(name).nonce()).toList();
+    return voters().stream().sorted().map(name -> reportOf(name).nonce()).toList();
   }
 
   private Report reportOf(String name) {
@@ -363,7 +386,7 @@ record Survey(
 
   /** The voters that have answered with such a report. */
   private List<String> those(Predicate<Report> test) {
-    return voters.stream()
+    return voters().stream()
         .filter(name -> hasAnswered(name) && test.test(reports.get(name)))
         .toList();
   }
@@ -378,8 +401,12 @@ record Survey(
         .filter(each -> each.continues(site, floor));
   }
 
-  private int majority() {
-    return voters.size() / 2 + 1;
+  private VoterSet set() {
+    return electorate.current();
+  }
+
+  private List<String> voters() {
+    return set().counted();
   }
 
   private static String names(List<String> voters) {

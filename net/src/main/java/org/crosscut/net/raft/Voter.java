@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.crosscut.net.raft.Message.Append;
 import org.crosscut.net.raft.Message.Ask;
@@ -33,13 +31,12 @@ import org.slf4j.LoggerFactory;
  * survey   wait for {@link Survey}'s verdict; skipped if this process
  *          has had one and finds all that it has synced since            → open
  * open     drop what is torn or damaged, and raise the term              → serve
- * serve    run a {@link Replica}, and compact its log                    → load, on any failure,
+ * serve    run a {@link Replica}, with its {@link Upkeep}                    → load, on any failure,
  *                                       after copying a checkpoint, or when an operator overrules
  * </pre>
  */
 final class Voter {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-  private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
 
   /** What looked like damage may have been a passing error, so the disk is read again. */
   private record Loaded(Found found, Report report, long recheckNanos) {}
@@ -51,6 +48,7 @@ final class Voter {
   private final Bonds bonds;
   private final Neighbours neighbours;
   private final Surveyor surveyor;
+  private final Chores chores;
   private @Nullable Loaded loaded;
   private @Nullable Replica replica;
 
@@ -71,14 +69,15 @@ final class Voter {
   /** An order is spent only once the disk is repaired, or a crash would leave damage without it. */
   private boolean spendsOrder;
 
-  /** One chore or survey is under way at a time. The first load is the caller's. */
-  private boolean busy = true;
+  /** The voters as last known, and the latest of their sets that is known to be committed. */
+  private VoterSet voters;
 
-  private boolean closed;
-  private long choreNanos;
+  private VoterSet committedVoters;
+  private boolean removed;
+
   private long loadingNanos;
   private long giveWayNanos;
-  private Duration backoff;
+
   private String waitingFor = "starting";
   private @Nullable String wrongDisk;
 
@@ -88,38 +87,43 @@ final class Voter {
     this.storage = storage;
     this.premise = premise;
     bonds = new Bonds(host.random());
-    neighbours = new Neighbours(config, host, bonds, this::promises);
+    neighbours = new Neighbours(config, host, bonds, this);
     surveyor = new Surveyor(config, host, neighbours::answers);
-    backoff = config.heartbeat();
-    choreNanos = host.nanos();
+    chores = new Chores(config, host, this::fail);
+    voters = config.voters();
+    committedVoters = voters;
+    neighbours.seat(voters);
     loadingNanos = host.nanos();
     giveWayNanos = host.nanos();
   }
 
   /** Goes on from the first load. Until then it only answers that it is loading. */
   void start(Found found) {
-    busy = false;
-    onLoaded(found);
+    surveyor.listen();
+    chores.await(this::onLoaded).accept(found);
   }
 
   /** Is called every {@link LogConfig#tick}. */
   void tick() {
-    if (closed) return;
+    if (chores.isClosed()) return;
     neighbours.tick();
     if (replica != null) replica.tick();
     storage.trouble().ifPresent(this::giveWay);
-    if (!busy && host.nanos() - choreNanos >= 0) nextChore();
+    if (chores.isDue()) nextChore();
   }
 
   /** {@code hasRoom} is whether the disk can take any entries that the call has. */
   void onCall(String from, Message call, boolean hasRoom, Consumer<Message> reply) {
+    surveyor.noteCaller(from);
     if (call instanceof Pulse pulse) {
+      hearOf(pulse.voters());
       boolean fit = replica != null && replica.isCaughtUp() && storage.trouble().isEmpty();
       boolean loading = admission == null && loaded == null;
-      reply.accept(new Pulsed(bonds.onPulse(from, pulse), loading, fit, obstacle()));
+      long token = bonds.onPulse(from, pulse, voters.isTrio());
+      reply.accept(new Pulsed(token, loading, fit, obstacle(), news()));
       return;
     }
-    neighbours.notePresent(from);
+    neighbours.notePresent(from, call instanceof Stamped);
     if (call instanceof Stamped stamped && replica != null && !bonds.shuns(from)) {
       onStamped(replica, from, stamped, hasRoom, reply);
     } else if (call instanceof Ask) {
@@ -140,6 +144,30 @@ final class Voter {
 
   long term() {
     return replica == null ? knownTerm : replica.term();
+  }
+
+  VoterSet voters() {
+    return voters;
+  }
+
+  /** Whether the last survey has shown that the site has gone on without this voter. */
+  boolean isRemoved() {
+    return removed;
+  }
+
+  /** What to tell the others of changes of the voters. */
+  @Nullable VoterSet news() {
+    return replica == null || voters.number() == 0 ? null : replica.committedVoters();
+  }
+
+  /** Takes another voter's {@link #news}. */
+  void hearOf(@Nullable VoterSet committed) {
+    if (committed == null) return;
+    bonds.endWithAnyOf(committed.removed());
+    if (replica == null || committed.number() <= replica.committedVoters().number()) return;
+    // No change passes an only voter by, unless its disk and its settings have gone back in time.
+    boolean passedBy = replica.isAlone() && committed.number() > voters.number();
+    if (passedBy || committed.removed().contains(config.self())) askAgain();
   }
 
   /** Why there is no replica. */
@@ -167,7 +195,7 @@ final class Voter {
 
   /** What keeps each voter from helping to elect a leader. */
   List<String> obstacles() {
-    return config.voters().stream()
+    return voters.counted().stream()
         .map(voter -> voter.equals(config.self()) ? obstacle() : neighbours.obstacleOf(voter))
         .filter(obstacle -> !obstacle.isEmpty())
         .toList();
@@ -185,7 +213,7 @@ final class Voter {
 
   /** Before a stop, when any heir is better than none. Says whether it has begun to hand over. */
   boolean handOver() {
-    return handOverTo(neighbours.fit()) || handOverTo(Set.copyOf(config.others()));
+    return handOverTo(neighbours.fit()) || handOverTo(Set.copyOf(voters.voters()));
   }
 
   private boolean handOverTo(Set<String> heirs) {
@@ -201,12 +229,7 @@ final class Voter {
     LOG.warn("{} failed, and will reload its disk", config.self(), cause);
     reload();
     waitingFor = "recovering from " + cause;
-    boolean repeated = host.nanos() - loadingNanos < LONGEST_BACKOFF.toNanos();
-    backoff =
-        repeated
-            ? Collections.min(List.of(backoff.multipliedBy(2), LONGEST_BACKOFF))
-            : config.heartbeat();
-    choreNanos = host.nanos() + backoff.toNanos();
+    chores.backOff(host.nanos() - loadingNanos < Chores.LONGEST_BACKOFF.toNanos());
   }
 
   /** The same, for a voter that can no longer be sure of what it has promised. */
@@ -217,7 +240,7 @@ final class Voter {
 
   /** Begins no further work. */
   void close() {
-    closed = true;
+    chores.close();
     reload();
     waitingFor = "the node is stopping";
   }
@@ -225,6 +248,10 @@ final class Voter {
   private void onStamped(
       Replica current, String from, Stamped stamped, boolean hasRoom, Consumer<Message> reply) {
     Message call = stamped.call();
+    if (current.committedVoters().removed().contains(from)) {
+      reply.accept(new Failed(from + " was removed"));
+      return;
+    }
     if (stamped.stamp().equals(current.run().stamp())) {
       current.onCall(from, call, hasRoom, reply);
       return;
@@ -239,7 +266,8 @@ final class Voter {
 
   private void tell(String asker, Consumer<Message> reply) {
     // The asker waits until this voter is free, or the partner's death would then stop them both.
-    Told told = new Told(bonds.shuns(asker) ? Report.LOADING : report(), bonds.onAsk(asker));
+    VoterSet known = replica == null ? committedVoters : replica.committedVoters();
+    Told told = new Told(bonds.shuns(asker) ? Report.LOADING : report(), bonds.onAsk(asker), known);
     if (replica == null || storage.hung()) {
       reply.accept(told);
     } else {
@@ -253,7 +281,8 @@ final class Voter {
     return replica != null ? replica.report() : loaded != null ? loaded.report : Report.LOADING;
   }
 
-  private Optional<Surety> promises() {
+  /** Bounds what this voter has promised, while it is admitted. */
+  Optional<Surety> promises() {
     if (admission == null) return Optional.empty();
     Position end = replica == null ? last : replica.entries().last();
     return Optional.of(new Surety(term(), Collections.max(List.of(end, admission.floor()))));
@@ -285,18 +314,13 @@ final class Voter {
     Replica current = replica;
     Loaded waiting = loaded;
     if (current != null) {
-      chore(this::checkAndLook, look -> serve(current, look));
+      new Upkeep(current, storage, chores, surveyor, this::reload, this::askAgain).begin();
     } else if (waiting != null) {
-      chore(storage::look, look -> awaitAdmission(waiting, look));
+      chores.run(storage::look, look -> awaitAdmission(waiting, look));
     } else if (lastRun == null || lastRun.isIdle()) {
       loadingNanos = host.nanos();
-      chore(storage::load, this::onLoaded);
+      chores.run(storage::load, this::onLoaded);
     }
-  }
-
-  private Look checkAndLook() throws IOException {
-    storage.check();
-    return storage.look();
   }
 
   private void onLoaded(Found found) {
@@ -312,8 +336,9 @@ final class Voter {
     long nonce = admission == null ? host.random().nextLong() | 1 : 0;
     Report report =
         new Report(knownTerm, found.history(), found.floor(), standing, found.lineage(), nonce);
-    long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (host.nanos() - loadingNanos));
+    long pauseNanos = Math.max(Chores.LONGEST_BACKOFF.toNanos(), 4 * (host.nanos() - loadingNanos));
     loaded = new Loaded(found, report, host.nanos() + pauseNanos);
+    seat(found.history().voters(committedVoters));
     nextChore();
   }
 
@@ -327,15 +352,18 @@ final class Voter {
       announce("the disk is full");
     } else if (admission != null) {
       open(waiting.found, admission);
-    } else {
-      busy = true;
+    } else if (!voters.isOnly(config.self()) || surveyor.hasListened()) {
       surveyor.survey(
-          waiting.report, look.overruled(), survey -> resume(() -> decide(waiting, survey)));
+          waiting.report,
+          committedVoters,
+          look.overruled(),
+          chores.await(survey -> decide(waiting, survey)));
     }
   }
 
   private void decide(Loaded waiting, Survey survey) {
     if (waiting != loaded) return;
+    removed = survey.electorate().committed().removed().contains(config.self());
     Survey.Verdict verdict = survey.verdict();
     wrongDisk = verdict instanceof Survey.Stop(String reason) ? reason : null;
     List<History> logs = survey.reports().values().stream().map(Report::history).toList();
@@ -344,7 +372,7 @@ final class Voter {
       case Survey.Stop(String reason) -> keepWaiting(reason, logs);
       case Survey.SetAside() -> {
         reload();
-        chore(Run.resultless(storage::setAside), _ -> {});
+        chores.run(storage::setAside, () -> {});
       }
       case Survey.Admit admitted
           when waiting.found.damage() != null && admitted.floor().equals(Position.NONE) ->
@@ -352,27 +380,26 @@ final class Voter {
               new IOException(
                   "no voter has anything intact, so nothing was deleted: "
                       + waiting.found.damage()));
-      case Survey.Admit admitted -> admit(waiting, admitted, survey.sureties(), logs);
+      case Survey.Admit admitted -> admit(waiting, admitted, survey, logs);
     }
   }
 
   private void keepWaiting(String reason, List<History> logs) {
     announce(reason);
     // The operator may stop the process, and with it a machine that has more than any disk.
-    if (Survey.needsAnOperator(reason))
-      chore(Run.resultless(() -> storage.keepUnlessIn(logs)), _ -> {});
+    if (Survey.needsAnOperator(reason)) chores.run(() -> storage.keepUnlessIn(logs), () -> {});
   }
 
-  private void admit(
-      Loaded waiting, Survey.Admit admitted, Map<String, Surety> sureties, List<History> logs) {
-    chore(
-        Run.resultless(() -> {
+  private void admit(Loaded waiting, Survey.Admit admitted, Survey survey, List<History> logs) {
+    chores.run(
+        () -> {
           storage.keepUnlessIn(logs);
           storage.admit(admitted);
-        }),
-        _ -> {
+        },
+        () -> {
           if (waiting != loaded) return;
-          sureties.forEach(bonds::bind);
+          survey.sureties().forEach(bonds::bind);
+          committedVoters = survey.electorate().committed();
           spendsOrder = true;
           lineage = admitted.lineage();
           knownTerm = admitted.term();
@@ -386,79 +413,40 @@ final class Voter {
     loaded = null;
     long term = knownTerm;
     boolean spends = spendsOrder;
-    chore(
-        Run.resultless(() -> {
+    chores.run(
+        () -> {
           storage.open(term);
           if (spends) storage.clearOverrule();
-        }),
-        _ -> {
+        },
+        () -> {
           if (admission == null) return;
           spendsOrder = false;
           Run run = new Run(host, new Stamp(lineage.lastId(), premise), bonds::shuns, this::fail);
           lastRun = run;
           replica =
               new Replica(
-                  config, run, storage, found, new Survey.Admit(term, admitted.floor(), lineage));
+                  config,
+                  run,
+                  storage,
+                  found,
+                  new Survey.Admit(term, admitted.floor(), lineage),
+                  committedVoters,
+                  this::seat);
+          seat(replica.voters());
           replica.tick();
         });
   }
 
-  private void serve(Replica current, Look look) {
-    if (current != replica) return;
-    Optional<String> source = current.takeCheckpointSource();
-    if (look.overruled() && (current.leader().isEmpty() || config.others().isEmpty())) {
-      reload();
-      lapse();
-    } else if (look.overruled()) {
-      // An order is void at a voter that has a leader, unless it is its site's only one.
-      chore(Run.resultless(storage::clearOverrule), _ -> {});
-    } else if (source.isPresent()) {
-      long appliedIndex = current.appliedIndex();
-      chore(
-          () -> storage.copyCheckpoint(source.get(), appliedIndex),
-          copied -> {
-            if (copied) reload();
-            else compact(current);
-          });
-    } else if (current.leader().isEmpty() && current.floor().reaches(current.entries().last())) {
-      checkAdmission(current);
-    } else {
-      compact(current);
-    }
+  private void seat(VoterSet now) {
+    if (now.equals(voters)) return;
+    voters = now;
+    bonds.onNewVoters();
+    neighbours.seat(now);
   }
 
-  /** Until it has an entry past its floor, what it was admitted on may turn out to be gone. */
-  private void checkAdmission(Replica current) {
-    busy = true;
-    surveyor.survey(current.report(), false, survey -> resume(() -> onChecked(current, survey)));
-  }
-
-  private void onChecked(Replica current, Survey survey) {
-    if (current == replica && current.leader().isEmpty() && survey.showsADeadEnd()) {
-      reload();
-      lapse();
-    } else {
-      compact(current);
-    }
-  }
-
-  private void compact(Replica current) {
-    if (current != replica) return;
-    chore(
-        Run.resultless(storage::checkpointIfDue),
-        _ -> {
-          if (current != replica) return;
-          long neededIndex =
-              current.leadership().map(Leadership::neededIndex).orElse(Long.MAX_VALUE);
-          Map<String, Long> matches =
-              current.leadership().map(Leadership::matchIndexes).orElse(Map.of());
-          chore(
-              () -> storage.tidy(neededIndex, matches),
-              index -> {
-                if (current == replica)
-                  current.entries().purge(Math.min(index, current.appliedIndex()));
-              });
-        });
+  private void askAgain() {
+    reload();
+    lapse();
   }
 
   /** Ends the replica, if there is one, and has the disk read again. */
@@ -470,6 +458,7 @@ final class Voter {
     waitingFor = "starting";
     knownTerm = Math.max(knownTerm, ended.term());
     last = ended.entries().last();
+    committedVoters = ended.committedVoters();
     syncedIndex = ended.entries().durableIndex();
     ended.stop();
     surveyor.begin();
@@ -479,21 +468,6 @@ final class Voter {
   private void lapse() {
     bonds.lapse();
     admission = null;
-  }
-
-  private <T> void chore(Callable<T> work, Consumer<T> onDone) {
-    host.work(
-        Host.Lane.CHORES,
-        work,
-        result -> resume(() -> onDone.accept(result)),
-        cause -> resume(() -> fail(cause)));
-    busy = true;
-  }
-
-  private void resume(Runnable step) {
-    busy = false;
-    if (host.nanos() - choreNanos >= 0) choreNanos = host.nanos() + config.heartbeat().toNanos();
-    if (!closed) step.run();
   }
 
   private void announce(String reason) {

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * lock           held while the voter runs
- * owner          Envelope("log-owner", version 1) of string: the voter and the set of all voters
+ * owner          Envelope("log-owner", version 1) of string: the voter, and all voters if they
+ *                had never changed, since no entry then says who they are
  * lineage        Envelope("log-lineage", version 1) of {@link Lineage}; absent before 0.4
  * floor          Envelope("log-floor", version 1) of Position: that of the last admission
  * committed      see {@link CommitMark}
@@ -52,7 +53,7 @@ final class VoterFolder implements Closeable {
   private static final Duration OVERRULE_LIFETIME = Duration.ofMinutes(10);
 
   private final Path folder;
-  private final String owner;
+  private final LogConfig config;
   private final CommitMark mark;
   private volatile Lock lock;
 
@@ -61,9 +62,9 @@ final class VoterFolder implements Closeable {
 
   VoterFolder(LogConfig config) throws IOException {
     folder = config.folder();
-    owner = config.self() + " of " + config.voters().stream().sorted().toList();
+    this.config = config;
     mark = new CommitMark(config);
-    lock = take(folder, owner);
+    lock = take(config);
   }
 
   CommitMark mark() {
@@ -90,7 +91,7 @@ final class VoterFolder implements Closeable {
   /** Takes the folder that has been put in this one's place. */
   void retake() throws IOException {
     Lock old = lock;
-    lock = take(folder, owner);
+    lock = take(config);
     old.channel.close();
   }
 
@@ -193,6 +194,10 @@ final class VoterFolder implements Closeable {
   }
 
   boolean overruled() {
+    return isOverruled(folder);
+  }
+
+  private static boolean isOverruled(Path folder) {
     long orderedMillis = folder.resolve(OVERRULE).toFile().lastModified();
     return orderedMillis != 0
         && Math.abs(System.currentTimeMillis() - orderedMillis) < OVERRULE_LIFETIME.toMillis();
@@ -207,12 +212,13 @@ final class VoterFolder implements Closeable {
     lock.channel.close();
   }
 
-  private static Lock take(Path folder, String owner) throws IOException {
+  private static Lock take(LogConfig config) throws IOException {
+    Path folder = config.folder();
     Path file = Disk.createFolder(folder).resolve("lock");
     FileChannel lock = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (!tryLock(lock)) throw new IOException(folder + " is in use by a running node");
-      claim(folder, owner);
+      claim(config);
       return new Lock(lock, keyOfLock(folder));
     } catch (IOException e) {
       lock.close();
@@ -232,14 +238,23 @@ final class VoterFolder implements Closeable {
     }
   }
 
-  private static void claim(Path folder, String owner) throws IOException {
+  private static void claim(LogConfig config) throws IOException {
+    Path folder = config.folder();
+    VoterSet voters = config.voters();
+    String owner =
+        config.self()
+            + (voters.number() > 0 ? "" : " of " + voters.voters().stream().sorted().toList());
     Path file = folder.resolve("owner");
     if (Files.exists(file)) {
       try {
         String found = Envelope.read(file, "log-owner", 1, Disk.salvage(file)).readString();
-        if (found.equals(owner)) return;
-        throw new IOException(
-            "%s holds the log of %s, but this is %s".formatted(folder, found, owner));
+        String name = found.replaceFirst(" of \\[.*", "");
+        if (found.equals(owner) || found.equals(config.self()) || name.equals(owner)) return;
+        // A backup may be that of a voter that has been removed since.
+        if (!voters.removed().contains(name) || !isOverruled(folder)) {
+          throw new IOException(
+              "%s holds the log of %s, but this is %s".formatted(folder, found, owner));
+        }
       } catch (FormatException e) {
         LOG.warn("rewriting {}: {}", file, e.getMessage());
       }

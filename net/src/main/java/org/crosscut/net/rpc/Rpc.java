@@ -42,6 +42,7 @@ public final class Rpc implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
   private static final int MAX_IDLE_CHANNELS_PER_NODE = 64;
   private static final int MAX_CHANNELS = 8192;
+  private static final int MAX_RETIRED_BODY_BYTES = 64 << 10;
 
   /** Answers calls. It runs on the connection's own thread, so it may block. */
   public interface Handler {
@@ -68,6 +69,7 @@ public final class Rpc implements AutoCloseable {
   private final Map<String, PostHandler> postHandlers = new ConcurrentHashMap<>();
   private final Map<String, BlockingDeque<Channel>> idle = new ConcurrentHashMap<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+  private final Set<String> certifiedVoters = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   /** Starts to listen. {@code nodes} holds the addresses of the site's other nodes. */
@@ -106,6 +108,14 @@ public final class Rpc implements AutoCloseable {
         || !before.getHostString().equals(address.getHostString())) {
       closeIdle(node);
     }
+  }
+
+  /**
+   * Whether that node has called with a certificate that says it is a voter. Not every voter's
+   * does.
+   */
+  public boolean isCertifiedVoter(String node) {
+    return certifiedVoters.contains(node);
   }
 
   /** Serves a method from now on. */
@@ -300,6 +310,7 @@ public final class Rpc implements AutoCloseable {
     Connection connection =
         credentials.answer(socket, credentials.siteContext(), credentials.inSite(RpcHead.PROTOCOL));
     String from = Credentials.nodeOf(connection.peer());
+    if (Credentials.namesAVoter(connection.peer())) certifiedVoters.add(from);
     socket.chargeTo(_ -> {}, receivedFrom(from)::add);
     while (true) serveFrame(connection, from);
   }
@@ -307,7 +318,7 @@ public final class Rpc implements AutoCloseable {
   private void serveFrame(Connection connection, String from)
       throws IOException, InterruptedException {
     Connection.Opening frame = connection.readOpening(RpcHead.MAX_BODY_BYTES);
-    if (credentials.isRetired(from)) throw new ProtocolException(from + " is retired");
+    if (credentials.isRetired(from)) turnAway(connection, from, frame.bodyBytes());
     RpcHead head = RpcHead.decode(frame.head());
     if (head.kind() == RpcHead.Kind.CALL) {
       serveCall(connection, from, head, frame.bodyBytes());
@@ -316,6 +327,21 @@ public final class Rpc implements AutoCloseable {
     PostHandler handler = head.kind() == RpcHead.Kind.POST ? postHandlers.get(head.method()) : null;
     if (handler == null) throw new ProtocolException("nothing here takes " + head);
     handler.handle(from, head.tag(), connection.readBody(frame.bodyBytes()));
+  }
+
+  /**
+   * Tells the caller why, so that it can stop. A connection that closes with bytes unread may lose
+   * that.
+   */
+  private static void turnAway(Connection connection, String from, int bodyBytes)
+      throws IOException {
+    String reason = from + " is retired";
+    if (bodyBytes <= MAX_RETIRED_BODY_BYTES) {
+      connection.readBody(bodyBytes);
+      connection.write(
+          new RpcHead(RpcHead.Kind.FAILURE, RpcException.RETIRED).encode(), reason.getBytes(UTF_8));
+    }
+    throw new ProtocolException(reason);
   }
 
   private void serveCall(Connection connection, String from, RpcHead head, int length)

@@ -16,6 +16,8 @@ public final class RpcException extends RuntimeException {
           .map(Class::getSimpleName)
           .toList();
 
+  static final String RETIRED = "Retired";
+
   private final String remoteType;
 
   RpcException(String message, String remoteType) {
@@ -51,6 +53,11 @@ public final class RpcException extends RuntimeException {
   /** Whether the handler threw a {@link Refusal}. */
   public boolean isRefusal() {
     return remoteType.equals(Refusal.class.getSimpleName());
+  }
+
+  /** Whether the callee knows the caller to have left the site for good. */
+  public boolean isCallerRetired() {
+    return remoteType.equals(RETIRED);
   }
 
   /** The simple name of the class that the handler threw, or empty. */

@@ -23,12 +23,14 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +60,7 @@ public final class FileStore implements AutoCloseable {
   private static final byte[] LACKED = {0};
 
   private final Shelf shelf;
-  private final List<String> others;
-  private final int majority;
+  private final Supplier<VoterSet> voters;
   private final Rpc rpc;
   private final LongPredicate hasRoom;
   private final FileCopy copy;
@@ -75,13 +76,12 @@ public final class FileStore implements AutoCloseable {
    * @param hasRoom whether the disk may take so many more bytes
    */
   public FileStore(
-      Path folder, String self, List<String> voters, Rpc rpc, Duration grace, LongPredicate hasRoom)
+      Path folder, Supplier<VoterSet> voters, Rpc rpc, Duration grace, LongPredicate hasRoom)
       throws IOException {
     this.shelf = new Shelf(folder, grace);
     this.rpc = rpc;
     this.hasRoom = hasRoom;
-    others = voters.stream().filter(voter -> !voter.equals(self)).toList();
-    majority = voters.size() / 2 + 1;
+    this.voters = voters;
     copy =
         new FileCopy(
             rpc,
@@ -165,7 +165,10 @@ public final class FileStore implements AutoCloseable {
   private void share(String name) {
     long bytes = shelf.fileOf(name).toFile().length();
     Duration timeout = CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
-    if (!askOthers("store.pull", name, timeout, majority - 1, (_, _) -> true)) {
+    VoterSet set = voters.get();
+    Set<String> holders = new HashSet<>(Set.of(rpc.self()));
+    BiPredicate<String, byte[]> enough = (peer, _) -> holders.add(peer) && set.isQuorum(holders);
+    if (!set.isQuorum(holders) && !askOthers(set, "store.pull", name, timeout, enough)) {
       throw new Unavailable("cannot store a file on a majority of voters");
     }
   }
@@ -232,16 +235,17 @@ public final class FileStore implements AutoCloseable {
    * settled it: it is here now, or every voter lacks it and so it is lost for good.
    */
   public boolean fetch(String name) {
-    Set<String> lacking = new HashSet<>();
+    VoterSet set = voters.get();
+    Set<String> lacking = new HashSet<>(Set.of(rpc.self()));
     BiPredicate<String, byte[]> copied =
         (peer, reply) -> {
           if (reply.length > 0) lacking.add(peer);
           return reply.length == 0 && tryPull(peer, name);
         };
-    boolean here = shelf.isIntact(name) || askOthers("store.has", name, CALL_TIMEOUT, 1, copied);
+    boolean here = shelf.isIntact(name) || askOthers(set, "store.has", name, CALL_TIMEOUT, copied);
     if (here) unobtainable.remove(name);
     else unobtainable.add(name);
-    return here || lacking.size() == others.size();
+    return here || lacking.containsAll(set.counted());
   }
 
   /**
@@ -284,28 +288,29 @@ public final class FileStore implements AutoCloseable {
     }
   }
 
-  /** Calls all other voters at once, until {@code needed} have answered and been accepted. */
+  /** Calls all other voters at once, until an answer is accepted. */
   private boolean askOthers(
+      VoterSet set,
       String method,
       String name,
       Duration timeout,
-      int needed,
       BiPredicate<String, byte[]> accept) {
     BlockingQueue<BooleanSupplier> answers = new LinkedBlockingQueue<>();
+    List<String> others = set.allBut(rpc.self());
     for (String peer : others) {
       var _ =
           rpc.call(peer, method, name.getBytes(UTF_8), timeout)
               .handle((reply, _) -> answers.add(() -> reply != null && accept.test(peer, reply)));
     }
-    int accepted = 0;
+
     try {
-      for (int left = others.size(); left > 0 && accepted < needed; left--) {
-        if (answers.take().getAsBoolean()) accepted++;
+      for (int left = others.size(); left > 0; left--) {
+        if (answers.take().getAsBoolean()) return true;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return accepted >= needed;
+    return false;
   }
 
   private void sweep() {

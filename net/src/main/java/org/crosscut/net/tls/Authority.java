@@ -39,6 +39,9 @@ import org.bouncycastle.util.IPAddress;
  * no further authorities.
  */
 record Authority(X509Certificate certificate, PrivateKey key) {
+  /** The unit in the subject of a node that may join the voters. */
+  static final String VOTERS = "voters";
+
   private static final Duration LIFETIME = Duration.ofDays(3650);
 
   /** Apple's systems refuse a server's certificate that spans more than 825 days. */
@@ -87,12 +90,14 @@ record Authority(X509Certificate certificate, PrivateKey key) {
   }
 
   /** Certifies a node, as client and server, at the given host names and IP addresses. */
-  X509Certificate issue(String node, Collection<String> hosts, PublicKey nodeKey)
+  X509Certificate issue(String node, boolean voter, Collection<String> hosts, PublicKey nodeKey)
       throws IOException, GeneralSecurityException {
     GeneralName[] names = hosts.stream().map(Authority::hostName).toArray(GeneralName[]::new);
+    X500NameBuilder subject = new X500NameBuilder();
+    if (voter) subject.addRDN(BCStyle.OU, VOTERS);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder draft =
-        draft(name(), commonName(node), nodeKey, NODE_LIFETIME)
+        draft(name(), subject.addRDN(BCStyle.CN, node).build(), nodeKey, NODE_LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

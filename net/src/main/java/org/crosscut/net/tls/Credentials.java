@@ -362,6 +362,12 @@ public final class Credentials {
     }
   }
 
+  /** Whether the signing site has said that this node may be one of its voters. */
+  public static boolean namesAVoter(X509Certificate certificate) {
+    return List.of(certificate.getSubjectX500Principal().getName().split("(?<!\\\\),", -1))
+        .contains("OU=" + Authority.VOTERS);
+  }
+
   private X509Certificate readCertificate(String name) throws IOException, CertificateException {
     return Pem.readCertificates(keys.resolve(name)).getFirst();
   }

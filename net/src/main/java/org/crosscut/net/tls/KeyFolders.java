@@ -55,8 +55,16 @@ public final class KeyFolders {
   private static final String PEM = ".pem";
   private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
 
-  /** A node, and the host names or IP addresses at which it is reached besides loopback. */
-  public record Node(String name, List<String> hosts, Path keyFolder) {}
+  /**
+   * A node, and the host names or IP addresses at which it is reached besides loopback.
+   *
+   * @param voter whether its certificate is to say so, for nodes whose settings do not
+   */
+  public record Node(String name, List<String> hosts, Path keyFolder, boolean voter) {
+    public Node(String name, List<String> hosts, Path keyFolder) {
+      this(name, hosts, keyFolder, false);
+    }
+  }
 
   /** A site, and where its authority's key is kept. */
   public record Site(String name, Path authorityFolder, List<Node> nodes) {}
@@ -249,7 +257,8 @@ public final class KeyFolders {
     Set<String> hosts = new LinkedHashSet<>(node.hosts());
     hosts.addAll(LOOPBACK);
     KeyPair keys = Authority.newKeyPair();
-    X509Certificate certificate = authority.issue(node.name(), hosts, keys.getPublic());
+    X509Certificate certificate =
+        authority.issue(node.name(), node.voter(), hosts, keys.getPublic());
     writeAuthority(node.keyFolder(), authority.certificate());
     Path keyFile = node.keyFolder().resolve(NODE_KEY);
     Path certificateFile = node.keyFolder().resolve(NODE_CERTIFICATE);

@@ -281,7 +281,7 @@ class LineageTest {
       compactAt(site, 5);
       Node stranger = site.nodes.getLast();
       stranger.stop();
-      Peers peers = new Peers(stranger.listen(), stranger.config.voters());
+      Peers peers = new Peers(stranger.listen(), stranger.config.voters().all());
       Exception refusal =
           assertThrows(
               IOException.class,

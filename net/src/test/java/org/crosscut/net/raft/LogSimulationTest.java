@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.crosscut.net.raft.Message.Told;
 import org.junit.jupiter.api.Test;
@@ -35,12 +36,30 @@ class LogSimulationTest {
     "3, RESTORED"
   })
   void everyPromiseHolds(int voters, Storm.Disks disks) {
+    sweep(voters, world -> new Storm(world, disks));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, SOUND",
+    "3, SOUND",
+    "1, ONE_AT_A_TIME",
+    "3, ONE_AT_A_TIME",
+    "1, ALL_BUT_ONE",
+    "3, ALL_BUT_ONE",
+    "3, RESTORED"
+  })
+  void everyPromiseHoldsWhileVotersChange(int voters, Storm.Disks disks) {
+    sweep(voters, world -> new Storm(world, disks).withChanges());
+  }
+
+  private static void sweep(int voters, Function<Simulation, Storm> storm) {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
         .parallel()
         .forEach(seed -> {
           Simulation world = new Simulation(seed, voters);
           try {
-            new Storm(world, disks).run();
+            storm.apply(world).run();
           } catch (RuntimeException | AssertionError e) {
             throw new AssertionError("seed %d: %s%n%s".formatted(seed, e, world.describe()), e);
           }
@@ -87,7 +106,8 @@ class LogSimulationTest {
     world.promises.noteHarmToADisk(false);
     world.promises.waived.add(Promises.Promise.ADMISSION_COVERS_THE_PAST);
     Report harmless = lagging.replica().orElseThrow().report();
-    world.tap = message -> message instanceof Told ? new Told(harmless, null) : message;
+    world.tap =
+        message -> message instanceof Told told ? new Told(harmless, null, told.voters()) : message;
     world.clientsRun = false;
     forgetful.start();
     world.runUntil(() -> forgetful.replica().isPresent(), Duration.ofSeconds(10));

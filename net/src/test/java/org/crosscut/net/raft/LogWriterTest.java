@@ -31,7 +31,8 @@ class LogWriterTest {
   void afterAnyWritesTheFilesHoldWhatAListDoes() throws IOException {
     Random random = new Random(1);
     LogConfig config =
-        LogConfig.of(folder, "a", List.of("a")).withCheckpoints(1 << 14, Duration.ofDays(1));
+        LogConfig.of(folder, "a", VoterSet.first(List.of("a")))
+            .withCheckpoints(1 << 14, Duration.ofDays(1));
     List<Entry> model = new ArrayList<>();
     int purged = -1;
     long term = 1;

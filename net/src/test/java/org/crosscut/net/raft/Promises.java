@@ -8,11 +8,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.crosscut.net.raft.Message.Ballot;
 import org.crosscut.net.raft.Message.Confirmed;
 import org.crosscut.net.raft.Message.Failed;
@@ -47,6 +51,12 @@ final class Promises {
     ADMISSION_COVERS_THE_PAST,
     /** While one voter keeps another's surety, that has no dealings with the third. */
     A_BOND_IS_KEPT,
+    /** No two sets of voters with one number are committed. */
+    ONE_SET_A_NUMBER,
+    /** A newcomer counts only once it has all that was committed when it was enrolled. */
+    A_NEWCOMER_CATCHES_UP_FIRST,
+    /** A voter that was removed is never elected again, and does not take itself for current. */
+    REMOVED_STAYS_OUT,
     /** Once the faults end, every voter catches up and entries are acknowledged. */
     NEVER_STUCK
   }
@@ -73,6 +83,7 @@ final class Promises {
   private final Map<String, String> votes = new HashMap<>();
   private final Map<String, Position> lastHelped = new HashMap<>();
   private final Map<String, Replica> admitted = new HashMap<>();
+  private final NavigableMap<Long, VoterSet> sets = new TreeMap<>();
   private long checkedCommitIndex;
   private long newestTerm;
   private int acknowledgedCount;
@@ -86,6 +97,35 @@ final class Promises {
 
   Promises(Simulation world) {
     this.world = world;
+  }
+
+  void beginWith(VoterSet first) {
+    sets.clear();
+    sets.put(first.number(), first);
+  }
+
+  VoterSet committedVoters() {
+    return Objects.requireNonNull(sets.lastEntry()).getValue();
+  }
+
+  /**
+   * The limit of every promise: of each earlier set, one voter's disk or settings show that it has
+   * ended.
+   */
+  boolean isEachChangeRemembered() {
+    return sets.headMap(sets.lastKey()).values().stream()
+        .allMatch(set ->
+            set.counted().stream()
+                .map(world::voter)
+                .anyMatch(each ->
+                    each.disk.history().voters(each.config.voters()).number() > set.number()));
+  }
+
+  void onPromoted(SimulatedVoter newcomer, long neededIndex) {
+    demand(
+        diskWasHarmed || newcomer.disk.history().lastIndex() >= neededIndex,
+        Promise.A_NEWCOMER_CATCHES_UP_FIRST,
+        newcomer::name);
   }
 
   long newestAcknowledged() {
@@ -212,7 +252,13 @@ final class Promises {
 
   /** No client may be running. */
   void atTheEnd() {
-    for (SimulatedVoter voter : world.voters) {
+    for (String name : committedVoters().removed()) {
+      demand(
+          world.voter(name).replica().filter(Replica::isCaughtUp).isEmpty(),
+          Promise.REMOVED_STAYS_OUT,
+          () -> name + " is caught up");
+    }
+    for (SimulatedVoter voter : world.members()) {
       List<Long> ids = voter.process().orElseThrow().storage.ids;
       demand(
           ids.equals(history),
@@ -224,6 +270,11 @@ final class Promises {
 
   private void check(SimulatedVoter voter, Replica replica) {
     Entries entries = replica.entries();
+    VoterSet set = replica.committedVoters();
+    demand(
+        sets.computeIfAbsent(set.number(), _ -> set).equals(set),
+        Promise.ONE_SET_A_NUMBER,
+        set::toString);
     if (admitted.put(voter.name(), replica) != replica) {
       Position helped = lastHelped.getOrDefault(voter.name(), Position.NONE);
       demand(
@@ -248,11 +299,20 @@ final class Promises {
   }
 
   private void checkSafeFromElections(History committed) {
-    List<History> logs = world.voters.stream().map(each -> each.disk.history()).toList();
-    for (History log : logs) {
-      long supporters = logs.stream().filter(other -> log.last().reaches(other.last())).count();
+    Map<String, History> logs = new HashMap<>();
+    world.voters.forEach(each -> logs.put(each.name(), each.disk.history()));
+    for (SimulatedVoter voter : world.voters) {
+      History log = Objects.requireNonNull(logs.get(voter.name()));
+      VoterSet set = log.voters(voter.config.voters());
+      List<String> supporters =
+          logs.entrySet().stream()
+              .filter(other -> log.last().reaches(other.getValue().last()))
+              .map(Map.Entry::getKey)
+              .toList();
       demand(
-          2 * supporters <= logs.size() || !log.lacksCommittedOf(committed),
+          !set.counted().contains(voter.name())
+              || !set.isQuorum(supporters)
+              || !log.lacksCommittedOf(committed),
           Promise.COMMITTED_IS_SAFE_FROM_ELECTIONS,
           () -> log.last() + " lacks entry " + committed.committedIndex());
     }
@@ -294,6 +354,10 @@ final class Promises {
     world.note(voter.name() + " is elected in term " + leader.term());
     if (leader.term() < newestTerm) return;
     newestTerm = leader.term();
+    demand(
+        !committedVoters().removed().contains(voter.name()),
+        Promise.REMOVED_STAYS_OUT,
+        () -> voter.name() + " is elected");
     long lastIndex = voter.replica().orElseThrow().entries().lastIndex();
     demand(
         termsMayRepeat || lastIndex > acknowledgedIndex,
@@ -308,14 +372,22 @@ final class Promises {
         Promise.ACKNOWLEDGED_SURVIVES,
         () -> "entry " + id + " is not in place " + place);
     long index = indexOf(id);
-    long holders =
+    List<String> holders =
         world.voters.stream()
             .filter(each ->
                 each.disk.checkpoint.history().lastIndex() >= index
                     || holds(each.disk.entries.get(index), id))
-            .count();
+            .map(SimulatedVoter::name)
+            .toList();
+    Stream<VoterSet> leaders =
+        world.voters.stream()
+            .flatMap(each -> each.replica().stream())
+            .filter(each -> each.leadership().isPresent())
+            .map(Replica::voters);
     demand(
-        diskWasHarmed || 2 * holders > world.voters.size(),
+        diskWasHarmed
+            || Stream.concat(Stream.of(committedVoters()), leaders)
+                .anyMatch(set -> set.isQuorum(holders)),
         Promise.ACKNOWLEDGED_IS_DURABLE,
         () -> holders + " disks have entry " + index);
     for (SimulatedVoter each : world.voters) {

@@ -225,7 +225,8 @@ class RecoveryTest {
 
   @Test
   void aDiskThatTakesNoNewFileIsATrouble() throws IOException {
-    LogConfig config = LogConfig.of(folder, "a", List.of("a")).withFreeBytes(() -> Long.MAX_VALUE);
+    LogConfig config =
+        LogConfig.of(folder, "a", VoterSet.first(List.of("a"))).withFreeBytes(() -> Long.MAX_VALUE);
     DiskWatch disk = new DiskWatch(config);
     disk.probe();
     assertTrue(disk.trouble().isEmpty());

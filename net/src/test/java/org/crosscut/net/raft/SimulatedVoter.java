@@ -21,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedVoter {
   private static final Duration HANG_IS_NOTICED = Duration.ofSeconds(5);
 
-  final LogConfig config;
+  /** For its next start. */
+  LogConfig config;
+
   SimulatedDisk disk = new SimulatedDisk();
   Duration syncTime = Duration.ofMillis(2);
   boolean full;
+  boolean scrapped;
 
   /** Whether calls get silence, and no refusal, while it is down. */
   boolean poweredOff;
@@ -61,7 +64,7 @@ final class SimulatedVoter {
   }
 
   void start() {
-    if (process != null) return;
+    if (process != null || scrapped) return;
     poweredOff = false;
     pausedUntilNanos = 0;
     Process started = new Process();
@@ -85,7 +88,7 @@ final class SimulatedVoter {
       if (world.random.nextBoolean()) ended.queue(lane).element().run();
     }
     // The mark is not synced, except at a site's only voter.
-    if (powerCut && !config.others().isEmpty())
+    if (powerCut && !disk.history().voters(config.voters()).isOnly(name()))
       disk.markIndex = world.random.nextLong(-1, disk.markIndex + 1);
     if (!powerCut)
       ended.unanswered.forEach(reply -> reply.accept(new Failed("the connection broke")));

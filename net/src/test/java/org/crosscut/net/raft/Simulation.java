@@ -36,7 +36,13 @@ final class Simulation {
   }
 
   final SplittableRandom random;
+
+  /** With those that are yet to be added, and those that were removed. */
   final List<SimulatedVoter> voters = new ArrayList<>();
+
+  /** What the operator has last recorded, and gives to new machines. */
+  VoterSet settings;
+
   final Promises promises = new Promises(this);
 
   /** How often each thing has happened, so that a test can tell that it was reached. */
@@ -66,12 +72,26 @@ final class Simulation {
   Simulation(long seed, int size) {
     random = new SplittableRandom(seed);
     List<String> names = IntStream.range(0, size).mapToObj(number -> "v" + number).toList();
-    for (String name : names) {
-      LogConfig config = LogConfig.of(Path.of("unused"), name, names).withPatience(() -> patient);
-      voters.add(new SimulatedVoter(config, this));
-    }
-    voters.forEach(SimulatedVoter::start);
+    settings = VoterSet.first(names);
+    promises.beginWith(settings);
+    names.forEach(_ -> addMachine());
     sendRequests();
+  }
+
+  SimulatedVoter addMachine() {
+    SimulatedVoter added = new SimulatedVoter(configOf("v" + voters.size()), this);
+    voters.add(added);
+    added.start();
+    return added;
+  }
+
+  LogConfig configOf(String name) {
+    return LogConfig.of(Path.of("unused"), name, settings).withPatience(() -> patient);
+  }
+
+  /** By the latest committed set. */
+  List<SimulatedVoter> members() {
+    return promises.committedVoters().all().stream().map(this::voter).toList();
   }
 
   long nanos() {
@@ -127,7 +147,8 @@ final class Simulation {
   }
 
   boolean allCaughtUp() {
-    return voters.stream().allMatch(each -> each.replica().filter(Replica::isCaughtUp).isPresent());
+    return members().stream()
+        .allMatch(each -> each.replica().filter(Replica::isCaughtUp).isPresent());
   }
 
   Duration upTo(Duration most) {
@@ -200,7 +221,9 @@ final class Simulation {
                     + "; its disk ends at "
                     + each.disk.history().last()
                     + ", with the floor "
-                    + each.disk.floor);
+                    + each.disk.floor
+                    + " and "
+                    + each.disk.history().voters(each.config.voters()));
     return Stream.concat(diary.stream().map(Note::line), states).collect(Collectors.joining("\n"));
   }
 

@@ -63,11 +63,18 @@ final class Storm {
   private final Map<String, List<SimulatedDisk>> backups = new HashMap<>();
   private @Nullable SimulatedVoter harmed;
   private int faultsInForce;
+  private Optional<Reseating> reseating = Optional.empty();
 
   Storm(Simulation world, Disks disks) {
     this.world = world;
     this.random = world.random;
     this.disks = disks;
+  }
+
+  /** Has voters added and removed during the faults. */
+  Storm withChanges() {
+    reseating = Optional.of(new Reseating(world));
+    return this;
   }
 
   void run() {
@@ -90,6 +97,7 @@ final class Storm {
     if (disks != Disks.SOUND) mix.addAll(Collections.nCopies(1 + mix.size() / 3, Fault.HARM_DISK));
     world.stragglerOdds = random.nextBoolean() ? Integer.MAX_VALUE : 10 << random.nextInt(7);
     Duration longestGap = Duration.ofMillis(500L << random.nextInt(4));
+    reseating.ifPresent(operator -> operator.setEager(true));
     for (int strike = 0; strike < STRIKES; strike++) {
       SimulatedVoter victim = random.nextBoolean() ? world.leader().orElse(anyVoter()) : anyVoter();
       if (random.nextBoolean()) backupsOf(victim).add(victim.disk.copy());
@@ -99,6 +107,7 @@ final class Storm {
           world.upTo(Duration.ofMillis(125L << random.nextInt(8))));
       awaitAMoment(longestGap);
     }
+    reseating.ifPresent(operator -> operator.setEager(false));
     world.runUntil(() -> faultsInForce == 0, RECOVERY_LIMIT);
   }
 
@@ -108,13 +117,19 @@ final class Storm {
     long terms = sumOver(Replica::term);
     long replicas = sumOver(_ -> 1);
     long elections = world.counts.getOrDefault("elections", 0L);
-    switch (random.nextInt(6)) {
+    long sets = sumOver(replica -> replica.voters().number());
+    switch (random.nextInt(reseating.isPresent() ? 9 : 6)) {
       case 0 -> world.runUntil(() -> sumOver(Replica::term) > terms, limit);
       case 1 -> world.runUntil(() -> sumOver(_ -> 1) > replicas, limit);
       case 2 -> world.runUntil(() -> world.counts.getOrDefault("elections", 0L) > elections, limit);
       case 3 -> world.acknowledgesWithin(limit);
       case 4 -> world.run(world.upTo(longestGap));
-      default -> {}
+      case 5 -> {}
+      default -> {
+        world.runUntil(
+            () -> sumOver(replica -> replica.voters().number()) > sets, limit.multipliedBy(3));
+        if (random.nextBoolean()) return;
+      }
     }
     world.run(world.upTo(Duration.ofMillis(1L << random.nextInt(9))));
   }
@@ -187,9 +202,7 @@ final class Storm {
   private void harmDisk(SimulatedVoter victim, Duration time) {
     crash(victim, random.nextBoolean(), time);
     if (!mayHarm(victim)) return;
-    world.promises.noteHarmToADisk(!isOnlyHarmAt(victim));
-    harmed = victim;
-    world.count("disks harmed");
+    SimulatedDisk before = victim.disk.copy();
     List<SimulatedDisk> own = backupsOf(victim);
     List<Entry> tail = victim.disk.tail();
     int kind = random.nextInt(4);
@@ -200,12 +213,24 @@ final class Storm {
     } else {
       victim.disk = new SimulatedDisk();
     }
+    if (!world.promises.isEachChangeRemembered()) {
+      victim.disk = before;
+      return;
+    }
+    world.promises.noteHarmToADisk(!isOnlyHarmAt(victim));
+    harmed = victim;
+    world.count("disks harmed");
     world.note("  its disk is harmed");
   }
 
   private boolean mayHarm(SimulatedVoter victim) {
+    VoterSet set = world.promises.committedVoters();
     boolean hasCopy =
-        world.others(victim).stream().anyMatch(each -> world.promises.isCompleteOn(each.disk));
+        world.others(victim).stream()
+            .filter(each ->
+                set.voters().contains(each.name()) && set.established().contains(each.name()))
+            .anyMatch(
+                each -> world.promises.isCompleteOn(each.disk) && hasAllOfTheLearners(each, set));
     return switch (disks) {
       case SOUND -> false;
       case ONE_AT_A_TIME -> hasCopy && isOnlyHarmAt(victim);
@@ -213,8 +238,18 @@ final class Storm {
     };
   }
 
+  /** A learner may yet apply what it has, but no site goes on from its disk. */
+  private boolean hasAllOfTheLearners(SimulatedVoter voter, VoterSet set) {
+    return set.learners().stream()
+        .allMatch(
+            name -> voter.disk.history().last().reaches(world.voter(name).disk.history().last()));
+  }
+
   private boolean isOnlyHarmAt(SimulatedVoter victim) {
-    return harmed == null || harmed == victim || isMended(harmed);
+    return harmed == null
+        || harmed == victim
+        || isMended(harmed)
+        || world.promises.committedVoters().removed().contains(harmed.name());
   }
 
   private static boolean isMended(SimulatedVoter voter) {
@@ -228,9 +263,13 @@ final class Storm {
   /** As the runbook has it: stop all, put backups or empty folders in place, overrule, start. */
   private void restore() {
     world.voters.forEach(each -> each.crash(false));
-    SimulatedVoter unlucky = anyVoter();
+
+    world.promises.beginWith(world.settings);
+    List<SimulatedVoter> members = world.members();
+    world.voters.forEach(each -> each.scrapped = !members.contains(each));
+    SimulatedVoter unlucky = members.get(random.nextInt(members.size()));
     SimulatedDisk lost = unlucky.disk.copy();
-    SimulatedVoter source = anyVoter();
+    SimulatedVoter source = members.get(random.nextInt(members.size()));
     backupsOf(source).add(source.disk.copy());
     List<SimulatedDisk> usable =
         backupsOf(source).stream()
@@ -241,7 +280,8 @@ final class Storm {
         "restored from the backup of %s at %s".formatted(source.name(), backup.history().last()));
     world.promises.restoreFrom(backup);
     backups.clear();
-    for (SimulatedVoter voter : world.voters) {
+    for (SimulatedVoter voter : members) {
+      voter.config = world.configOf(voter.name());
       voter.disk = voter == source ? backup.copy() : new SimulatedDisk();
       voter.disk.overruled = true;
       world.after(world.upTo(Duration.ofSeconds(15)), voter::start);
@@ -257,10 +297,14 @@ final class Storm {
     world.note("calm");
     Duration look = Duration.ofSeconds(15);
     for (Duration left = RECOVERY_LIMIT; left.isPositive(); left = left.minus(look)) {
-      if (world.runUntil(world::allCaughtUp, look) && world.acknowledgesWithin(look)) return;
+      if (world.runUntil(this::isSettled, look) && world.acknowledgesWithin(look)) return;
       if (disks != Disks.SOUND) actAsOperator();
     }
     throw new Promises.Broken(Promises.Promise.NEVER_STUCK, "the site has not recovered");
+  }
+
+  private boolean isSettled() {
+    return reseating.map(Reseating::isIdle).orElse(true) && world.allCaughtUp();
   }
 
   /** Does what the voters ask for. The operator knows which disks are of a history given up. */
@@ -274,6 +318,7 @@ final class Storm {
             .filter(reason ->
                 disks != Disks.ONE_AT_A_TIME
                     || reason.contains("had yet to copy")
+                    || mayRestOnOneDisk()
                     || reason.endsWith(STAYS_OUT))
             .toList();
     if (reasons.isEmpty()) return;
@@ -284,15 +329,23 @@ final class Storm {
       return;
     }
     Optional<SimulatedVoter> best =
-        world.voters.stream()
+        world.members().stream()
             .filter(each -> world.promises.isCompleteOn(each.disk) && !staysOut(each))
             .max(Comparator.comparing(each -> each.disk.history().last()));
     for (SimulatedVoter voter : world.voters) {
       if (voter.replica().isPresent() || best.equals(Optional.of(voter))) continue;
       world.count("disks set aside");
       crash(voter, false, Duration.ZERO);
+      voter.config = world.configOf(voter.name());
       voter.disk = new SimulatedDisk();
     }
+  }
+
+  /** Whether there are so few voters that no majority is left to speak against one disk. */
+  private boolean mayRestOnOneDisk() {
+    return world.members().stream()
+        .map(each -> each.disk.history().voters(each.config.voters()))
+        .anyMatch(set -> set.voters().size() <= 2 || set.established().size() <= 2);
   }
 
   private static boolean staysOut(SimulatedVoter voter) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import org.crosscut.net.raft.Report.Standing;
 import org.crosscut.net.raft.Survey.Admit;
@@ -352,7 +353,8 @@ class SurveyTest {
 
   private static Verdict vouched(Report keeper, Surety surety) {
     Map<String, Report> reports = Map.of("a", EMPTY, "b", keeper);
-    return new Survey("a", THREE, reports, Map.of("b", surety), false, Order.NONE, RANDOM)
+    return new Survey(
+            "a", electorate(THREE), reports, Map.of("b", surety), false, Order.NONE, RANDOM)
         .verdict();
   }
 
@@ -366,7 +368,8 @@ class SurveyTest {
       Report longest = new Report(3, floor, floor, Standing.WHOLE, drawn.getLast());
       Map<String, Report> reports = Map.of("a", copying, "b", copying, "c", longest);
       for (String self : THREE) {
-        Survey survey = new Survey(self, THREE, reports, Map.of(), true, Order.NONE, RANDOM);
+        Survey survey =
+            new Survey(self, electorate(THREE), reports, Map.of(), true, Order.NONE, RANDOM);
         assertEquals(!self.equals("c"), survey.showsADeadEnd());
       }
       assertEquals(
@@ -410,6 +413,10 @@ class SurveyTest {
     Map<String, Report> reports = new HashMap<>();
     for (Report answer : answers)
       reports.put(voters.get(reports.size()), Report.decode(answer.encode()));
-    return new Survey("a", voters, reports, Map.of(), settled, order, RANDOM).verdict();
+    return new Survey("a", electorate(voters), reports, Map.of(), settled, order, RANDOM).verdict();
+  }
+
+  private static Electorate electorate(List<String> voters) {
+    return Electorate.of(VoterSet.first(voters), Map.of(), Set.of());
   }
 }

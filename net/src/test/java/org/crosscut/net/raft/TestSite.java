@@ -50,7 +50,8 @@ final class TestSite implements AutoCloseable {
       machine = new IdMachine(folder.resolve("machine" + number));
       config =
           tune.apply(
-              LogConfig.of(folder.resolve("log" + number), voters.get(number), voters)
+              LogConfig.of(
+                      folder.resolve("log" + number), voters.get(number), VoterSet.first(voters))
                   .withElectionTimeout(ELECTION_TIMEOUT)
                   .withCheckpoints(1L << 30, Duration.ofDays(1))
                   .withFreeBytes(freeBytes::get));

@@ -33,7 +33,8 @@ class VoterFolderTest {
     VoterFolder.overrule(folder);
     Instant ordered = Instant.now().minus(Duration.ofMinutes(minutesAgo));
     Files.setLastModifiedTime(folder.resolve("overrule"), FileTime.from(ordered));
-    try (VoterFolder voter = new VoterFolder(LogConfig.of(folder, "a", List.of("a")))) {
+    try (VoterFolder voter =
+        new VoterFolder(LogConfig.of(folder, "a", VoterSet.first(List.of("a"))))) {
       assertEquals(holds, voter.overruled());
     }
   }

@@ -21,6 +21,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.TestNetwork;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.rpc.Rpc;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -188,8 +189,7 @@ class FileStoreTest {
     stores.add(
         new FileStore(
             files,
-            voters.get(node),
-            voters,
+            () -> VoterSet.first(voters),
             rpcs.get(node),
             Duration.ofMillis(50),
             _ -> !full.contains(node)));

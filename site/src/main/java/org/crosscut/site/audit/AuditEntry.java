@@ -55,6 +55,8 @@ public record AuditEntry(
     LEAVE,
     HOLD_LEVEL,
     RELEASE_LEVEL,
+    ADD_VOTER,
+    REMOVE_VOTER,
     ROUND_BEGAN,
     ROUND_PUBLISHED,
     ROUND_REFUSED;

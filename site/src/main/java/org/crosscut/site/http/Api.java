@@ -163,6 +163,7 @@ public final class Api {
         call.caller = access.identify(request.header("Authorization"));
         auditor.admit(call);
         Access.require(call.caller, route.roles());
+        VoterRoutes.nameVoters(request, node);
       }
       Bodies.requireWhole(request);
       KnownParameters.require(route, request);

@@ -101,7 +101,7 @@ final class ReadRelay {
   private List<Member> peers() {
     NodeConfig config = voter.node().config();
     String leader = voter.log().leader().orElse("");
-    return config.voters().stream()
+    return voter.node().voters().stream()
         .filter(peer -> !peer.name().equals(config.name()))
         .sorted(Comparator.comparing(peer -> !peer.name().equals(leader)))
         .toList();

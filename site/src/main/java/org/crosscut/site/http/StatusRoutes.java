@@ -33,6 +33,7 @@ public final class StatusRoutes {
     api.get("/livez", Api.NO_TOKEN, request -> request.status(200));
     api.get("/readyz", Api.NO_TOKEN, request -> request.status(voter.ready() ? 200 : 503));
     LevelRoutes.add(api, voter);
+    VoterRoutes.add(api, voter);
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));

@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Node;
 
 /**
@@ -76,10 +75,11 @@ public final class BankSecret {
   public void guard(Node node) throws IOException, InterruptedException {
     node.rpc().handle(METHOD, (_, _) -> fingerprint);
     node.troubles().watch("secret", this::disagreement);
-    List<String> voters = node.config().voters().stream().map(Member::name).toList();
-    int majority = voters.size() / 2 + 1;
-    agrees.put(node.config().name(), true);
+
     while (true) {
+      List<String> voters = node.voterSet().counted();
+      agrees.keySet().retainAll(voters);
+      int majority = voters.size() / 2 + 1;
       voters.stream()
           .filter(voter -> !voter.equals(node.config().name()))
           .map(voter -> ask(node, voter))

@@ -57,7 +57,7 @@ final class Expiries {
       return;
     }
     Heard news = new Heard(own(), Node.monotonicMillis());
-    for (Member voter : node.config().voters()) {
+    for (Member voter : node.voters()) {
       Heard last = toldVoters.get(voter.name());
       if (last == null
           || !last.end.equals(news.end)

@@ -96,7 +96,7 @@ public final class Revocations {
   }
 
   private byte[] learn(String from, byte[] body) {
-    if (node.config().voters().stream().noneMatch(voter -> voter.name().equals(from))) {
+    if (node.voters().stream().noneMatch(voter -> voter.name().equals(from))) {
       throw new IllegalArgumentException(from + " is not a voter");
     }
     credentials.revoke(List.of(Json.read(body, Revoked[].class)));

@@ -3,6 +3,7 @@ package org.crosscut.site.node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,18 +17,28 @@ import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.slf4j.LoggerFactory;
 
-/** The other sites as a node knows them: by its log where that says, and else as configured. */
+/**
+ * The other sites as a node knows them: by its log and their own word where those say, and else as
+ * configured.
+ */
 public final class Consortium {
   private final NodeConfig config;
   private final Credentials credentials;
   private final Membership configured;
+  private final Whereabouts whereabouts;
   private volatile Membership members;
+  private List<Whereabouts.Word> followed = List.of();
 
   Consortium(NodeConfig config, Credentials credentials) {
     this.config = config;
     this.credentials = credentials;
     this.configured = Membership.configured(config.banks());
     this.members = configured;
+    this.whereabouts = new Whereabouts(Path.of(config.data(), "whereabouts"));
+  }
+
+  Whereabouts whereabouts() {
+    return whereabouts;
   }
 
   public Membership members() {
@@ -51,6 +62,10 @@ public final class Consortium {
 
   /** Has the node trust and call the members of that state, and no others. */
   void follow(SiteState state, Gateway gateway) {
+    if (!followed.equals(whereabouts.all())) {
+      followed = whereabouts.all();
+      gateway.seat(gateways());
+    }
     Membership logged = state.membersOr(configured);
     if (Objects.equals(logged, members)) return;
     try {
@@ -72,21 +87,30 @@ public final class Consortium {
       Contact contact = now.banks().get(bank).contact();
       sites.put(
           bank,
-          contact == null || config.gateways().containsKey(now.nameOf(bank))
-              ? configuredFor(now.nameOf(bank))
-              : contact.gateways().stream()
-                  .map(at -> InetSocketAddress.createUnresolved(at.host(), at.port()))
-                  .toList());
+          addressesOf(
+              bank,
+              contact == null || config.gateways().containsKey(now.nameOf(bank))
+                  ? configuredFor(now.nameOf(bank))
+                  : contact.gateways()));
     }
-    sites.put(HubSite.HUB.site(), configuredFor(NodeConfig.HUB));
-    if (config.knowsStandby()) sites.put(HubSite.STANDBY.site(), configuredFor(NodeConfig.STANDBY));
+    sites.put(HubSite.HUB.site(), addressesOf(HubSite.HUB.site(), configuredFor(NodeConfig.HUB)));
+    if (config.knowsStandby())
+      sites.put(
+          HubSite.STANDBY.site(),
+          addressesOf(HubSite.STANDBY.site(), configuredFor(NodeConfig.STANDBY)));
     return sites;
   }
 
   /** Each call looks its host up afresh. */
-  private List<InetSocketAddress> configuredFor(String site) {
-    return config.gateways().getOrDefault(site, List.of()).stream()
+  private List<InetSocketAddress> addressesOf(int site, List<Contact.Address> listed) {
+    return whereabouts.of(site, listed).stream()
         .map(at -> InetSocketAddress.createUnresolved(at.host(), at.port()))
+        .toList();
+  }
+
+  private List<Contact.Address> configuredFor(String site) {
+    return config.gateways().getOrDefault(site, List.of()).stream()
+        .map(at -> new Contact.Address(at.host(), at.port()))
         .toList();
   }
 }

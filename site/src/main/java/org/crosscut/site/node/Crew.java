@@ -1,7 +1,9 @@
 package org.crosscut.site.node;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,7 +24,7 @@ final class Crew {
   private final Runnable wake;
   private final Roll roll;
   private final Leases leases;
-  private final List<Mate> mates;
+  private final Map<String, Mate> mates = new LinkedHashMap<>();
   private final BooleanSupplier unrivalled;
   private final Tally tally;
   private @Nullable Bulletin told;
@@ -43,19 +45,18 @@ final class Crew {
   }
 
   /** {@code unrivalled} says whether it is certain that no later leader has been elected yet. */
-  Crew(Node node, BooleanSupplier unrivalled, Tally tally, Runnable wake) {
+  Crew(
+      Node node,
+      List<String> leaseHolders,
+      BooleanSupplier unrivalled,
+      Tally tally,
+      Runnable wake) {
     this.node = node;
     this.unrivalled = unrivalled;
     this.wake = wake;
     this.tally = tally;
     this.roll = new Roll(node, wake);
-    this.mates =
-        node.config().voters().stream()
-            .filter(member -> !member.name().equals(node.config().name()))
-            .map(member -> new Mate(member.name()))
-            .toList();
-    this.leases =
-        new Leases(mates.stream().map(mate -> mate.name).toList(), Node.monotonicMillis());
+    this.leases = new Leases(leaseHolders, Node.monotonicMillis());
   }
 
   Roll roll() {
@@ -65,7 +66,10 @@ final class Crew {
   synchronized void announce(Bulletin bulletin, Silence silence, long nowMillis) {
     told = bulletin;
     leases.telling(bulletin.version(), Node.monotonicMillis());
-    for (Mate mate : mates) {
+    List<String> others = node.voterSet().allBut(node.config().name());
+    mates.keySet().retainAll(others);
+    for (String name : others) {
+      Mate mate = mates.computeIfAbsent(name, Mate::new);
       boolean news = !bulletin.equals(mate.sent) || mate.failures == 1 || mate.leaseDue;
       if (!mate.waiting && (news || nowMillis - mate.sentMillis >= BULLETIN_MILLIS)) {
         mate.sent = bulletin;

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig;
@@ -15,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A site's nodes as one of them knows them: those in its configuration, and workers that have
- * joined since. A worker that hears no leader greets the voters, and the leader tells everyone.
- * Nothing is stored, since a worker that is forgotten greets them again.
+ * A site's nodes as one of them knows them. At a voter the log says who votes, and each voter says
+ * where it is: see {@link Fellows}. A worker that hears no leader greets the voters, and the leader
+ * tells everyone. Nothing is stored, since a node that is forgotten greets again.
  *
  * <pre>
  * site.greet   the caller's Member as JSON; its certificate must bear that name
@@ -31,18 +33,46 @@ final class Members {
   private final NodeConfig config;
   private final Rpc rpc;
   private final Map<String, Member> joined = new TreeMap<>();
+  private final Map<String, Member> voterAddresses = new LinkedHashMap<>();
+  private volatile VoterSet voters;
   private volatile List<Member> all;
 
   Members(NodeConfig config, Rpc rpc) {
     this.config = config;
     this.rpc = rpc;
     this.all = List.copyOf(config.members());
+    this.voters = config.voterSet();
+    config.listedVoters().forEach(voter -> voterAddresses.put(voter.name(), voter));
     if (config.self().voter()) {
       rpc.handle(GREET, (from, body) -> admit(from, Json.read(body, Member.class)));
     }
   }
 
-  /** The same list, by identity, until it changes. */
+  VoterSet voters() {
+    return voters;
+  }
+
+  /** At a voter, takes the log's word. */
+  synchronized void seat(VoterSet logged) {
+    if (logged.equals(voters)) return;
+    voters = logged;
+    rebuild();
+  }
+
+  /** Takes a voter's own word on where it is. */
+  synchronized void locate(Member voter) {
+    if (voter.equals(voterAddresses.put(voter.name(), voter))) return;
+    LOG.info("voter {} is at {}:{}", voter.name(), voter.host(), voter.rpcPort());
+    setAddress(voter);
+    rebuild();
+  }
+
+  /** Where a voter is, or one that wants to be. */
+  synchronized Optional<Member> findVoter(String name) {
+    return Optional.ofNullable(voterAddresses.get(name));
+  }
+
+  /** The same list, by identity, until it changes. Of learners it has only this node. */
   List<Member> all() {
     return all;
   }
@@ -50,18 +80,21 @@ final class Members {
   /** Tells each voter of this worker, and waits until all have answered or failed to. */
   void greet() {
     byte[] self = Json.write(config.self());
-    config.voters().stream()
-        .map(voter -> rpc.call(voter.name(), GREET, self, GREETING_LIMIT).exceptionally(_ -> self))
+    voters.all().stream()
+        .map(voter -> rpc.call(voter, GREET, self, GREETING_LIMIT).exceptionally(_ -> self))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
-  /** Takes the leader's list of workers and, at a worker, its word on where the voters are. */
+  /** Takes the leader's list of workers and, at a worker, its word on the voters. */
   synchronized void adopt(List<Member> leaders) {
     joined.clear();
-    leaders.stream()
-        .filter(node -> mayJoin(node) || mayMove(node))
-        .forEach(node -> joined.put(node.name(), node));
+    leaders.stream().filter(this::mayJoin).forEach(node -> joined.put(node.name(), node));
+    if (!config.self().voter()) {
+      List<Member> voting = leaders.stream().filter(Member::voter).toList();
+      voting.forEach(voter -> voterAddresses.put(voter.name(), voter));
+      voters = VoterSet.first(voting.stream().map(Member::name).toList());
+    }
     rebuild();
   }
 
@@ -82,28 +115,31 @@ final class Members {
     return new byte[0];
   }
 
-  /** The voters are fixed for good, and a node knows best where it is itself. */
+  /** No worker takes a voter's name, and a node knows best where it is itself. */
   private boolean mayJoin(Member node) {
     return !node.voter()
         && !node.name().equals(config.name())
-        && config.voters().stream().noneMatch(voter -> voter.name().equals(node.name()));
-  }
-
-  private boolean mayMove(Member node) {
-    return !config.self().voter()
-        && node.voter()
-        && config.voters().stream().anyMatch(voter -> voter.name().equals(node.name()));
+        && !voterAddresses.containsKey(node.name());
   }
 
   private void rebuild() {
     Map<String, Member> byName = new LinkedHashMap<>();
     config.members().forEach(node -> byName.put(node.name(), node));
+    byName.putAll(voterAddresses);
+    byName
+        .values()
+        .removeIf(node ->
+            node.voter()
+                && !node.name().equals(config.name())
+                && !voters.counted().contains(node.name()));
     byName.putAll(joined);
     List<Member> now = List.copyOf(byName.values());
     if (now.equals(all)) return;
-    for (Member node : now) {
-      rpc.setAddress(node.name(), InetSocketAddress.createUnresolved(node.host(), node.rpcPort()));
-    }
+    now.forEach(this::setAddress);
     all = now;
+  }
+
+  private void setAddress(Member node) {
+    rpc.setAddress(node.name(), InetSocketAddress.createUnresolved(node.host(), node.rpcPort()));
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.crosscut.base.NoRoom;
@@ -17,6 +18,7 @@ import org.crosscut.base.Troubles;
 import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.mesh.Mesh;
 import org.crosscut.net.raft.LogConfig;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
@@ -56,6 +58,7 @@ public final class Node implements AutoCloseable {
   private final LastRefusal lastRefusal = new LastRefusal();
   private final CompletableFuture<Void> chosen = new CompletableFuture<>();
 
+  private final CompletableFuture<String> removal = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile boolean inRound;
 
@@ -64,6 +67,11 @@ public final class Node implements AutoCloseable {
   public Node(NodeConfig config, Engine.Launch launch) throws IOException {
     this.config = config;
     credentials = KeyWatch.load(config);
+    if (config.self().voter()
+        && (config.voterSet().removed().contains(config.name())
+            || credentials.isRetired(config.name()))) {
+      throw new IOException(removalNotice(config));
+    }
     consortium = new Consortium(config, credentials);
     DataFolder.ready(config);
     rpc =
@@ -148,9 +156,38 @@ public final class Node implements AutoCloseable {
     return routes;
   }
 
-  /** The site's nodes: those in the configuration, and the workers that have joined since. */
+  /** The site's nodes: its voters and its workers. */
   public List<Member> members() {
     return members.all();
+  }
+
+  /** Who votes now. The configuration may be out of date. */
+  public VoterSet voterSet() {
+    return members.voters();
+  }
+
+  /**
+   * Those that count in it, as far as their addresses are known, and this node if it is a voter.
+   */
+  public List<Member> voters() {
+    return members().stream().filter(Member::voter).toList();
+  }
+
+  /**
+   * Completes, with words for the operator, once this voter knows that it has been removed. It must
+   * then stop.
+   */
+  public CompletionStage<String> removal() {
+    return removal;
+  }
+
+  void noteRemoved() {
+    removal.complete(removalNotice(config));
+  }
+
+  private static String removalNotice(NodeConfig config) {
+    return "%s was removed from the voters of %s, and cannot run again. 'add-voter' makes a new one."
+        .formatted(config.name(), config.site());
   }
 
   Members directory() {

@@ -1,40 +1,33 @@
 package org.crosscut.site.node;
 
-import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import org.crosscut.protocol.Json;
+import java.util.function.Supplier;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.NodeConfig.Policy;
 
 /**
  * The policies that a site's voters run with. Each reads its own file, and a new machine may have
- * been given an old copy of it. An empty {@code site.policy} call returns the callee's, as JSON.
+ * been given an old copy of it. {@link Fellows} hears them.
  */
 public final class Policies {
-  private static final String METHOD = "site.policy";
-
-  /** Shorter than any election, so that a leader has heard those that elected it. */
-  private static final Duration PAUSE = Duration.ofMillis(500);
-
-  private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
-
+  private final Supplier<VoterSet> voters;
   private final NodeConfig config;
   private final Map<String, Policy> heard = new ConcurrentHashMap<>();
 
-  Policies(NodeConfig config) {
+  Policies(NodeConfig config, Supplier<VoterSet> voters) {
+    this.voters = voters;
     this.config = config;
     hear(config.name(), config.policy());
   }
 
   public static Policies start(Node node) {
-    Policies policies = new Policies(node.config());
-    node.rpc().handle(METHOD, (_, _) -> Json.write(node.config().policy()));
-    node.repeat("policies", PAUSE, () -> policies.ask(node));
+    Policies policies = new Policies(node.config(), node::voterSet);
     node.troubles().watch("policy", policies::trouble);
     return policies;
   }
@@ -44,14 +37,15 @@ public final class Policies {
    * none, until a majority has been heard.
    */
   public int windowDays() {
-    List<Integer> days = heard.values().stream().map(Policy::windowDays).toList();
-    boolean sure = 2 * days.size() > config.voters().size() && !days.contains(0);
+    Map<String, Policy> present = present();
+    List<Integer> days = present.values().stream().map(Policy::windowDays).toList();
+    boolean sure = voters.get().isQuorum(present.keySet()) && !days.contains(0);
     return sure ? days.stream().max(Comparator.naturalOrder()).orElseThrow() : 0;
   }
 
   /** Only if no voter says otherwise, since what has been disclosed cannot be taken back. */
   public boolean searchesFlows() {
-    return heard.values().stream().allMatch(Policy::searchesFlows);
+    return present().values().stream().allMatch(Policy::searchesFlows);
   }
 
   void hear(String voter, Policy policy) {
@@ -60,7 +54,7 @@ public final class Policies {
 
   Optional<String> trouble() {
     List<String> others =
-        heard.keySet().stream()
+        present().keySet().stream()
             .filter(voter -> !config.policy().equals(heard.get(voter)))
             .sorted()
             .toList();
@@ -71,13 +65,10 @@ public final class Policies {
                 .formatted(String.join(", ", others), config.name()));
   }
 
-  private void ask(Node node) {
-    for (Member voter : config.voters()) {
-      if (voter.name().equals(config.name())) continue;
-      var _ =
-          node.rpc()
-              .call(voter.name(), METHOD, new byte[0], CALL_LIMIT)
-              .thenAccept(reply -> hear(voter.name(), Json.read(reply, Policy.class)));
-    }
+  private Map<String, Policy> present() {
+    Map<String, Policy> present = new HashMap<>(heard);
+    List<String> all = voters.get().all();
+    present.keySet().removeIf(name -> !all.contains(name) && !name.equals(config.name()));
+    return present;
   }
 }

@@ -163,7 +163,7 @@ final class RankRun {
 
   private byte[] askVoters(int turn, String method, byte[] request) {
     List<String> voters =
-        new ArrayList<>(node.config().voters().stream().map(NodeConfig.Member::name).toList());
+        new ArrayList<>(node.voters().stream().map(NodeConfig.Member::name).toList());
     int own = voters.indexOf(node.config().name());
     Collections.rotate(voters, own < 0 ? -turn : -own);
     return halt.govern(() -> node.routes().callAny(voters, method, request, VOTERS_LIMIT));

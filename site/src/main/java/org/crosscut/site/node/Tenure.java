@@ -36,7 +36,13 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   Tenure(Voter<S, E, R> voter, long term) {
     this.voter = voter;
     this.term = term;
-    this.crew = new Crew(voter.node(), voter.log()::unrivalled, voter.tally(), voter::wake);
+    this.crew =
+        new Crew(
+            voter.node(),
+            voter.seating().leaseHolders(Node.monotonicMillis()),
+            voter.log()::unrivalled,
+            voter.tally(),
+            voter::wake);
   }
 
   public long id() {

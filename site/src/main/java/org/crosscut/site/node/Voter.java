@@ -20,6 +20,7 @@ import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.raft.FolderUse;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
@@ -31,7 +32,6 @@ import org.crosscut.protocol.control.Stored;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.backup.Stager;
 import org.crosscut.site.level.Raiser;
 import org.crosscut.site.level.SiteLevel;
@@ -58,6 +58,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Policies policies;
   private final SiteLevel level;
   private final Raiser raiser;
+  private final Seating seating;
   private final ReplicatedLog log;
   private final FileStore files;
   private final Gateway gateway;
@@ -78,15 +79,17 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     this.role = role;
     policies = Policies.start(node);
     NodeConfig config = node.config();
-    List<String> voters = config.voters().stream().map(Member::name).toList();
+    Fellows.start(node, policies);
+    seating = new Seating(node, this);
     Path folder = node.path("files");
     LongPredicate hasRoom =
         bytes -> folder.toFile().getUsableSpace() - bytes >= LogConfig.DEFAULT_FLOOR_BYTES / 8;
-    files = node.own(new FileStore(folder, config.name(), voters, node.rpc(), FILE_GRACE, hasRoom));
+    files = node.own(new FileStore(folder, this::voterSet, node.rpc(), FILE_GRACE, hasRoom));
     gateway = node.own(new Gateway(node.gatewayConfig(), node.credentials()));
     newestServed = new NewestServed(node.path("served"));
     tally = new Tally(gateway.meter()::since);
-    LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
+    LogConfig logConfig =
+        LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), config.voterSet());
     helm = new Helm<>(this, node, gateway);
     porterage = new Porterage(node, gateway, tally);
     level = new SiteLevel(role, Levels.OFFERED, node.credentials().handshakes()::greetAt);
@@ -112,6 +115,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     voter.gateway.onSignal(voter.helm::receive);
     node.rpc()
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
+    voter.seating.start();
     worker.serveBeside(new VoterDuties(voter));
     voter.servedState.start(node.troubles());
     node.repeat("newest-served", Duration.ofMillis(TICK_MILLIS), voter::saveNewestServed);
@@ -137,6 +141,15 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   public Raiser raiser() {
     return raiser;
+  }
+
+  public Seating seating() {
+    return seating;
+  }
+
+  /** The log's own word, of which the node hears a moment later. */
+  private VoterSet voterSet() {
+    return log.voters();
   }
 
   public ReplicatedLog log() {
@@ -344,6 +357,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   private void step(long nowMillis) {
+    seating.follow(nowMillis);
     helm.listen(nowMillis);
     S state = state();
     node.consortium().follow(state, gateway);

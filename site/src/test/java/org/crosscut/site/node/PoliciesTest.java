@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
@@ -36,7 +37,8 @@ class PoliciesTest {
                 null,
                 false,
                 false,
-                window(2)));
+                window(2)),
+            () -> VoterSet.first(List.of("a", "b", "c")));
     assertEquals(0, policies.windowDays());
     policies.hear("b", window(2));
     assertEquals(2, policies.windowDays());

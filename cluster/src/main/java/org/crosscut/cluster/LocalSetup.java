@@ -1,0 +1,61 @@
+package org.crosscut.cluster;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.List;
+import org.crosscut.base.codec.Sha256;
+import org.crosscut.client.Folders;
+import org.crosscut.client.Reporter;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Member;
+
+/**
+ * Readies a local cluster's folder for {@link LocalCluster#up}.
+ *
+ * @param repeatable see {@link LocalCluster#repeatable}
+ */
+record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable) {
+  /** Writes the configuration, unless processes are running on it, and claims its ports. */
+  void prepare(ClusterSpec spec, List<PortBlock> claims, Reporter reporter) {
+
+    if (!folder.isMade()) {
+      claims.add(LocalSettings.makeCluster(folder, spec));
+      if (repeatable) {
+        fixSecrets(spec);
+      }
+      return;
+    }
+    for (String worker : Retirement.cutShort(folder)) {
+      cluster.stop(worker);
+      Retirement.unlist(folder, cluster.file().siteOf(worker), worker);
+    }
+    LocalSettings old = cluster.settings();
+    boolean running = cluster.isAnyRunning();
+    Changes.check(
+        old.presentSpec(),
+        spec.banks().equals(old.spec().banks()) ? spec.withBanks(old.presentSpec().banks()) : spec,
+        running);
+    if (running) {
+      return;
+    }
+    LocalSettings settings = old.reclaim(spec.withBanks(old.spec().banks()), claims);
+    if (settings.basePort() != old.basePort()) {
+      reporter.note("The cluster's ports were taken, so it has new ones: see cluster.json.");
+    }
+    if (spec.standby() && !old.spec().standby()) {
+      NewStandby.add(folder, settings.topology(), settings.banks(), true);
+    }
+    folder.reconfigure(settings.topology(), settings.shared());
+    settings.write(folder.path());
+  }
+
+  private void fixSecrets(ClusterSpec spec) {
+    for (String bank : spec.banks()) {
+      byte[] secret = new Sha256().add(bank).hex().getBytes(US_ASCII);
+      cluster.settings().topology().members(bank).stream()
+          .filter(Member::voter)
+          .map(voter -> folder.keys(voter.name()).resolve(NodeConfig.SECRET_FILE))
+          .forEach(file -> Folders.writePrivate(file, secret));
+    }
+  }
+}
