@@ -63,6 +63,7 @@ final class Opening implements AutoCloseable {
     progress.stage("align");
     post = new Post(spec, bank, team, courier, Objects.requireNonNull(aligning).await());
     aligning = null;
+    post.map().setIdsAside();
     return post;
   }
 

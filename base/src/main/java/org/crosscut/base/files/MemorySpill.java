@@ -31,6 +31,11 @@ public final class MemorySpill implements AutoCloseable {
     this.memory = memory;
   }
 
+  /** One that borrows nothing, for what is seldom read. */
+  public static MemorySpill onDisk() {
+    return new MemorySpill(new SpareMemory(() -> 0));
+  }
+
   /** As {@link Spill#reserve}. */
   public long reserve(long bytes) {
     return file.reserve(bytes);
@@ -98,7 +103,7 @@ public final class MemorySpill implements AutoCloseable {
         throw new Unavailable("a round's temporary file has no byte " + (start + to - 1));
       }
       MemorySegment held = held();
-      if (held == null) onDisk(start + from, bytes, writes);
+      if (held == null) useDisk(start + from, bytes, writes);
       else if (writes) MemorySegment.copy(bytes, 0, held, from, to - from);
       else MemorySegment.copy(held, from, bytes, 0, to - from);
       size = Math.max(size, to);
@@ -134,7 +139,7 @@ public final class MemorySpill implements AutoCloseable {
     }
   }
 
-  private void onDisk(long offset, MemorySegment bytes, boolean writes) {
+  private void useDisk(long offset, MemorySegment bytes, boolean writes) {
     for (int done = 0; done < bytes.byteSize(); done += BUFFER_BYTES) {
       MemorySegment part = bytes.asSlice(done, Math.min(BUFFER_BYTES, bytes.byteSize() - done));
       ByteBuffer buffer = BUFFER.get().clear().limit((int) part.byteSize());

@@ -21,7 +21,6 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   private static final double BUILDING_AN_ID = 40;
 
   // While the sample is measured, which is the usual peak.
-  private static final double LASTING_AN_ID = 4;
   private static final double AN_OWN_ACCOUNT = 55;
   private static final double A_GHOST = 25;
 
@@ -75,7 +74,7 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
     double opening = BUILDING_AN_ID * ids + AN_UNMIRRORED_ENTRY * unmirrored;
     double searching = Math.min(MOST_SEARCHING, SEARCHING_AN_ACCOUNT * own);
     double sampling =
-        LASTING_AN_ID * ids + AN_OWN_ACCOUNT * own + A_GHOST * ghosts + searching + tiles;
+        AN_OWN_ACCOUNT * own + A_GHOST * ghosts + searching + tiles;
     return (long) (LEAST_BYTES + A_PAID_ENTRY * paid + Math.max(opening, sampling));
   }
 }

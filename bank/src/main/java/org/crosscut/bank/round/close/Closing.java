@@ -39,6 +39,7 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
    */
   public Optional<BankResult> run(Brief.@Nullable Earlier earlier) {
     progress.stage("label table");
+    post.map().takeIdsBack();
     try (TableDraft table =
         new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
       NonMembers nonMembers = new NonMembers(post, voters);
@@ -50,8 +51,6 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
       tellEarlier(earlier, table, activity.isQuiet());
       List<String> audit = post.spec().audit() ? storePseudonyms() : List.of();
       byte[] memory = earlier == null ? new byte[0] : earlier.rings();
-      // The hub is still solving, and the rings will need this.
-      var _ = post.map().idOfVertex();
       LabelIndex.Rings rings = refine(table, activity, nonMembers, RingMemory.decode(memory));
       progress.stage("score at hub");
       List<String> files = table.awaitFiles();

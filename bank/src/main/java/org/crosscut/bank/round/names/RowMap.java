@@ -1,5 +1,9 @@
 package org.crosscut.bank.round.names;
 
+import org.jspecify.annotations.Nullable;
+import org.crosscut.base.files.MemorySpill;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -29,7 +33,7 @@ public final class RowMap implements AutoCloseable {
 
   private final List<Long> cuts;
   private final NameSource names;
-  private final int[] vertexOfId;
+  private final int ledgerIds;
   private final int own;
   private final int rows;
   private final int[] blockStarts;
@@ -47,7 +51,11 @@ public final class RowMap implements AutoCloseable {
 
   private final int[][] paid;
   private final List<byte[]> rosterPages;
+
+  // Neither is in the heap at the sampler's peak.
+  private int[] vertexOfId;
   private int[] idOfVertex = {};
+  private @Nullable MemorySpill idsAside;
 
   /** {@code ghosts} has each peer's list as ids. */
   RowMap(
@@ -60,6 +68,7 @@ public final class RowMap implements AutoCloseable {
     this.cuts = cuts;
     this.names = names;
     this.vertexOfId = vertexOfId;
+    this.ledgerIds = vertexOfId.length;
     this.own = ownBlocks[ownBlocks.length - 1];
     this.rows = agreed.id().length;
     this.blockStarts = Arrays.copyOf(ownBlocks, ownBlocks.length + 1);
@@ -195,32 +204,37 @@ public final class RowMap implements AutoCloseable {
 
   /** The same with the ids of {@link #names}, which has every account. */
   public int[] nameIdsOf(int[] seats) {
-    int[] ids = idOfVertex();
     return Arrays.stream(seats)
-        .map(seat -> vertexOf(seat) < 0 ? idOfLateRow[seat - own] : ids[vertexOf(seat)])
+        .map(seat -> vertexOf(seat) < 0 ? idOfLateRow[seat - own] : idOfVertex[vertexOf(seat)])
         .toArray();
   }
 
-  /** It is made by the first call, which should come after the sampler's peak. */
-  public synchronized int[] idOfVertex() {
-    if (idOfVertex.length < vertices()) {
-      int[] ids = new int[vertices()];
-      Parallel.forRange(
-          vertexOfId.length,
-          GRAIN,
-          (from, to) -> {
-            for (int id = from; id < to; id++) {
-              if (vertexOfId[id] >= 0) ids[vertexOfId[id]] = id;
-            }
-          });
-      idOfVertex = ids;
+  /** Moves what it knows of ids to the disk. Nothing may be asked of them until they are back. */
+  public void setIdsAside() {
+    idsAside = MemorySpill.onDisk();
+    idsAside.write(0, MemorySegment.ofArray(vertexOfId));
+    vertexOfId = new int[0];
+  }
+
+  /** From then on seats have ids too. */
+  public void takeIdsBack() {
+    int[] vertices = new int[ledgerIds];
+    try (MemorySpill file = Objects.requireNonNull(idsAside)) {
+      file.read(0, MemorySegment.ofArray(vertices));
     }
-    return idOfVertex;
+    int[] ids = new int[vertices()];
+    Parallel.forRange(ledgerIds, GRAIN, (from, to) -> {
+      for (int id = from; id < to; id++) {
+        if (vertices[id] >= 0) ids[vertices[id]] = id;
+      }
+    });
+    vertexOfId = vertices;
+    idOfVertex = ids;
   }
 
   /** The size of the ledger's dictionary. */
   public int ledgerIds() {
-    return vertexOfId.length;
+    return ledgerIds;
   }
 
   public NameSource names() {
@@ -249,6 +263,7 @@ public final class RowMap implements AutoCloseable {
 
   @Override
   public void close() {
+    if (idsAside != null) idsAside.close();
     names.close();
   }
 }
