@@ -37,7 +37,7 @@ public final class Shard {
   // Of all runs together.
   private static final int HEAD_BYTES = 1 << 19;
   private static final int PIECE_BYTES = 1 << 22;
-  private static final int MARKS = 1 << 11;
+  private static final int MARKS = 1 << 12;
 
   /** A larger array would be costly for a voter's collector. */
   static final int LARGEST_PIECE = 480 << 10;

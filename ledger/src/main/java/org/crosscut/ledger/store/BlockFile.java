@@ -37,7 +37,13 @@ public final class BlockFile {
   static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
   static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
-  private static final int PAGE_BYTES = 1 << 14;
+  private static final int PAGE_BYTES = 1 << 12;
+
+  /** A part that is no longer is taken to be for a search. */
+  private static final int SCATTERED_BYTES = 1 << 17;
+
+  /** A disk reads so many about as fast as one. */
+  private static final int LOADED_BYTES = 1 << 15;
 
   private final String name;
   private final MemorySegment bytes;
@@ -167,6 +173,12 @@ public final class BlockFile {
     Objects.checkFromToIndex(from, to, length(number));
     if (to - from == length(number)) return block(number);
     int[] expected = pageChecksums.computeIfAbsent(number, this::checkPages);
+    // A fault would read megabytes around it.
+    if (bytes.isMapped() && to - from <= SCATTERED_BYTES) {
+      int first = from - from % LOADED_BYTES;
+      long end = Math.min(length(number), (long) Math.ceilDiv(to, LOADED_BYTES) * LOADED_BYTES);
+      bytes.asSlice(starts[number] + first, end - first).load();
+    }
     byte[] part = new byte[to - from];
     byte[] buffer = {};
     for (int at = from; at < to; ) {

@@ -25,7 +25,7 @@ final class Search {
         .forEach(id -> ofShard.get(id % Snapshot.SHARDS).add(id));
     int[] shards =
         Arrays.stream(BuiltShare.shardsOf(team)).filter(s -> !ofShard.get(s).isEmpty()).toArray();
-    return Parallel.map(
+    return Parallel.mapWithWaits(
             shards.length,
             i -> find.apply(shards[i], Wanted.among(ofShard.get(shards[i]).toIntArray())))
         .stream()

@@ -147,7 +147,7 @@ public final class TableDraft implements AutoCloseable {
     storingLabels =
         new Aside<>(
             "label-table",
-            () -> Parallel.map(parts.size(), i -> store(parts.get(i), marked, candidateOfRow)));
+            () -> Parallel.mapWithWaits(parts.size(), i -> store(parts.get(i), marked, candidateOfRow)));
     List<byte[]> found =
         Parallel.map(parts.size(), i -> namesOf(parts.get(i).number, rows, idOfRow));
     ByteReader in =
