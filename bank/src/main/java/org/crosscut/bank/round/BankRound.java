@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import org.crosscut.base.files.SpareMemory;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.bank.flows.FlowSearch;
@@ -33,7 +34,9 @@ public record BankRound(RoundSpec spec, int bank) {
     try (Opening opening = new Opening(this, team, courier, brief, voters, progress);
         BuiltShare built = opening.build()) {
       Post post = opening.align();
+      SpareMemory.OF_PROCESS.reclaimHeap();
       Sparsifying.upload(built.share(), post, progress, spec, bank);
+      SpareMemory.OF_PROCESS.reclaimHeap();
       try (FlowSearch flows =
           new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, given)) {
         Optional<BankResult> result =

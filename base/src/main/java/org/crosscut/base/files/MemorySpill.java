@@ -1,5 +1,6 @@
 package org.crosscut.base.files;
 
+import org.crosscut.base.Halt;
 import static org.crosscut.base.files.SpareMemory.LOAN_BYTES;
 
 import java.lang.foreign.MemorySegment;
@@ -68,6 +69,14 @@ public final class MemorySpill implements AutoCloseable {
     return blocks.get((int) (offset / LOAN_BYTES));
   }
 
+  /** Moves blocks from the disk into memory for as long as there is room. */
+  public synchronized void fetch() {
+    for (Block block : blocks) {
+      Halt.check();
+      if (block.held() == null) return;
+    }
+  }
+
   /** Gives back the space from about this offset on, which nobody may be using. */
   public void truncate(long bytes) {
     long kept = Math.ceilDiv(bytes, LOAN_BYTES);
@@ -89,6 +98,7 @@ public final class MemorySpill implements AutoCloseable {
   private final class Block implements SpareMemory.Borrower {
     private final long start;
     private int size;
+    private boolean isAheadOfDisk;
     private SpareMemory.@Nullable Loan loan;
 
     Block(long start) {
@@ -106,10 +116,11 @@ public final class MemorySpill implements AutoCloseable {
       if (held == null) useDisk(start + from, bytes, writes);
       else if (writes) MemorySegment.copy(bytes, 0, held, from, to - from);
       else MemorySegment.copy(held, from, bytes, 0, to - from);
+      isAheadOfDisk |= writes && held != null;
       size = Math.max(size, to);
     }
 
-    private @Nullable MemorySegment held() {
+    synchronized @Nullable MemorySegment held() {
       if (loan != null) return loan.bytes();
       SpareMemory.Loan taken = memory.take(this);
       if (taken == null) return null;
@@ -126,7 +137,7 @@ public final class MemorySpill implements AutoCloseable {
     @Override
     public synchronized void repay() {
       try {
-        if (loan != null) file.write(start, loan.bytes().asByteBuffer().limit(size));
+        if (loan != null && isAheadOfDisk) file.write(start, loan.bytes().asByteBuffer().limit(size));
       } catch (Unavailable e) {
         failure = e;
       }
@@ -136,6 +147,7 @@ public final class MemorySpill implements AutoCloseable {
     synchronized void drop() {
       if (loan != null) memory.giveBack(this, loan);
       loan = null;
+      isAheadOfDisk = false;
     }
   }
 

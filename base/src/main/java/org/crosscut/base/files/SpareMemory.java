@@ -1,5 +1,7 @@
 package org.crosscut.base.files;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -28,6 +30,7 @@ public final class SpareMemory {
   /** The rest is for a heap that grows faster than loans can be written out. */
   private static final double SHARE_OF_LIMIT = 5.0 / 6;
 
+  private static final String MOST_FREE = "MaxHeapFreeRatio";
   private static final Duration TICK = Duration.ofMillis(50);
 
   /** An idle loan spares the next borrower its page faults, so few are freed at a time. */
@@ -56,6 +59,7 @@ public final class SpareMemory {
   private long mostLoans;
   private int lendings;
   private boolean isWatched;
+  private boolean wasShort;
 
   SpareMemory(LongSupplier spareBytes) {
     this.spareBytes = spareBytes;
@@ -83,9 +87,27 @@ public final class SpareMemory {
     mostLoans = lendings == 0 ? 0 : Math.max(0, spareBytes.getAsLong() / LOAN_BYTES);
   }
 
+  /**
+   * For a moment when much of the heap has just died. If a loan has been denied, this collects the
+   * heap and shrinks it, which an engine's otherwise never does.
+   */
+  public void reclaimHeap() {
+    synchronized (this) {
+      if (!wasShort || lendings == 0) return;
+      wasShort = false;
+      var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+      String usual = jvm.getVMOption(MOST_FREE).getValue();
+      jvm.setVMOption(MOST_FREE, jvm.getVMOption("MinHeapFreeRatio").getValue());
+      System.gc();
+      jvm.setVMOption(MOST_FREE, usual);
+    }
+    count(0);
+  }
+
   /** Null if there is no room. The bytes may be an earlier borrower's. */
   @Nullable Loan take(Borrower borrower) {
     synchronized (this) {
+      wasShort |= borrowers.size() >= mostLoans;
       if (borrowers.size() >= mostLoans) return null;
       borrowers.add(borrower);
       if (!idle.isEmpty()) return idle.pop();

@@ -112,6 +112,12 @@ final class Pages {
     return file;
   }
 
+  synchronized void fetch() {
+    if (file != null) {
+      file.fetch();
+    }
+  }
+
   synchronized void close() {
     inHeap.clear();
     if (file != null) {

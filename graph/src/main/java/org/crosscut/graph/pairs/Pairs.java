@@ -183,6 +183,11 @@ public final class Pairs implements AutoCloseable {
     return tile;
   }
 
+  /** Brings the file into memory as far as that has room, for a rank that has time to spare. */
+  public void fetch() {
+    pages.fetch();
+  }
+
   /** Frees the file. */
   @Override
   public void close() {
