@@ -1,6 +1,5 @@
 package org.crosscut.bank.round;
 
-import org.crosscut.base.files.SpareMemory;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.bank.flows.FlowSearch;
@@ -10,6 +9,7 @@ import org.crosscut.bank.round.close.Closing;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
 import org.crosscut.base.Progress;
+import org.crosscut.base.files.SpareMemory;
 import org.crosscut.bsp.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;

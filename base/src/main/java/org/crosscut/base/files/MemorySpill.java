@@ -1,12 +1,12 @@
 package org.crosscut.base.files;
 
-import org.crosscut.base.Halt;
 import static org.crosscut.base.files.SpareMemory.LOAN_BYTES;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.base.Halt;
 import org.crosscut.base.Unavailable;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +137,8 @@ public final class MemorySpill implements AutoCloseable {
     @Override
     public synchronized void repay() {
       try {
-        if (loan != null && isAheadOfDisk) file.write(start, loan.bytes().asByteBuffer().limit(size));
+        if (loan != null && isAheadOfDisk)
+          file.write(start, loan.bytes().asByteBuffer().limit(size));
       } catch (Unavailable e) {
         failure = e;
       }

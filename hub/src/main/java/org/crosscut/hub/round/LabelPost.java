@@ -2,6 +2,7 @@ package org.crosscut.hub.round;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
@@ -41,9 +42,10 @@ final class LabelPost {
   /** In the order in which the banks need them. Returns the totals that it sent. */
   ClusterTotals send(Courier courier) {
     tellBanks(courier, Assignment.TOPIC, new Assignment(limit)::encode);
-    Holds.Measured measured = Holds.measure(merged.graph(), label, k);
-    sendPages(courier, measured.hold());
+    sendPages(courier, Assignment.TOPIC, this::encodeLabels);
     shortLists.send(courier);
+    Holds.Measured measured = Holds.measure(merged.graph(), label, k);
+    sendPages(courier, Assignment.HOLDS_TOPIC, number -> encodeHolds(number, measured.hold()));
     byte[] totals = measured.totals().encode();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));
     shortLists.mend(courier);
@@ -61,25 +63,27 @@ final class LabelPost {
     }
   }
 
-  /** {@code hold} is by owned vertex. */
-  private void sendPages(Courier courier, byte[] hold) {
+  private void sendPages(Courier courier, String topic, IntFunction<byte[]> encode) {
     List<Page> pages = merged.pages();
-    List<byte[]> coded = Parallel.map(pages.size(), i -> encode(i, hold));
+    List<byte[]> coded = Parallel.map(pages.size(), encode);
     for (int i = 0; i < pages.size(); i++) {
       Page page = pages.get(i);
-      courier.send(page.bank(), Topics.piece(Assignment.TOPIC, page.index()), coded.get(i));
+      courier.send(page.bank(), Topics.piece(topic, page.index()), coded.get(i));
     }
   }
 
-  private byte[] encode(int number, byte[] hold) {
+  private byte[] encodeLabels(int number) {
     Page page = merged.pages().get(number);
     int first = merged.firstSlot(page);
-    int[] holds = new int[page.rows()];
-    for (int row = 0; row < holds.length; row++) {
-      holds[row] = hold[first + row];
-    }
     int[] labels = Arrays.copyOfRange(label, first, first + page.rows());
-    return Assignment.encodePage(limit, merged.runs().get(number), labels, holds);
+    return Assignment.encodePage(limit, merged.runs().get(number), labels);
+  }
+
+  /** {@code hold} is by owned vertex. */
+  private byte[] encodeHolds(int number, byte[] hold) {
+    Page page = merged.pages().get(number);
+    int first = merged.firstSlot(page);
+    return Assignment.encodeHolds(hold, first, first + page.rows());
   }
 
   /** Waits for the banks' refinement, and returns a new array of the final labels by slot. */

@@ -150,8 +150,7 @@ final class MadeUpBanks implements Courier {
   int[] assigned(int bank, int page) {
     int[] labels = new int[rows(page)];
     byte[] coded = heard(bank, Topics.piece(Assignment.TOPIC, page));
-    Assignment.decode(heard(bank, Assignment.TOPIC))
-        .decodePage(coded, runs(page), labels, new int[labels.length], 0);
+    Assignment.decode(heard(bank, Assignment.TOPIC)).decodePage(coded, runs(page), labels, 0);
     return labels;
   }
 

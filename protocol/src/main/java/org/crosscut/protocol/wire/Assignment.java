@@ -11,8 +11,8 @@ import org.crosscut.base.codec.Envelope;
  * <pre>
  * Assignment = Envelope("assignment", 5, limit:varint)
  * Totals     = Envelope("assignment-totals", 1, Symbols(length (high low)*))
- * Page       = Envelope("assignment-page", 1, Symbols(Block*))
- * Block      = labels:{@link LabelRuns Run} hold*        for each block with rows on the page
+ * Labels     = Envelope("assignment-page", 2, Symbols({@link LabelRuns Run}*))    one for each block
+ * Holds      = Envelope("assignment-holds", 1, Symbols(hold*))
  * </pre>
  *
  * <p>A row's <em>hold</em> is a class of the weight that other banks pay it from within its
@@ -25,6 +25,9 @@ public record Assignment(int limit) {
 
   /** The hub sums these last, since the banks need them last. */
   public static final String TOTALS_TOPIC = "assignment-totals";
+
+  /** These take the hub a pass, during which the banks swap their ghosts' labels. */
+  public static final String HOLDS_TOPIC = "assignment-holds";
 
   private static final String PAGE = "assignment-page";
 
@@ -69,35 +72,44 @@ public record Assignment(int limit) {
    *
    * @param runs its rows' {@link LabelRuns#starts}
    */
-  public static byte[] encodePage(int limit, int[] runs, int[] labels, int[] holds) {
-    SymbolWriter out = new SymbolWriter(2 * runs[runs.length - 1]);
+  public static byte[] encodePage(int limit, int[] runs, int[] labels) {
+    SymbolWriter out = new SymbolWriter(runs[runs.length - 1]);
     LabelRuns coder = new LabelRuns(limit);
-    for (int run = 0, history = 0; run + 1 < runs.length; run++) {
+    for (int run = 0; run + 1 < runs.length; run++) {
       coder.put(out, labels, runs[run], runs[run + 1]);
-      for (int i = runs[run]; i < runs[run + 1]; i++) {
-        out.put(holdContext(history), holds[i]);
-        history = remember(history, holds[i]);
-      }
     }
-    return out.seal(PAGE, 1);
+    return out.seal(PAGE, 2);
   }
 
-  /** Fills the labels and holds from {@code offset} on. */
-  public void decodePage(byte[] bytes, int[] runs, int[] labels, int[] holds, int offset) {
-    SymbolReader in = SymbolReader.open(PAGE, 1, bytes);
-    for (int run = 0, history = 0; run + 1 < runs.length; run++) {
+  /** Fills the labels from {@code offset} on. */
+  public void decodePage(byte[] bytes, int[] runs, int[] labels, int offset) {
+    SymbolReader in = SymbolReader.open(PAGE, 2, bytes);
+    for (int run = 0; run + 1 < runs.length; run++) {
       LabelRuns.get(in, limit, labels, offset + runs[run], offset + runs[run + 1]);
-      for (int i = offset + runs[run]; i < offset + runs[run + 1]; i++) {
-        holds[i] = in.get(holdContext(history));
-        history = remember(history, holds[i]);
-      }
+    }
+    in.expectEnd();
+  }
+
+  /** Codes a page's stretch of the holds. */
+  public static byte[] encodeHolds(byte[] holds, int from, int to) {
+    SymbolWriter out = new SymbolWriter(to - from);
+    for (int i = from, history = 0; i < to; history = remember(history, holds[i++])) {
+      out.put(holdContext(history), holds[i]);
+    }
+    return out.seal(HOLDS_TOPIC, 1);
+  }
+
+  public static void decodeHolds(byte[] bytes, byte[] holds, int from, int to) {
+    SymbolReader in = SymbolReader.open(HOLDS_TOPIC, 1, bytes);
+    for (int i = from, history = 0; i < to; history = remember(history, holds[i++])) {
+      holds[i] = (byte) in.get(holdContext(history));
     }
     in.expectEnd();
   }
 
   /** Holds are common in some blocks and rare in others; the last two rows tell which this is. */
   private static int holdContext(int history) {
-    return LabelRuns.CONTEXTS + Integer.bitCount(history);
+    return Integer.bitCount(history);
   }
 
   private static int remember(int history, int hold) {

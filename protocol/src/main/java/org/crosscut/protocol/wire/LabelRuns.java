@@ -14,9 +14,7 @@ import java.util.stream.IntStream;
  * <p>{@code spread}, the logarithm of the mean place, picks the context for the places.
  */
 public final class LabelRuns {
-  /** The first context that this class leaves to others. */
-  static final int CONTEXTS = 40;
-
+  private static final int CONTEXTS = 40;
   private static final int SIZE = 0;
   private static final int LABEL = 1;
   private static final int SPREAD = 2;

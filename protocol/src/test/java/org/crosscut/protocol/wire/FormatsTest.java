@@ -82,23 +82,24 @@ class FormatsTest {
       assertTruncationRefused(Assignment.encodeTotals(totals), Assignment::decodeTotals);
       assertTruncationRefused(assignment, Assignment::decode);
 
-      int[] holds = IntStream.of(small).map(hold -> hold % 16).toArray();
+      byte[] holds = new byte[rows];
+      for (int row = 0; row < rows; row++) holds[row] = (byte) (small[row] % 16);
       int[] cuts = {0, random.nextInt(rows + 1), rows};
-      int[][] decoded = new int[2][rows];
+      int[] decoded = new int[rows];
+      byte[] held = new byte[rows];
       for (int i = 0; i < 2; i++) {
         int from = cuts[i];
         int[] runs = LabelRuns.starts(blockStarts, from, cuts[i + 1]);
-        byte[] page =
-            Assignment.encodePage(
-                limit,
-                runs,
-                Arrays.copyOfRange(labels, from, rows),
-                Arrays.copyOfRange(holds, from, rows));
-        assigned.decodePage(page, runs, decoded[0], decoded[1], from);
-        assertTruncationRefused(
-            page, bytes -> assigned.decodePage(bytes, runs, decoded[0], decoded[1], from));
+        byte[] page = Assignment.encodePage(limit, runs, Arrays.copyOfRange(labels, from, rows));
+        assigned.decodePage(page, runs, decoded, from);
+        assertTruncationRefused(page, bytes -> assigned.decodePage(bytes, runs, decoded, from));
+        int to = cuts[i + 1];
+        byte[] ofPage = Assignment.encodeHolds(holds, from, to);
+        Assignment.decodeHolds(ofPage, held, from, to);
+        assertTruncationRefused(ofPage, bytes -> Assignment.decodeHolds(bytes, held, from, to));
       }
-      assertArrayEquals(new int[][] {labels, holds}, decoded);
+      assertArrayEquals(labels, decoded);
+      assertArrayEquals(holds, held);
 
       UploadHeader header =
           new UploadHeader(rows, List.of(new UploadHeader.Peer(7, 1, 2)), Map.of());
@@ -148,11 +149,9 @@ class FormatsTest {
     assertTruncationRefused(EarlierLabels.encodeRound(4), EarlierLabels::decodeRound);
 
     Assignment assignment = new Assignment(50);
-    byte[] assigned = Assignment.encodePage(50, runs, labels, new int[rows]);
+    byte[] assigned = Assignment.encodePage(50, runs, labels);
     int[] fewer = LabelRuns.starts(blockStarts, 0, rows - 5);
-    assertThrows(
-        FormatException.class,
-        () -> assignment.decodePage(assigned, fewer, read, new int[rows], 0));
+    assertThrows(FormatException.class, () -> assignment.decodePage(assigned, fewer, read, 0));
   }
 
   @Test

@@ -73,8 +73,7 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
             A_PAIR_AND_THREAD * pairs * Math.min(threads, MOST_THREADS_ON_SMALL_TILES));
     double opening = BUILDING_AN_ID * ids + AN_UNMIRRORED_ENTRY * unmirrored;
     double searching = Math.min(MOST_SEARCHING, SEARCHING_AN_ACCOUNT * own);
-    double sampling =
-        AN_OWN_ACCOUNT * own + A_GHOST * ghosts + searching + tiles;
+    double sampling = AN_OWN_ACCOUNT * own + A_GHOST * ghosts + searching + tiles;
     return (long) (LEAST_BYTES + A_PAID_ENTRY * paid + Math.max(opening, sampling));
   }
 }

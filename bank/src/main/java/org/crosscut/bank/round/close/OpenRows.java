@@ -43,11 +43,12 @@ final class OpenRows implements RowSource, AutoCloseable {
     this.busy = Bits.below(pairs.vertices());
   }
 
-  /** The pass, for labels by vertex. */
-  void find(int[] label, ClusterTotals totals) {
+  /** The pass, for labels by vertex. It replaces what an earlier one has found. */
+  void find(int[] label, boolean wantsFirmIfBusy) {
+    batches.clear();
     List<List<Batch>> byTile =
         new ArrayList<>(Collections.nCopies(pairs.tiles().count(), List.of()));
-    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(Refinement.firmMayBeProcessor(totals)));
+    Pool<Sieve> sieves = new Pool<>(() -> new Sieve(wantsFirmIfBusy));
     pairs.pass(tile -> {
       byTile.set(tile.index(), sieves.lend(one -> one.sift(tile, label)));
     });

@@ -1,17 +1,22 @@
 package org.crosscut.bank.round.close;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.RawRefinement;
+import org.crosscut.spectral.refine.Refinement;
 
 /** From the hub's labels to the final ones, on the raw edges. */
 final class Refining {
+  private static final int SAMPLED_LABELS = 1000;
+
   private Refining() {}
 
   /**
@@ -25,19 +30,24 @@ final class Refining {
   static Refined run(Pairs pairs, HubPost hub, Progress progress) {
     Post post = hub.post();
     progress.stage("solve at hub");
+    pairs.fetch();
     var _ = post.hearHub(Assignment.TOPIC);
     progress.stage("labels");
     HubPost.Labels assigned = hub.receiveLabels(byVertex -> guessGhosts(pairs, byVertex));
     progress.stage("refine");
     int[] label = assigned.byVertex();
-    try (OpenRows rows = new OpenRows(pairs)) {
+    try (OpenRows rows = new OpenRows(pairs);
+        Aside<byte[]> holds = new Aside<>("holds", hub::receiveHolds)) {
+      // The totals come late, so the pass begins on a guess at what they will say.
+      boolean hasFirmRows = seemsToHaveAGiant(assigned.byRow());
+      rows.find(label, hasFirmRows);
       ClusterTotals totals =
           ClusterTotals.decode(Assignment.decodeTotals(post.hearHub(Assignment.TOTALS_TOPIC)));
-      rows.find(label, totals);
+      if (!hasFirmRows && Refinement.firmMayBeProcessor(totals)) rows.find(label, true);
       RawRefinement.refineInPlace(
           rows,
           label,
-          Arrays.copyOf(assigned.holds(), pairs.own()),
+          Arrays.copyOf(holds.await(), pairs.own()),
           rows.open,
           rows.busy,
           totals,
@@ -47,6 +57,15 @@ final class Refining {
     System.arraycopy(label, 0, byRow, 0, pairs.own());
     hub.sendChanges(assigned.byRow(), byRow);
     return new Refined(assigned.limit(), byRow, label);
+  }
+
+  /** Whether a third of a sample has one label. */
+  private static boolean seemsToHaveAGiant(int[] label) {
+    int step = label.length / SAMPLED_LABELS + 1;
+    int[] some =
+        IntStream.range(0, label.length / step).map(i -> label[i * step]).sorted().toArray();
+    int third = some.length / 3;
+    return IntStream.range(third, some.length).anyMatch(i -> some[i] == some[i - third]);
   }
 
   /** Gives each ghost the label of most of its payers, if one has most, or else that of any. */

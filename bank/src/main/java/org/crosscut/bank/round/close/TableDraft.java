@@ -147,7 +147,9 @@ public final class TableDraft implements AutoCloseable {
     storingLabels =
         new Aside<>(
             "label-table",
-            () -> Parallel.mapWithWaits(parts.size(), i -> store(parts.get(i), marked, candidateOfRow)));
+            () ->
+                Parallel.mapWithWaits(
+                    parts.size(), i -> store(parts.get(i), marked, candidateOfRow)));
     List<byte[]> found =
         Parallel.map(parts.size(), i -> namesOf(parts.get(i).number, rows, idOfRow));
     ByteReader in =

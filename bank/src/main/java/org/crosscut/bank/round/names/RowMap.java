@@ -1,25 +1,25 @@
 package org.crosscut.bank.round.names;
 
-import org.jspecify.annotations.Nullable;
-import org.crosscut.base.files.MemorySpill;
-import java.lang.foreign.MemorySegment;
-import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Alignment;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.files.MemorySpill;
 import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a share's vertices to the numbering that the other sites know. Every rank has all of it.
@@ -223,11 +223,14 @@ public final class RowMap implements AutoCloseable {
       file.read(0, MemorySegment.ofArray(vertices));
     }
     int[] ids = new int[vertices()];
-    Parallel.forRange(ledgerIds, GRAIN, (from, to) -> {
-      for (int id = from; id < to; id++) {
-        if (vertices[id] >= 0) ids[vertices[id]] = id;
-      }
-    });
+    Parallel.forRange(
+        ledgerIds,
+        GRAIN,
+        (from, to) -> {
+          for (int id = from; id < to; id++) {
+            if (vertices[id] >= 0) ids[vertices[id]] = id;
+          }
+        });
     vertexOfId = vertices;
     idOfVertex = ids;
   }

@@ -21,10 +21,9 @@ public record HubPost(Post post) {
    *
    * @param limit the number of clusters and islands
    * @param byVertex for the share's vertices, with its ghosts
-   * @param holds by row, a class of the weight that other banks pay it from within its cluster
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Labels(int limit, int[] byRow, int[] byVertex, byte[] holds) {}
+  public record Labels(int limit, int[] byRow, int[] byVertex) {}
 
   /** A guess at the ghosts' labels, which saves bytes as far as it is right. */
   public interface Guess {
@@ -47,22 +46,24 @@ public record HubPost(Post post) {
   public Labels receiveLabels(Guess guess) {
     RowMap map = post.map();
     Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
-    Labels labels =
-        new Labels(
-            assignment.limit(), new int[map.rows()], new int[map.vertices()], new byte[map.rows()]);
+    Labels labels = new Labels(assignment.limit(), new int[map.rows()], new int[map.vertices()]);
     post.receive(
         post.rowPages(),
         Assignment.TOPIC,
-        (page, message) -> {
-          int[] clusters = new int[page.size()];
-          int[] holds = new int[page.size()];
-          assignment.decodePage(message, runs(page), clusters, holds, 0);
-          System.arraycopy(clusters, 0, labels.byRow, page.from(), page.size());
-          for (int i = 0; i < holds.length; i++) labels.holds[page.from() + i] = (byte) holds[i];
-        });
+        (page, message) -> assignment.decodePage(message, runs(page), labels.byRow, page.from()));
     System.arraycopy(labels.byRow, 0, labels.byVertex, 0, map.own());
     new LabelSwap(post, labels.limit, labels.byRow, labels.byVertex).run(guess);
     return labels;
+  }
+
+  /** By row, a class of the weight that other banks pay it from within its cluster. */
+  public byte[] receiveHolds() {
+    byte[] holds = new byte[post.map().rows()];
+    post.receive(
+        post.rowPages(),
+        Assignment.HOLDS_TOPIC,
+        (page, message) -> Assignment.decodeHolds(message, holds, page.from(), page.to()));
+    return holds;
   }
 
   /** Tells the hub what refinement changed, and each peer of the accounts that it pays. */
