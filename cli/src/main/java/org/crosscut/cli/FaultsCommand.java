@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import org.crosscut.lab.faults.nemesis.Upgrades;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +79,11 @@ final class FaultsCommand extends Action {
     private boolean members;
 
     @Option(
+        names = "--upgrades",
+        description = "Upgrade all sites, one voter at a time, with further faults in the middle.")
+    private boolean upgrades;
+
+    @Option(
         names = "--against",
         paramLabel = "DIR",
         description =
@@ -125,7 +131,7 @@ final class FaultsCommand extends Action {
       names = "--staffed",
       paramLabel = "N",
       description =
-          "Sites that also have four workers: the hub, then the first banks. None with --sweep, --stages, --promotions or --members.")
+          "Sites that also have four workers: the hub, then the first banks. Only for the usual faults, and --steady.")
   private int staffed = 2;
 
   /**
@@ -199,6 +205,9 @@ final class FaultsCommand extends Action {
       }
       if (source.members) {
         return run.record(bed, new Guests(run.plan(), count)::run);
+      }
+      if (source.upgrades) {
+        return run.record(bed, new Upgrades(chosen, count)::run);
       }
       if (source.sweep) {
         return run.record(bed, new Sweep(cluster, chosen, count)::run);

@@ -1,5 +1,8 @@
 package org.crosscut.lab.faults;
 
+import org.crosscut.lab.faults.nemesis.Upgrades;
+import java.util.ArrayList;
+import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -54,7 +57,7 @@ class FaultRunTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
     Set<Fault.Kind> quick = EnumSet.complementOf(SLOW);
     quick.removeAll(HINDRANCES);
-    quick.removeIf(kind -> kind.needsStandby() || kind.changesMembers());
+    quick.removeIf(kind -> !kind.isDrawn() || kind == Fault.Kind.KILL_ENGINE);
     assertPromisesHold(folder, quick, false, List.of("north"));
   }
 
@@ -110,6 +113,31 @@ class FaultRunTest {
       History unasked = new History(folder, plan, history.calls(), rest);
       assertTrue(Checker.check(unasked, Reporter.SILENT).broken().containsKey(Promise.MEMBERS));
     }
+  }
+
+  @Test
+  void everyPromiseHoldsThroughLostEnginesAndAnUpgradeAndARiseUnderAHoldIsCaught(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000);
+    History history;
+    try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
+      bed.cluster().up(Testbed.spec(plan.banks(), 0, false), Reporter.SILENT);
+      Schedule engines = Schedule.draw(SEED, 3, Set.of(Fault.Kind.KILL_ENGINE), bed.sites(), List.of());
+      history =
+          new FaultRun(plan, folder, Reporter.SILENT).record(bed, nemesis -> {
+            engines.run(nemesis);
+            new Upgrades(SEED, 1).run(nemesis);
+          });
+    }
+
+    Findings findings = Checker.check(history, Reporter.SILENT);
+    String report = String.join("\n", findings.lines()) + "\nThe evidence is in " + folder;
+    assertEquals(Set.of(), findings.broken().keySet(), report);
+    List<Fault> faults = new ArrayList<>(history.faults());
+    faults.add(new Fault(Fault.Kind.HOLD, "north", List.of(), 0, Long.MAX_VALUE, 0, null, null));
+    Map<Promise, List<String>> broken = HonestRun.broken(new History(folder, plan, history.calls(), faults));
+    HonestRun.assertCaught(broken, Promise.NEIGHBOURING_RELEASES, "the level changed");
+    HonestRun.assertCaught(broken, Promise.NEIGHBOURING_RELEASES, "was above the level");
   }
 
   private static void assertPromisesHold(

@@ -21,6 +21,7 @@ public final class Checker {
     new ReadCheck(history, workload, rounds, findings).run();
     new MembersCheck(history, rounds, findings).run();
     new OneHubCheck(history, findings).run();
+    new ReleasesCheck(history, rounds, findings).run();
     new StaleCheck(history, rounds, findings).run();
     new ServingCheck(history, rounds, findings).run();
     new MeterCheck(history, rounds, findings).run();

@@ -14,6 +14,7 @@ public enum Promise {
   RAW_EDGES_STAY_HOME("Raw edges stay home"),
   MEMBERS("Members"),
   ONE_HUB("One hub"),
+  NEIGHBOURING_RELEASES("Neighbouring releases"),
   ROUNDS_SURVIVE("Rounds survive"),
   RECOVERY("Recovery");
 

@@ -13,6 +13,9 @@ import org.crosscut.site.NodeConfig;
 record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings findings) {
   private static final long EXPORT_MILLIS = 60_000;
 
+  /** What the hub says until all banks have logged a change of the members. */
+  private static final String UNSETTLED = "the hub has yet to catch up with the banks";
+
   void run() {
     for (Fault fault : history.faults()) {
       findings.expect(
@@ -67,18 +70,17 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
 
   /** A false alarm about one site must not hide behind a fault at another. */
   private void checkTurnedAway(Call ask) {
-    Set<String> blamed =
-        new HashSet<>(List.of(history.json(ask).path("detail").asString("").split(",? ")));
+    String detail = history.json(ask).path("detail").asString("");
+    Set<String> blamed = new HashSet<>(List.of(detail.split(",? ")));
     blamed.addAll(List.of(NodeConfig.HUB, NodeConfig.STANDBY));
     findings.expect(
         Promise.ROUNDS_SURVIVE,
         history.faultsNear(ask.sentMillis(), ask.answeredMillis()).stream()
-            .filter(fault ->
-                fault.kind().hindersVoters()
-                    || fault.kind().hitsLink()
-                    || fault.kind().changesMembers()
-                    || fault.kind() == Fault.Kind.PROMOTION)
-            .anyMatch(fault -> blamed.contains(fault.site()) || fault.kind().changesMembers()),
+            .anyMatch(fault -> switch (fault.kind()) {
+              case ADMISSION -> detail.startsWith(UNSETTLED) || detail.equals("cannot reach " + fault.site());
+              case DEPARTURE -> detail.startsWith(UNSETTLED);
+              case Fault.Kind kind -> blamed.contains(fault.site()) && (kind.hindersVoters() || kind.hitsLink() || kind == Fault.Kind.PROMOTION);
+            }),
         "a round was turned away with no fault at the hub or a site that it names: %s",
         ask);
   }

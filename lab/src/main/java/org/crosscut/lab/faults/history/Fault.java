@@ -78,16 +78,27 @@ public record Fault(
     /** A bank joins. It lasts from the first admin's word until all sites know. */
     ADMISSION,
     /** A bank leaves, likewise. */
-    DEPARTURE;
+    DEPARTURE,
+    /** That of a node which is computing. The node runs on. */
+    KILL_ENGINE,
+    /** A voter is stopped in good order, and started with another release. */
+    RESTART,
+    /** The site's level is held: from the reply to that order, until the next is given. */
+    HOLD,
+    /** The hold ends. It lasts until the level has risen. */
+    RISE;
 
-    /** Such an order is no blow, and only {@code Guests} gives it. */
-    public boolean changesMembers() {
-      return this == ADMISSION || this == DEPARTURE;
+    /** Whether a {@code Schedule} may draw it. The others come with a change that an operator makes. */
+    public boolean isDrawn() {
+      return compareTo(CANCEL) <= 0 || this == KILL_ENGINE;
     }
 
-    /** Whether it needs a standby, and so is in no {@code Schedule}. */
-    public boolean needsStandby() {
-      return this == PROMOTION || this == SPLIT_HUBS;
+    /** Whether it is an operator's word, which stops no node. */
+    public boolean isOrder() {
+      return switch (this) {
+        case CANCEL, PROMOTION, ADMISSION, DEPARTURE, HOLD, RISE -> true;
+        default -> false;
+      };
     }
 
     /** Whether other sites cannot reach the site meanwhile. */
@@ -140,9 +151,7 @@ public record Fault(
           && !hitsWorkers()
           && this != CLOCK_JUMP
           && this != SLOW_DISKS
-          && this != CANCEL
-          && this != PROMOTION
-          && !changesMembers();
+          && this != KILL_ENGINE && !isOrder();
     }
   }
 

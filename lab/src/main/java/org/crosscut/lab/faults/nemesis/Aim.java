@@ -40,7 +40,8 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
         awaitUploads();
         yield follower(voters, leader);
       }
-      case EMPTY_DISK, OLD_DISK, DAMAGED_DISK -> voters.subList(0, 1);
+      case KILL_ENGINE -> atWork(leader);
+ case EMPTY_DISK, OLD_DISK, DAMAGED_DISK, RESTART -> voters.subList(0, 1);
       case HUNG_DISK, FAILING_DISK, FULL_DISK ->
           List.of(random.nextBoolean() ? leader.node() : voters.getFirst());
       case CLOCK_JUMP -> random.nextBoolean() ? voters : List.of(leader.node());
@@ -65,7 +66,7 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
           PROMOTION,
           SPLIT_HUBS,
           ADMISSION,
-          DEPARTURE ->
+          DEPARTURE, HOLD, RISE ->
           List.of();
     };
   }
@@ -83,6 +84,19 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
     workers.forEach(worker -> bed.hosts().holdAtStage(worker, stage));
     Tasks.await(WAIT_FOR_STAGE, () -> heldAt(stage, workers).count() >= count);
     return Stream.concat(heldAt(stage, workers), workers.stream()).distinct().limit(count).toList();
+  }
+
+  /** A node of the team, some way into a round. It may be at rest if none begins. */
+  private List<String> atWork(NodeStatus leader) {
+    List<String> stages = leader.bank() ? BANK_STAGES : HUB_STAGES;
+    List<String> late = stages.subList(random.nextInt(stages.size()), stages.size());
+    Tasks.await(WAIT_FOR_STAGE, () -> late.contains(bed.stage(blow.site(), leader.node())));
+    List<String> team =
+        bed.cluster().client().site(blow.site()).status(leader.node()).orElse(leader).team();
+    return Stream.concat(shuffled(team).stream(), bed.nodes(blow.site()).stream())
+        .filter(node -> bed.engineOf(node).isPresent())
+        .limit(1)
+        .toList();
   }
 
   /** Keeps the hub's ranks from fetching, until one bank or all of them have uploaded. */

@@ -73,7 +73,9 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
       case STALL_IN, STALL_OUT -> setStalled(true);
       case SPLIT_HUBS -> bed.splitHubs(true);
       case PROMOTION -> promote(reporter);
-      case ADMISSION, DEPARTURE -> throw new Failure(blow.kind() + " needs --members.");
+      case KILL_ENGINE -> nodes.forEach(node -> bed.engineOf(node).ifPresent(ProcessHandle::destroyForcibly));
+      case RESTART -> nodes.forEach(cluster::stop);
+      case ADMISSION, DEPARTURE, HOLD, RISE -> throw new Failure(blow.kind() + " is no blow.");
     }
   }
 
@@ -104,7 +106,7 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
           nodes.forEach(cluster::resume);
       case HUNG_DISK, FAILING_DISK, FAILING_DISKS, FULL_DISK, SLOW_DISKS -> setDisks(Disk.SOUND);
       case STALL_FOLLOWERS -> nodes.forEach(cluster::resume);
-      case CANCEL, PROMOTION, ADMISSION, DEPARTURE -> {}
+      case CANCEL, PROMOTION, KILL_ENGINE -> {}
       case SPLIT_HUBS -> bed.splitHubs(false);
       case CLOCK_JUMP -> setClocks(Duration.ZERO);
       case PART_WORKERS, BROKEN_ROUTE -> nodes.forEach(node -> bed.hosts().cutFromPort(node, 0));

@@ -177,7 +177,7 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
   }
 
   /** Waits until every voter of the site is ready, and returns its leader's status. */
-  private NodeStatus awaitWhole(String name) {
+  NodeStatus awaitWhole(String name) {
     SiteClient site = cluster().client().site(name);
     long deadline = System.nanoTime() + RECOVERY_PATIENCE.toNanos();
     while (true) {

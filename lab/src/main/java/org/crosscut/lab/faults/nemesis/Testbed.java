@@ -1,5 +1,7 @@
 package org.crosscut.lab.faults.nemesis;
 
+import org.crosscut.lab.faults.host.MadeUpRelease;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +30,7 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   public static Testbed at(Path folder, String... jvmOptions) {
     HostFaults hosts = new HostFaults(folder.resolve("hosts"));
     String[] options =
-        Stream.concat(Stream.of(jvmOptions), Stream.of(hosts.jvmOption())).toArray(String[]::new);
+        Stream.concat(Stream.of(jvmOptions), Stream.of(hosts.jvmOption(), MadeUpRelease.JVM_OPTION)).toArray(String[]::new);
     return new Testbed(LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED, options), hosts);
   }
 
@@ -80,6 +82,10 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   /** The site's voters and workers. */
   List<String> nodes(String site) {
     return Stream.concat(voters(site).stream(), workers(site).stream()).toList();
+  }
+
+  Optional<ProcessHandle> engineOf(String node) {
+    return cluster.process(node).flatMap(own -> own.children().findAny());
   }
 
   /** What a voter says that its site is doing, or "". */

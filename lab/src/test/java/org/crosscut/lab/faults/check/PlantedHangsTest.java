@@ -206,6 +206,39 @@ class PlantedHangsTest {
     assertClean();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ADMISSION, the hub has yet to catch up with the banks, false",
+    "ADMISSION, cannot reach guest, false",
+    "ADMISSION, cannot reach south, true",
+    "ADMISSION, the hub has no leader, true",
+    "DEPARTURE, cannot reach guest, true"
+  })
+  void aChangeOfTheMembersExcusesOnlyTheRefusalThatItCauses(Kind kind, String detail, boolean caught)
+      throws IOException {
+    fault(kind, "guest", 1, 3);
+    call(Call.Kind.ASK_ROUND, "hub-1", 2, 503, "{\"detail\":\"%s\"}".formatted(detail));
+    History history = History.read(folder);
+    Findings findings = new Findings();
+
+    new RecoveryCheck(history, new Receipts(history), new Rounds(history), findings).run();
+
+    assertEquals(caught, findings.broken().containsKey(Promise.ROUNDS_SURVIVE));
+  }
+
+  @Test
+  void aLevelThatLeavesANodeBehindIsCaught() throws IOException {
+    String status =
+        "{\"ready\":true,\"troubles\":[],\"level\":{\"site\":%1$d,\"offered\":{\"oldest\":1,\"newest\":%1$d}}}";
+    call(Call.Kind.STATUS, "north-2", 1, 200, status.formatted(1));
+    call(Call.Kind.STATUS, "north-1", 2, 200, status.formatted(2));
+    call(Call.Kind.STATUS, "south-1", 3, 200, status.formatted(1));
+    assertClean();
+
+    call(Call.Kind.STATUS, "north-3", 3, 200, status.formatted(1));
+    assertCaught("before all nodes could take it");
+  }
+
   @Test
   void anAccountIdInTheHubsRepliesOrFilesIsCaught() throws IOException {
     Workload workload = new Workload(PLAN);
@@ -292,6 +325,7 @@ class PlantedHangsTest {
     Findings findings = new Findings();
     new StuckCheck(history, rounds, findings).run();
     new ContainmentCheck(history, rounds, findings).run();
+    new ReleasesCheck(history, rounds, findings).run();
     new MeterCheck(history, rounds, findings).run();
     new StaleCheck(history, rounds, findings).run();
     new PrivacyCheck(history, findings).run();
