@@ -14,7 +14,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | The hub | [The merge](merge.md), [fitting five voters](compact-hub.md), [the round around the solver](around-the-solver.md), [the eigensolver](eigensolver.md), [k-means](k-means.md), [multilevel](multilevel.md), [refinement](refinement.md), [spare labels](spare-labels.md), [small graphs](small-graphs.md), [the solver's cost](solver-cost.md), [tiles](tiles.md), [one objective](one-objective.md), [why two runs part](two-runs.md), [one solver for all sizes](one-solver.md), [the solver on compact rows](solver-on-compact-rows.md) |
 - [The full size on the voters alone](thirty-two-machines.md)
 | Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md) |
-| Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [the audit log](audit-log.md) |
+| Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [upgrades by levels](levels.md), [backups](backups.md), [the audit log](audit-log.md) |
 | Testing | [Hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md), [an outside record](an-outside-record.md) |
 | Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [figures of 0.2.0](earlier-figures.md) |
 

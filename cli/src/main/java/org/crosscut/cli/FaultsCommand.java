@@ -1,6 +1,5 @@
 package org.crosscut.cli;
 
-import org.crosscut.lab.faults.nemesis.Upgrades;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +31,7 @@ import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.StageSweep;
 import org.crosscut.lab.faults.nemesis.Sweep;
 import org.crosscut.lab.faults.nemesis.Testbed;
+import org.crosscut.lab.faults.nemesis.Upgrades;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

@@ -7,12 +7,15 @@ import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarOutputStream;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
@@ -21,6 +24,7 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.lab.faults.host.MadeUpRelease;
+import org.crosscut.node.Preparation;
 import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,8 +77,7 @@ class RollingUpgradeTest {
       restart("north-3", THIS);
       assertTrue(Tasks.await(Duration.ofMinutes(1), () -> !cluster.isRunning("north-3")));
       assertContains(
-          Files.readString(cluster.log("north-3")),
-          "is in a newer format: the site has risen to level " + NEXT.level());
+          logOf("north-3"), "is in a newer format: the site has risen to level " + NEXT.level());
       restart("north-3", NEXT);
       awaitStatus("The level is " + NEXT.level());
     }
@@ -84,6 +87,53 @@ class RollingUpgradeTest {
     assertContains(
         cluster.client().site("north").send(Request.get("/metrics")).text(),
         "crosscut_level " + NEXT.level());
+  }
+
+  @Test
+  void aNodeWhoseJarsWereReplacedComputesNothingAndSaysSo() throws IOException {
+    ClusterSpec one = ClusterSpec.of(List.of("north"), 1).forSmallGraphs();
+    cluster.up(one, Reporter.SILENT);
+    new SteadyLoad(dir, "north").close();
+    Path jar = temporary.scratch("crosscut-more.jar");
+    new JarOutputStream(Files.newOutputStream(jar)).close();
+    List<String> command =
+        Commands.inOwnJvm(
+            List.of("-D" + Preparation.CROWDED_PROPERTY + "=true"),
+            "node",
+            "--config",
+            cluster.folder().config("north-1"));
+    int classPath = command.indexOf("-cp") + 1;
+    command.set(classPath, command.get(classPath) + File.pathSeparator + jar);
+    cluster.stop("north-1");
+    Process node =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(cluster.log("north-1").toFile())
+            .start();
+    try {
+      awaitSuccess("round", dir, "--k", 2);
+
+      Files.delete(jar);
+      node.children().forEach(ProcessHandle::destroyForcibly);
+
+      awaitRefusal("its jars were replaced", "status", dir, "--check");
+      cluster.client().hub().send(Request.postJson("/v1/rounds", RoundRequest.of(2))).orFail();
+      assertTrue(
+          Tasks.await(
+              Duration.ofMinutes(1),
+              () -> logOf("hub-1").contains("north-1: its jars were replaced")));
+      assertEquals(1, cluster.client().latestId());
+    } finally {
+      node.destroyForcibly().onExit().join();
+    }
+  }
+
+  private String logOf(String node) {
+    try {
+      return Files.readString(cluster.log(node));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void restart(String node, MadeUpRelease release) {

@@ -1,15 +1,14 @@
 package org.crosscut.lab.faults;
 
-import org.crosscut.lab.faults.nemesis.Upgrades;
-import java.util.ArrayList;
-import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +23,7 @@ import org.crosscut.lab.faults.nemesis.Guests;
 import org.crosscut.lab.faults.nemesis.Promotions;
 import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.Testbed;
+import org.crosscut.lab.faults.nemesis.Upgrades;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,12 +122,16 @@ class FaultRunTest {
     History history;
     try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
       bed.cluster().up(Testbed.spec(plan.banks(), 0, false), Reporter.SILENT);
-      Schedule engines = Schedule.draw(SEED, 3, Set.of(Fault.Kind.KILL_ENGINE), bed.sites(), List.of());
+      Schedule engines =
+          Schedule.draw(SEED, 3, Set.of(Fault.Kind.KILL_ENGINE), bed.sites(), List.of());
       history =
-          new FaultRun(plan, folder, Reporter.SILENT).record(bed, nemesis -> {
-            engines.run(nemesis);
-            new Upgrades(SEED, 1).run(nemesis);
-          });
+          new FaultRun(plan, folder, Reporter.SILENT)
+              .record(
+                  bed,
+                  nemesis -> {
+                    engines.run(nemesis);
+                    new Upgrades(SEED, 1).run(nemesis);
+                  });
     }
 
     Findings findings = Checker.check(history, Reporter.SILENT);
@@ -135,7 +139,8 @@ class FaultRunTest {
     assertEquals(Set.of(), findings.broken().keySet(), report);
     List<Fault> faults = new ArrayList<>(history.faults());
     faults.add(new Fault(Fault.Kind.HOLD, "north", List.of(), 0, Long.MAX_VALUE, 0, null, null));
-    Map<Promise, List<String>> broken = HonestRun.broken(new History(folder, plan, history.calls(), faults));
+    Map<Promise, List<String>> broken =
+        HonestRun.broken(new History(folder, plan, history.calls(), faults));
     HonestRun.assertCaught(broken, Promise.NEIGHBOURING_RELEASES, "the level changed");
     HonestRun.assertCaught(broken, Promise.NEIGHBOURING_RELEASES, "was above the level");
   }

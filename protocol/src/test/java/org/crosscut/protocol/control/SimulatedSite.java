@@ -119,6 +119,8 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     return Objects.requireNonNull(leader()).decider().health(state, time.now());
   }
 
+  int level = Levels.OFFERED.newest();
+
   private record Passage(long atMillis, Traffic.Flow flow) {}
 
   private record Letter(AttemptId attempt, int to, String topic, String data) {}
@@ -392,7 +394,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     @Override
     public int level() {
-      return Levels.OFFERED.newest();
+      return level;
     }
 
     @Override

@@ -266,7 +266,7 @@ class StandbyTest {
         .orElseThrow();
   }
 
-  private static Simulation calm(long takeoverMillis) {
+  static Simulation calm(long takeoverMillis) {
     Simulation world = new Simulation(threeBanks(), true, takeoverMillis);
     world.runCalmly();
     return world;

@@ -16,8 +16,8 @@ import org.crosscut.protocol.Manifest;
 
 /**
  * Checks that a site computes each round once unless its own voters were struck, and that trouble
- * with a worker, an engine or a porter costs no attempt. No reply tells which sites began again, so this alone
- * also reads the nodes' logs, if the history's folder has them.
+ * with a worker, an engine or a porter costs no attempt. No reply tells which sites began again, so
+ * this alone also reads the nodes' logs, if the history's folder has them.
  */
 record ContainmentCheck(History history, Rounds rounds, Findings findings) {
   private static final Pattern BEGUN =
@@ -72,7 +72,9 @@ record ContainmentCheck(History history, Rounds rounds, Findings findings) {
     return own.stream().noneMatch(kind -> kind.hindersVoters() && !kind.hitsPorter())
         && own.stream()
                 .filter(kind ->
-                    kind.hitsPorter() || kind == Fault.Kind.KILL_ENGINE || (kind.hitsWorkers() && kind != Fault.Kind.BRIEF_PAUSE))
+                    kind.hitsPorter()
+                        || kind == Fault.Kind.KILL_ENGINE
+                        || (kind.hitsWorkers() && kind != Fault.Kind.BRIEF_PAUSE))
                 .count()
             <= 1;
   }

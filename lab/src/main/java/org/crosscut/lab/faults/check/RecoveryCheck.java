@@ -76,11 +76,17 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
     findings.expect(
         Promise.ROUNDS_SURVIVE,
         history.faultsNear(ask.sentMillis(), ask.answeredMillis()).stream()
-            .anyMatch(fault -> switch (fault.kind()) {
-              case ADMISSION -> detail.startsWith(UNSETTLED) || detail.equals("cannot reach " + fault.site());
-              case DEPARTURE -> detail.startsWith(UNSETTLED);
-              case Fault.Kind kind -> blamed.contains(fault.site()) && (kind.hindersVoters() || kind.hitsLink() || kind == Fault.Kind.PROMOTION);
-            }),
+            .anyMatch(fault ->
+                switch (fault.kind()) {
+                  case ADMISSION ->
+                      detail.startsWith(UNSETTLED) || detail.equals("cannot reach " + fault.site());
+                  case DEPARTURE -> detail.startsWith(UNSETTLED);
+                  case Fault.Kind kind ->
+                      blamed.contains(fault.site())
+                          && (kind.hindersVoters()
+                              || kind.hitsLink()
+                              || kind == Fault.Kind.PROMOTION);
+                }),
         "a round was turned away with no fault at the hub or a site that it names: %s",
         ask);
   }

@@ -1,20 +1,22 @@
 package org.crosscut.lab.faults.check;
 
-import java.util.IntSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Collection;
-import org.crosscut.lab.faults.history.Fault;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import org.crosscut.site.http.NodeStatus;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.http.NodeStatus;
+
 /**
  * Checks that no node is turned away for its release, and that no level gets ahead of a node, of a
- * hold or of another site. A status counts against another only if it was asked for after that came.
+ * hold or of another site. A status counts against another only if it was asked for after that
+ * came.
  */
 record ReleasesCheck(History history, Rounds rounds, Findings findings) {
   private record Seen(Call call, boolean ready, NodeStatus.Level level) {}

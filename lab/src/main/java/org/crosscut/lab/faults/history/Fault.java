@@ -88,7 +88,9 @@ public record Fault(
     /** The hold ends. It lasts until the level has risen. */
     RISE;
 
-    /** Whether a {@code Schedule} may draw it. The others come with a change that an operator makes. */
+    /**
+     * Whether a {@code Schedule} may draw it. The others come with a change that an operator makes.
+     */
     public boolean isDrawn() {
       return compareTo(CANCEL) <= 0 || this == KILL_ENGINE;
     }
@@ -151,7 +153,8 @@ public record Fault(
           && !hitsWorkers()
           && this != CLOCK_JUMP
           && this != SLOW_DISKS
-          && this != KILL_ENGINE && !isOrder();
+          && this != KILL_ENGINE
+          && !isOrder();
     }
   }
 

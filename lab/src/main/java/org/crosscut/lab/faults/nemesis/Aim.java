@@ -41,7 +41,7 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
         yield follower(voters, leader);
       }
       case KILL_ENGINE -> atWork(leader);
- case EMPTY_DISK, OLD_DISK, DAMAGED_DISK, RESTART -> voters.subList(0, 1);
+      case EMPTY_DISK, OLD_DISK, DAMAGED_DISK, RESTART -> voters.subList(0, 1);
       case HUNG_DISK, FAILING_DISK, FULL_DISK ->
           List.of(random.nextBoolean() ? leader.node() : voters.getFirst());
       case CLOCK_JUMP -> random.nextBoolean() ? voters : List.of(leader.node());
@@ -66,7 +66,9 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
           PROMOTION,
           SPLIT_HUBS,
           ADMISSION,
-          DEPARTURE, HOLD, RISE ->
+          DEPARTURE,
+          HOLD,
+          RISE ->
           List.of();
     };
   }

@@ -73,7 +73,8 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
       case STALL_IN, STALL_OUT -> setStalled(true);
       case SPLIT_HUBS -> bed.splitHubs(true);
       case PROMOTION -> promote(reporter);
-      case KILL_ENGINE -> nodes.forEach(node -> bed.engineOf(node).ifPresent(ProcessHandle::destroyForcibly));
+      case KILL_ENGINE ->
+          nodes.forEach(node -> bed.engineOf(node).ifPresent(ProcessHandle::destroyForcibly));
       case RESTART -> nodes.forEach(cluster::stop);
       case ADMISSION, DEPARTURE, HOLD, RISE -> throw new Failure(blow.kind() + " is no blow.");
     }

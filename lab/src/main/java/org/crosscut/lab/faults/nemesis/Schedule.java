@@ -61,7 +61,7 @@ public record Schedule(List<List<Step>> bursts) {
               Map.entry(Fault.Kind.STALL_FOLLOWERS, 3),
               Map.entry(Fault.Kind.SLOW_DISKS, 2),
               Map.entry(Fault.Kind.CANCEL, 2),
-Map.entry(Fault.Kind.KILL_ENGINE, 5)));
+              Map.entry(Fault.Kind.KILL_ENGINE, 5)));
 
   private static final int MOST_BLOWS_A_BURST = 6;
   private static final int LONGEST_GAP_MILLIS = 2000;

@@ -1,10 +1,9 @@
 package org.crosscut.lab.faults.nemesis;
 
-import org.crosscut.lab.faults.host.MadeUpRelease;
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
@@ -15,6 +14,7 @@ import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.host.HostFaults;
+import org.crosscut.lab.faults.host.MadeUpRelease;
 import org.crosscut.site.NodeConfig;
 
 /** A local cluster whose disks, clocks and connections can be made to fail. */
@@ -30,7 +30,8 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   public static Testbed at(Path folder, String... jvmOptions) {
     HostFaults hosts = new HostFaults(folder.resolve("hosts"));
     String[] options =
-        Stream.concat(Stream.of(jvmOptions), Stream.of(hosts.jvmOption(), MadeUpRelease.JVM_OPTION)).toArray(String[]::new);
+        Stream.concat(Stream.of(jvmOptions), Stream.of(hosts.jvmOption(), MadeUpRelease.JVM_OPTION))
+            .toArray(String[]::new);
     return new Testbed(LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED, options), hosts);
   }
 

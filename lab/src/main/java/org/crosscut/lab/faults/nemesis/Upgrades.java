@@ -1,18 +1,19 @@
 package org.crosscut.lab.faults.nemesis;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.time.Duration;
-import org.crosscut.client.Failure;
-import org.crosscut.lab.faults.history.Fault;
 import java.util.List;
-import org.crosscut.lab.faults.host.MadeUpRelease;
 import java.util.Map;
-import org.crosscut.site.http.NodeStatus;
-import org.crosscut.client.http.SiteClient;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
-import org.crosscut.lab.faults.history.Call;
 import org.crosscut.client.http.Request;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
+import org.crosscut.lab.faults.host.MadeUpRelease;
+import org.crosscut.site.http.NodeStatus;
+
 /**
  * Takes all sites to the next {@link MadeUpRelease}, {@code count} times over and each at its own
  * pace. A site holds its level and restarts its voters in turn, with a blow while they differ. One
@@ -55,7 +56,8 @@ public record Upgrades(long seed, int count) {
       Duration delay = Duration.ofMillis(random.nextInt(LATEST_BLOW_MILLIS));
       return nemesis.order(Fault.Kind.HOLD, name, () -> restarted.set(restartAll()))
           && restarted.get()
-          && nemesis.strikeDuring(() -> nemesis.order(Fault.Kind.RISE, name, this::rise), blow(), delay);
+          && nemesis.strikeDuring(
+              () -> nemesis.order(Fault.Kind.RISE, name, this::rise), blow(), delay);
     }
 
     private boolean restartAll() {
@@ -83,7 +85,11 @@ public record Upgrades(long seed, int count) {
     }
 
     private boolean hasRisen(String voter) {
-      return client().status(voter).map(NodeStatus::level).filter(at -> at.site() == next.level()).isPresent();
+      return client()
+          .status(voter)
+          .map(NodeStatus::level)
+          .filter(at -> at.site() == next.level())
+          .isPresent();
     }
 
     private void say(String word) {

@@ -214,8 +214,8 @@ class PlantedHangsTest {
     "ADMISSION, the hub has no leader, true",
     "DEPARTURE, cannot reach guest, true"
   })
-  void aChangeOfTheMembersExcusesOnlyTheRefusalThatItCauses(Kind kind, String detail, boolean caught)
-      throws IOException {
+  void aChangeOfTheMembersExcusesOnlyTheRefusalThatItCauses(
+      Kind kind, String detail, boolean caught) throws IOException {
     fault(kind, "guest", 1, 3);
     call(Call.Kind.ASK_ROUND, "hub-1", 2, 503, "{\"detail\":\"%s\"}".formatted(detail));
     History history = History.read(folder);
