@@ -51,7 +51,12 @@ final class Pages {
   /** Reads a full page and frees it. */
   void take(int page, long[] into, int offset) {
     load(page, MemorySegment.ofArray(into).asSlice((long) offset * Long.BYTES));
-    synchronized (this) {
+    free(page);
+  }
+
+  /** Lets another page have its place in the file, if it has one. */
+  synchronized void free(int page) {
+    if (page >= 0 && slots.getInt(page) != FREED) {
       taken.clear(slots.set(page, FREED));
     }
   }

@@ -83,6 +83,17 @@ public final class Pairs implements AutoCloseable {
     return new Pairs(tiles, pages, chunks);
   }
 
+  /**
+   * As {@link #write}, but the result takes over this file, each tile's space once that is written.
+   * These pairs cannot be read afterwards, and closing either closes both. Collective.
+   */
+  public Pairs replace(BiConsumer<Integer, TileWriter> body) {
+    return write(tiles, pages, (tile, out) -> {
+      body.accept(tile, out);
+      chunks.get(tile).forEach(chunk -> pages.free(chunk.page()));
+    });
+  }
+
   /** A positive weight as it is stored: positive, finite and within {@link #MAX_ERROR}. */
   public static float round(float weight) {
     return weightOf(codeOf(weight));

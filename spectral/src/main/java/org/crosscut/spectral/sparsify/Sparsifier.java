@@ -81,9 +81,8 @@ public final class Sparsifier {
           if (measurement.passed()) {
             return new Sample(kept, measurement.error(), boundedEdges, repairs);
           }
-          IntToDoubleFunction factor = measurement.raises(repairs)::of;
-          kept.close();
-          draw.repair(factor);
+          draw.repair(kept, measurement.raises(repairs)::of);
+kept.close();
           kept = draw.fit();
         }
         throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");

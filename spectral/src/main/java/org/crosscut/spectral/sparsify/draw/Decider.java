@@ -17,6 +17,7 @@ final class Decider {
   private final Rates rates;
   private final SlowRates slow;
   private final Walks walks;
+private final Sums counted;
   private final TileWriter inOrder;
   private final PairsBuilder.Writer toSort;
 
@@ -32,7 +33,8 @@ final class Decider {
     this.rates = new Rates(ends, tile);
     this.slow = ends.slow().rates(tile, ends.budget().slow());
     this.walks = new Walks(tile.from(), tile.to(), seed);
-    this.inOrder = inOrder;
+    this.counted = new Sums(tile);
+this.inOrder = inOrder;
     this.toSort = toSort;
   }
 
@@ -42,29 +44,36 @@ final class Decider {
     return (((far - near) >> 31) - lead) >>> 31;
   }
 
-  /**
-   * The first draw. It also sums the weight that {@linkplain Drawn counts} at each vertex.
-   *
-   * @return the number of pairs that were sampled by a peer's class
-   */
-  int draw(float[] due) {
-    Sums counted = new Sums(tile);
+  /** The first draw. Returns the number of pairs that were sampled by a peer's class. */
+  int draw() {
     int bounded = 0;
+    while (next()) {
+      int size = keepDecidedInPlace();
+      bounded += tile.isOfGhosts() ? rates.restingOnPeers(size, rate) : 0;
+      Rates.multiply(size, tile.weight, rate, chance);
+      keepPicked();
+    }
+    return bounded;
+  }
+
+  /** Reads on to a chunk that may have entries to decide, with its local rates. */
+  private boolean next() {
     while (tile.next()) {
       rates.readLocal(tile.size());
       lightWeights(tile.size(), tile.weight, rates.local, rate);
       counted.add(tile, rate, rate);
       if (tile.kind() != Tile.GHOSTS) {
-        int size = keepDecidedInPlace();
-        bounded += tile.isOfGhosts() ? rates.restingOnPeers(size, rate) : 0;
-        Rates.multiply(size, tile.weight, rate, chance);
-        keepPicked();
+        return true;
       }
     }
+    return false;
+  }
+
+  /** After a draw or a repair, gives each vertex the weight that {@linkplain Drawn counts} at it. */
+  void storeDue(float[] due) {
     for (int v = tile.from(), to = tile.to(); v < to; v++) {
       due[v] = (float) counted.of(v);
     }
-    return bounded;
   }
 
   /**
@@ -73,8 +82,7 @@ final class Decider {
    * unbiased.
    */
   void repair(Caution before, Caution after, Union kept, Union bridges) {
-    while (tile.next(Tile.ALL & ~Tile.GHOSTS)) {
-      rates.readLocal(tile.size());
+    while (next()) {
       for (int i = 0, size = keepDecidedInPlace(); i < size; i++) {
         int near = tile.near[i];
         int far = tile.far[i];

@@ -28,7 +28,7 @@ public final class Draw implements AutoCloseable {
   private final long seed;
 
   /** For this rank's vertices, the weight of the edges that {@linkplain Drawn count}. */
-  private final float[] due;
+  private float[] due = {};
 
   // Files of Drawn edges, no two of which have the same pair.
   private final List<Pairs> sampled = new ArrayList<>();
@@ -41,13 +41,13 @@ public final class Draw implements AutoCloseable {
     this.ends = ends;
     this.seed = seed;
 
-    this.due = new float[share.vertices()];
+    
   }
 
   /** Draws, and returns the number of pairs that were sampled by a peer's class. Collective. */
   public long begin() {
     LongAdder bounded = new LongAdder();
-    decide((_, decider) -> bounded.add(decider.draw(due)));
+    decide((_, decider) -> bounded.add(decider.draw()));
     topUp();
     return Collectives.sum(share.team(), bounded.sum());
   }
@@ -66,40 +66,43 @@ public final class Draw implements AutoCloseable {
     bridges.add(Graphs.pairsOf(share.tiles(), List.of(drawn)));
   }
 
-  /** Multiplies the rates at each vertex, and adds the edges that this brings in. Collective. */
-  public void repair(IntToDoubleFunction factor) {
+  /**
+   * Multiplies the rates at each vertex, and adds the edges that this brings in. Collective.
+   *
+   * @param fitted what {@link #fit} last returned
+   */
+  public void repair(Pairs fitted, IntToDoubleFunction factor) {
     Caution before = caution;
     caution = before.and(factor);
-    List<Pairs> earlier = List.copyOf(sampled);
     decide((tile, decider) -> {
-      try (Union kept = new Union(earlier, tile);
-          Union bridging = new Union(bridges, tile)) {
+      try (Union kept = new Union(List.of(fitted), tile); Union bridging = new Union(bridges, tile)) {
         decider.repair(before, caution, kept, bridging);
       }
     });
-    earlier.forEach(Pairs::close);
-    sampled.removeAll(earlier);
     topUp();
   }
 
-  private void decide(BiConsumer<Integer, Decider> body) {
-    try (PairsBuilder builder = new PairsBuilder(share.tiles())) {
-      sampled.add(
-          Pairs.write(
-              share.tiles(),
-              (index, inOrder) -> {
-                try (Tile tile = share.open(index);
-                    PairsBuilder.Writer toSort = builder.writer()) {
-                  body.accept(index, new Decider(ends, tile, seedOf(0, tile), inOrder, toSort));
-                }
-              }));
-      sampled.add(builder.build());
-    }
+  /** The sample, fitted to the degrees and rounded. It takes the place of the drawn files. Collective. */
+  public Pairs fit() {
+    Pairs fitted = Fit.of(files(), ends, due);
+    sampled.stream().skip(1).forEach(Pairs::close);
+    sampled.clear();
+    due = new float[0];
+    return fitted;
   }
 
-  /** A new file of the sample, fitted to the degrees and rounded. Collective. */
-  public Pairs fit() {
-    return Fit.of(files(), ends, due);
+  private void decide(BiConsumer<Integer, Decider> body) {
+    due = new float[share.vertices()];
+    try (PairsBuilder builder = new PairsBuilder(share.tiles())) {
+      sampled.add(Pairs.write(share.tiles(), (index, inOrder) -> {
+        try (Tile tile = share.open(index); PairsBuilder.Writer toSort = builder.writer()) {
+          Decider decider = new Decider(ends, tile, seedOf(0, tile), inOrder, toSort);
+          body.accept(index, decider);
+          decider.storeDue(due);
+        }
+      }));
+      sampled.add(builder.build());
+    }
   }
 
   private void topUp() {

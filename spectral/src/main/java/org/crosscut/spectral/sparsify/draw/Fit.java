@@ -35,11 +35,10 @@ final class Fit {
 
   private Fit() {}
 
-  /** Joins files of {@link Drawn} edges into one of final weights. Collective. */
+  /** Joins files of {@link Drawn} edges into one of final weights, which replaces the first. Collective. */
   static Pairs of(List<Pairs> sample, Ends ends, float[] due) {
     byte[] pull = sweep(sample, ends, due, sweep(sample, ends, due, null));
-    return Pairs.write(
-        sample.getFirst().tiles(),
+    return sample.getFirst().replace(
         (tile, out) -> {
           Mover mover = new Mover();
           try (Union all = new Union(sample, tile)) {

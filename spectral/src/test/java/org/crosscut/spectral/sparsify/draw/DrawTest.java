@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import java.util.function.IntToDoubleFunction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -36,8 +37,7 @@ class DrawTest {
   void aLocalRepairChangesFewEdges() {
     try (Draw draw = new Draw(share, ends(), 1)) {
       draw.begin();
-      Long2DoubleMap before = fitted(draw);
-      draw.repair(v -> v < 3 ? 1.6 : 1);
+      Long2DoubleMap before = repair(draw, v -> v < 3 ? 1.6 : 1);
       Long2DoubleMap after = fitted(draw);
       assertTrue(after.keySet().containsAll(before.keySet()));
       long changed = after.keySet().longStream().filter(e -> after.get(e) != before.get(e)).count();
@@ -56,7 +56,7 @@ class DrawTest {
     for (int seed = 0; seed < draws; seed++) {
       try (Draw draw = new Draw(share, ends, seed)) {
         draw.begin();
-        draw.repair(_ -> 2);
+        repair(draw, _ -> 2);
         Long2DoubleMap drawn = weights(draw.files());
         sampled +=
             light.keySet().longStream().mapToDouble(e -> Drawn.weight((float) drawn.get(e))).sum();
@@ -71,6 +71,14 @@ class DrawTest {
     SlowResistances slow = SlowResistances.estimate(share, local, 1);
     Peers nobody = new Banks(ACCOUNTS, payments(), _ -> 0).nobody();
     return Ends.of(share, slow, new CrossBankBound(share, local, slow, nobody, BUDGET), BUDGET);
+  }
+
+  /** Returns the weights before it. */
+  private static Long2DoubleMap repair(Draw draw, IntToDoubleFunction factor) {
+    try (Pairs kept = draw.fit()) {
+      draw.repair(kept, factor);
+      return weights(List.of(kept));
+    }
   }
 
   private static Long2DoubleMap fitted(Draw draw) {
