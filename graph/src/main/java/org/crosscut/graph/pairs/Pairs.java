@@ -88,10 +88,13 @@ public final class Pairs implements AutoCloseable {
    * These pairs cannot be read afterwards, and closing either closes both. Collective.
    */
   public Pairs replace(BiConsumer<Integer, TileWriter> body) {
-    return write(tiles, pages, (tile, out) -> {
-      body.accept(tile, out);
-      chunks.get(tile).forEach(chunk -> pages.free(chunk.page()));
-    });
+    return write(
+        tiles,
+        pages,
+        (tile, out) -> {
+          body.accept(tile, out);
+          chunks.get(tile).forEach(chunk -> pages.free(chunk.page()));
+        });
   }
 
   /** A positive weight as it is stored: positive, finite and within {@link #MAX_ERROR}. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ final class Delivery implements Parts {
   private final Courier courier;
   private final Layout layout;
   private final Runnable admission;
+  private final Function<Part, String> topic;
   private final Map<Part, byte[]> entries = new ConcurrentHashMap<>();
 
   /**
@@ -34,10 +36,26 @@ final class Delivery implements Parts {
    *     too large for the bound is held up, but must be refused.
    */
   Delivery(long round, Courier courier, Layout layout, Runnable admission) {
+    this(round, courier, layout, admission, part -> Upload.partTopic(part.number()));
+  }
+
+  private Delivery(
+      long round,
+      Courier courier,
+      Layout layout,
+      Runnable admission,
+      Function<Part, String> topic) {
     this.round = round;
     this.courier = courier;
     this.layout = layout;
     this.admission = admission;
+    this.topic = topic;
+  }
+
+  /** A delivery that takes the pages that were sent again, where these indexes say so. */
+  Delivery asNamedBy(List<Upload> indexes) {
+    return new Delivery(
+        round, courier, layout, admission, part -> indexes.get(part.bank()).topic(part.number()));
   }
 
   Layout layout() {
@@ -70,7 +88,7 @@ final class Delivery implements Parts {
   }
 
   private byte[] receive(Part part) {
-    return courier.receive(part.bank(), Upload.partTopic(part.number()));
+    return courier.receive(part.bank(), topic.apply(part));
   }
 
   private byte[] open(Part part, byte[] sealed) {

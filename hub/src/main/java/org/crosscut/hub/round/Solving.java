@@ -69,9 +69,13 @@ final class Solving {
     return uploads;
   }
 
-  /** The first try may give the graph of an earlier attempt's uploads. */
-  private Merged merge(Delivery delivery, Aside<List<Upload>> indexes, Progress progress) {
+  /**
+   * The first try may give the graph of an earlier attempt's uploads, or of a sample that was then
+   * repaired.
+   */
+  private Merged merge(Delivery first, Aside<List<Upload>> indexes, Progress progress) {
     for (int tries = 0; tries < 2; tries++) {
+      Delivery delivery = tries == 0 ? first : first.asNamedBy(indexes.await());
       Merged merged =
           keptMerged.get(
               team,

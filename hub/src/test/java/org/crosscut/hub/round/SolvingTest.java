@@ -98,6 +98,17 @@ class SolvingTest {
   }
 
   @Test
+  void aSampleThatWasRepairedAfterItWasSentIsNeverSolved() {
+    byte[] page = sendPage(OTHER);
+    courier.send(1, Upload.resentTopic(1, 2), courier.receive(0, Upload.partTopic(1)));
+    sendPage(SAMPLE);
+    sendIndex(page, 0.3, true);
+    assertEquals(entries(OTHER), solve());
+    assertEquals(entries(OTHER), solve());
+    assertEquals(1, Collections.frequency(stages, "components"));
+  }
+
+  @Test
   void aSampleThatFailsItsMeasurementIsRefused() {
     sendIndex(sendPage(SAMPLE), 0.6);
     Refusal refusal = assertThrows(Refusal.class, this::solve);
@@ -146,9 +157,13 @@ class SolvingTest {
   }
 
   private void sendIndex(byte[] page, double error) {
+    sendIndex(page, error, false);
+  }
+
+  private void sendIndex(byte[] page, double error, boolean isResent) {
     UploadHeader header = new UploadHeader(ROWS, PEERS, Map.of(UploadHeader.MEASURED, error));
     byte[] entries = Packed.join(Upload.entry(roster), Upload.entry(page));
-    courier.send(1, Upload.TOPIC, Upload.index(1, 0, header, entries));
+    courier.send(1, Upload.TOPIC, Upload.index(1, 0, header, entries, isResent));
     courier.send(1, EarlierLabels.TOPIC, EarlierLabels.encodeRound(Lineage.NO_ROUND));
   }
 }

@@ -18,7 +18,7 @@ import org.crosscut.protocol.Courier;
  * RosterPage}s, and the rest are the {@link EdgePage}s in order.
  *
  * <pre>
- * Index    = Envelope("upload", 3, Stamp contents:bytes {@link UploadHeader Errors} layers:varint)
+ * Index    = Envelope("upload", 4, Stamp contents:bytes {@link UploadHeader Errors} isResent:bool)
  * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
  * Part     = Envelope("upload-part", 2, false:bool round:varint bank:varint cut:varint
  *                     number:varint body:bytes)
@@ -29,18 +29,21 @@ import org.crosscut.protocol.Courier;
  * hash of every whole body, and so shows one from another sample. A part can thus leave as soon as
  * it is coded, and be worked on before the index has come.
  *
+ * <p>A bank may send its pages before it has measured them. If it then repairs its sample, it sends
+ * all pages again on {@linkplain #resentTopic other topics}, and the index says so.
+ *
  * <p>Only a stored audit can have more than one of the {@link EdgeLayers}. The body of each page is
  * then {@code layer:bytes} for each. Audits may also hold earlier versions, whose pages have one
- * layer. A part of version 1 has a whole Stamp before its number. An index of version 2 ends with a
- * bool that no reader needs. In one of version 1 the errors follow the header, and nothing follows
- * the contents.
+ * layer. A part of version 1 has a whole Stamp before its number. An index of version 3 ends with
+ * the number of layers, and one of version 2 with a bool that no reader needs. In one of version 1
+ * the errors follow the header, and nothing follows the contents.
  */
 public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
 
   private static final int MOST_LAYERS = 4;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int PART_VERSION = 2;
 
   private static final String PART = "upload-part";
@@ -48,6 +51,7 @@ public final class Upload {
   private final Stamp stamp;
   private final UploadHeader header;
   private final int layers;
+  private final boolean isResent;
   private final IntArrayList lengths = new IntArrayList();
   private final List<byte[]> hashes = new ArrayList<>();
 
@@ -73,7 +77,8 @@ public final class Upload {
     this.stamp = stamp;
     this.header = UploadHeader.read(in).withErrorsFrom(version == 1 ? in : rest);
     if (version == 2) rest.readBoolean();
-    this.layers = version < VERSION ? 1 : rest.readVarInt();
+    this.layers = version == 3 ? rest.readVarInt() : 1;
+    this.isResent = version > 3 && rest.readBoolean();
     if (layers < 1 || layers > MOST_LAYERS) {
       throw new FormatException("expected 1 to %d layers, found %d".formatted(MOST_LAYERS, layers));
     }
@@ -99,12 +104,18 @@ public final class Upload {
    * @param entries each part's {@link #entry}, end to end
    */
   public static byte[] index(long round, int bank, UploadHeader header, byte[] entries) {
+    return index(round, bank, header, entries, false);
+  }
+
+  /** The same, for pages that may have been {@linkplain #resentTopic sent again}. */
+  public static byte[] index(
+      long round, int bank, UploadHeader header, byte[] entries, boolean isResent) {
     ByteWriter fields = new ByteWriter();
     header.write(fields);
     byte[] contents = fields.writeRaw(entries, 0, entries.length).toArray();
     Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     ByteWriter out = UploadHeader.writeErrors(header.errors(), stamp.write().writeBytes(contents));
-    return Envelope.seal(TOPIC, VERSION, out.writeVarInt(1).toArray());
+    return Envelope.seal(TOPIC, VERSION, out.writeBoolean(isResent).toArray());
   }
 
   /** Seals a part. */
@@ -116,6 +127,11 @@ public final class Upload {
 
   public static String partTopic(int number) {
     return Topics.piece(TOPIC, number);
+  }
+
+  /** That of a page's second body, in an upload of so many parts. */
+  public static String resentTopic(int number, int parts) {
+    return partTopic(parts + number);
   }
 
   /** Reads an index, which must be this bank's for this round. */
@@ -132,7 +148,12 @@ public final class Upload {
 
   /** Waits for a part, and returns it sealed. */
   public byte[] receive(Courier courier, int number) {
-    return courier.receive(stamp.bank, partTopic(number));
+    return courier.receive(stamp.bank, topic(number));
+  }
+
+  /** Where the part that this index names was sent. */
+  public String topic(int number) {
+    return isResent && number >= rosterPages() ? resentTopic(number, parts()) : partTopic(number);
   }
 
   public Stamp stamp() {

@@ -1,6 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
-import java.util.function.IntToDoubleFunction;
+import java.util.function.Consumer;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
@@ -39,17 +39,39 @@ public final class Sparsifier {
    */
   public static Sample sample(
       Pairs share, Peers peers, double epsilon, long seed, Progress progress) {
+    return sample(share, peers, epsilon, seed, progress, _ -> {});
+  }
+
+  /**
+   * The same, for a caller that can use the time of the measurement.
+   *
+   * @param likelyToPass is shown the first sample before it is measured, if such a share seldom
+   *     needs a repair. That is the result if it has no {@link Sample#repairs}.
+   */
+  public static Sample sample(
+      Pairs share,
+      Peers peers,
+      double epsilon,
+      long seed,
+      Progress progress,
+      Consumer<Pairs> likelyToPass) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
               .formatted(MIN_EPSILON, epsilon));
     }
-    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress);
+    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress, likelyToPass);
   }
 
-  static Sample sample(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
+  static Sample sample(
+      Pairs share,
+      Peers peers,
+      Budget budget,
+      long seed,
+      Progress progress,
+      Consumer<Pairs> likelyToPass) {
     return new Sparsifier(share, peers, budget, Hashing.mix(seed, 0), progress)
-        .drawUntilPassed(Hashing.mix(seed, 1), progress);
+        .drawUntilPassed(Hashing.mix(seed, 1), progress, likelyToPass);
   }
 
   private Sparsifier(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
@@ -63,13 +85,16 @@ public final class Sparsifier {
     this.remoteness = Remoteness.of(share, local, slow, budget);
   }
 
-  private Sample drawUntilPassed(long seed, Progress progress) {
+  private Sample drawUntilPassed(long seed, Progress progress, Consumer<Pairs> likelyToPass) {
     try (Draw draw = new Draw(share, ends, seed)) {
       long boundedEdges = draw.begin();
       draw.bridge();
       Pairs kept = draw.fit();
       try {
         progress.stage("measure");
+        if (remoteness.isLargeAndPlain()) {
+          likelyToPass.accept(kept);
+        }
 
         for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
           Measurement measurement =
@@ -82,7 +107,7 @@ public final class Sparsifier {
             return new Sample(kept, measurement.error(), boundedEdges, repairs);
           }
           draw.repair(kept, measurement.raises(repairs)::of);
-kept.close();
+          kept.close();
           kept = draw.fit();
         }
         throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");

@@ -102,7 +102,9 @@ public final class Banks {
 
   Merged sparsify(Budget budget) {
     return run(
-        1, (share, peers, bank) -> Sparsifier.sample(share, peers, budget, 1 + bank, _ -> {}));
+        1,
+        (share, peers, bank) ->
+            Sparsifier.sample(share, peers, budget, 1 + bank, _ -> {}, _ -> {}));
   }
 
   private Merged run(int ranks, Sampler sampler) {

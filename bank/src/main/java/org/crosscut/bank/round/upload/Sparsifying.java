@@ -1,8 +1,10 @@
 package org.crosscut.bank.round.upload;
 
+import java.util.function.Consumer;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
+import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.spectral.sparsify.Sample;
 import org.crosscut.spectral.sparsify.Sparsifier;
@@ -15,16 +17,35 @@ public final class Sparsifying {
   /** What a round on a dense graph sends at that epsilon, and what it needs beside. */
   private static final int FINE_BYTES_AN_ACCOUNT = 38;
 
+  /**
+   * A sample of so many edges takes seconds to send, and so leaves while it is measured. A repair
+   * then doubles its bytes. Tests lower this by the system property.
+   */
+  private static final int LONG_UPLOAD_EDGES = 1 << 24;
+
+  private static final String LONG_UPLOAD_PROPERTY = "crosscut.longUploadEdges";
+
+  /** The room for two uploads, the second of them larger, and for all other messages. */
+  private static final int ROOM_AN_EARLY_EDGE = 12;
+
   private Sparsifying() {}
 
   /** Collective. */
   public static void upload(Share share, Post post, Progress progress, RoundSpec spec, int bank) {
     Peers peers = new OtherBanks(spec.hub(), bank, share.ghostBank(), post);
     double epsilon = aim(spec, share.pairs().own());
+    Uploading uploading = new Uploading(post);
+    Consumer<Pairs> sendEarly =
+        kept -> {
+          if (kept.count() >= Integer.getInteger(LONG_UPLOAD_PROPERTY, LONG_UPLOAD_EDGES)
+              && kept.count() * ROOM_AN_EARLY_EDGE <= room(spec, kept.own())) {
+            uploading.sendPages(kept);
+          }
+        };
     try (Sample sample =
         Sparsifier.sample(
-            share.pairs(), peers, epsilon, Hashing.mix(spec.seed(), bank), progress)) {
-      Uploading.sendSample(post, sample);
+            share.pairs(), peers, epsilon, Hashing.mix(spec.seed(), bank), progress, sendEarly)) {
+      uploading.finish(sample);
     }
   }
 
@@ -33,9 +54,13 @@ public final class Sparsifying {
    * only if this bank's part of the bound on traffic may have no room for a larger one.
    */
   private static double aim(RoundSpec spec, int accounts) {
-    int banks = spec.banks().size();
-    long room = spec.boundBytes((long) accounts * banks) / banks - RoundSpec.KEPT_BYTES_A_BANK;
-    boolean fits = room >= (long) FINE_BYTES_AN_ACCOUNT * accounts;
+    boolean fits = room(spec, accounts) >= (long) FINE_BYTES_AN_ACCOUNT * accounts;
     return fits ? Math.min(spec.epsilon(), FINE_EPSILON) : spec.epsilon();
+  }
+
+  /** This bank's part of the bound on traffic, in bytes. */
+  private static long room(RoundSpec spec, int accounts) {
+    int banks = spec.banks().size();
+    return spec.boundBytes((long) accounts * banks) / banks - RoundSpec.KEPT_BYTES_A_BANK;
   }
 }

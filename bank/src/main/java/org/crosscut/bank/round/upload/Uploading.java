@@ -9,33 +9,45 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Sample;
 
 /**
- * Sends an upload: the header and roster, the pages of a sample that has passed its measurement,
- * and last the index. Each part is sent by one rank.
+ * Sends an upload: the header and roster, the pages of a sample, and once that has passed its
+ * measurement the index. Each part is sent by one rank.
  */
 final class Uploading {
-  private Uploading() {}
+  private final Post post;
+
+  /** How many samples have been sent. */
+  private int samples;
+
+  /** At rank 0, each rank's numbers and entries for the pages of the last. */
+  private byte[][] sentByRank = {};
+
+  Uploading(Post post) {
+    this.post = post;
+  }
 
   /** Sends what no sample changes. */
   static void sendRoster(Post post) {
     post.tellHub(UploadHeader.TOPIC, post.map().header(Map.of())::encode);
     List<byte[]> pages = post.map().rosterPages();
     for (int page = post.team().rank(); page < pages.size(); page += post.team().size()) {
-      send(post, page, pages.get(page));
+      send(post, Upload.partTopic(page), page, pages.get(page));
     }
   }
 
-  /** Collective. */
-  static void sendSample(Post post, Sample sample) {
+  /** At most once before {@link #finish}, for the first sample. Collective. */
+  void sendPages(Pairs kept) {
     RowMap map = post.map();
+    int count = map.rosterPages().size() + EdgePage.count(map.rows());
     record Part(int number, byte[] body, byte[] entry) {}
     ByteWriter sent = new ByteWriter();
-    Pages pages = new Pages(sample.kept(), map.rows(), map::seatOf);
+    Pages pages = new Pages(kept, map.rows(), map::seatOf);
     while (pages.hasMore()) {
       List<Part> parts =
           pages.mapNext(page -> {
@@ -44,15 +56,30 @@ final class Uploading {
             return new Part(number, body, Upload.entry(body));
           });
       for (Part part : parts) {
-        send(post, part.number, part.body);
+        send(
+            post,
+            samples == 0 ? Upload.partTopic(part.number) : Upload.resentTopic(part.number, count),
+            part.number,
+            part.body);
         sent.writeVarInt(part.number).writeBytes(part.entry);
       }
     }
-    byte[][] sentByRank = Collectives.gather(post.team(), sent.toArray());
+    sentByRank = Collectives.gather(post.team(), sent.toArray());
+    samples++;
+  }
+
+  /** Sends what the hub still lacks of a sample that has passed. Collective. */
+  void finish(Sample sample) {
+    if (samples == 0 || sample.repairs() > 0) {
+      sendPages(sample.kept());
+    }
+    RowMap map = post.map();
     UploadHeader header = map.header(errors(sample));
     post.tellHub(
         Upload.TOPIC,
-        () -> Upload.index(post.spec().round(), post.bank(), header, entries(map, sentByRank)));
+        () ->
+            Upload.index(
+                post.spec().round(), post.bank(), header, entries(map, sentByRank), samples > 1));
   }
 
   /** What the index says of all parts, in their order. */
@@ -79,8 +106,8 @@ final class Uploading {
         (double) sample.repairs());
   }
 
-  private static void send(Post post, int number, byte[] body) {
+  private static void send(Post post, String topic, int number, byte[] body) {
     byte[] part = Upload.part(post.spec().round(), post.bank(), post.cut(), number, body);
-    post.courier().send(post.spec().hub(), Upload.partTopic(number), part);
+    post.courier().send(post.spec().hub(), topic, part);
   }
 }

@@ -17,7 +17,7 @@ final class Decider {
   private final Rates rates;
   private final SlowRates slow;
   private final Walks walks;
-private final Sums counted;
+  private final Sums counted;
   private final TileWriter inOrder;
   private final PairsBuilder.Writer toSort;
 
@@ -34,7 +34,7 @@ private final Sums counted;
     this.slow = ends.slow().rates(tile, ends.budget().slow());
     this.walks = new Walks(tile.from(), tile.to(), seed);
     this.counted = new Sums(tile);
-this.inOrder = inOrder;
+    this.inOrder = inOrder;
     this.toSort = toSort;
   }
 
@@ -69,7 +69,9 @@ this.inOrder = inOrder;
     return false;
   }
 
-  /** After a draw or a repair, gives each vertex the weight that {@linkplain Drawn counts} at it. */
+  /**
+   * After a draw or a repair, gives each vertex the weight that {@linkplain Drawn counts} at it.
+   */
   void storeDue(float[] due) {
     for (int v = tile.from(), to = tile.to(); v < to; v++) {
       due[v] = (float) counted.of(v);

@@ -40,8 +40,6 @@ public final class Draw implements AutoCloseable {
     this.share = share;
     this.ends = ends;
     this.seed = seed;
-
-    
   }
 
   /** Draws, and returns the number of pairs that were sampled by a peer's class. Collective. */
@@ -75,14 +73,18 @@ public final class Draw implements AutoCloseable {
     Caution before = caution;
     caution = before.and(factor);
     decide((tile, decider) -> {
-      try (Union kept = new Union(List.of(fitted), tile); Union bridging = new Union(bridges, tile)) {
+      try (Union kept = new Union(List.of(fitted), tile);
+          Union bridging = new Union(bridges, tile)) {
         decider.repair(before, caution, kept, bridging);
       }
     });
     topUp();
   }
 
-  /** The sample, fitted to the degrees and rounded. It takes the place of the drawn files. Collective. */
+  /**
+   * The sample, fitted to the degrees and rounded. It takes the place of the drawn files.
+   * Collective.
+   */
   public Pairs fit() {
     Pairs fitted = Fit.of(files(), ends, due);
     sampled.stream().skip(1).forEach(Pairs::close);
@@ -94,13 +96,17 @@ public final class Draw implements AutoCloseable {
   private void decide(BiConsumer<Integer, Decider> body) {
     due = new float[share.vertices()];
     try (PairsBuilder builder = new PairsBuilder(share.tiles())) {
-      sampled.add(Pairs.write(share.tiles(), (index, inOrder) -> {
-        try (Tile tile = share.open(index); PairsBuilder.Writer toSort = builder.writer()) {
-          Decider decider = new Decider(ends, tile, seedOf(0, tile), inOrder, toSort);
-          body.accept(index, decider);
-          decider.storeDue(due);
-        }
-      }));
+      sampled.add(
+          Pairs.write(
+              share.tiles(),
+              (index, inOrder) -> {
+                try (Tile tile = share.open(index);
+                    PairsBuilder.Writer toSort = builder.writer()) {
+                  Decider decider = new Decider(ends, tile, seedOf(0, tile), inOrder, toSort);
+                  body.accept(index, decider);
+                  decider.storeDue(due);
+                }
+              }));
       sampled.add(builder.build());
     }
   }

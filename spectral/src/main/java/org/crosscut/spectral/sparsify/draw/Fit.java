@@ -35,11 +35,15 @@ final class Fit {
 
   private Fit() {}
 
-  /** Joins files of {@link Drawn} edges into one of final weights, which replaces the first. Collective. */
+  /**
+   * Joins files of {@link Drawn} edges into one of final weights, which replaces the first.
+   * Collective.
+   */
   static Pairs of(List<Pairs> sample, Ends ends, float[] due) {
     byte[] pull = sweep(sample, ends, due, sweep(sample, ends, due, null));
-    return sample.getFirst().replace(
-        (tile, out) -> {
+    return sample
+        .getFirst()
+        .replace((tile, out) -> {
           Mover mover = new Mover();
           try (Union all = new Union(sample, tile)) {
             while (all.next()) {
