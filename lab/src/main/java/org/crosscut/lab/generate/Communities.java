@@ -76,7 +76,7 @@ final class Communities {
   }
 
   int of(int account) {
-    if (account >= start[count()]) return count();
+    if (account >= start[count()]) return Dataset.UNPLANTED;
     int community = landmarks[account >> stride];
     while (start[community + 1] <= account) community++;
     return community;
@@ -95,9 +95,9 @@ final class Communities {
   }
 
   /** Each account's bank: its community's home, or for a share of them its one other bank. */
-  byte[] banks(double awayShare) {
+  byte[] banks(double awayShare, int roomForMore) {
 
-    byte[] bankOf = new byte[start[count()]];
+    byte[] bankOf = new byte[start[count()] + roomForMore];
     for (int community = 0; community < count(); community++) {
       for (int account = start[community]; account < start[community + 1]; account++) {
         boolean isAway = Hashing.unit(Hashing.mix(seed, account, 1)) < awayShare;

@@ -27,7 +27,7 @@ public final class Payments {
 
   private static final int MOST_BANKS = 256;
 
-  private final int accounts;
+  final int accounts;
   private final int k;
   private final long seed;
   private int banks = 9;
@@ -143,7 +143,7 @@ public final class Payments {
 
   public Dataset build() {
     Communities communities = communities();
-    byte[] bankOf = communities.banks(awayShare);
+    byte[] bankOf = communities.banks(awayShare, banks * processorsABank + market.merchants());
     chooseFreely(bankOf);
     Flow ordinary = new Flow(transfers, (_, random, sink) -> pay(communities, random, sink));
     Dataset base =
@@ -175,15 +175,16 @@ public final class Payments {
   /** The merchants go to the banks in turn, and the first ones are paid most. */
   private Dataset withMerchants(Dataset base, Communities communities) {
     int count = market.merchants();
-    return base.withAccounts(count, index -> index % banks, _ -> Dataset.UNPLANTED)
-        .withFlow(
-            Math.round(BUSY_SHARE * transfers),
-            (_, random, sink) -> {
-              double draw = random.nextDouble();
-              int payer = communities.member(communities.any(random), random);
-              sink.transfer(
-                  payer, base.accounts() + (int) (draw * draw * count), amounts.draw(random));
-            });
+    int first = base.accounts() - count;
+    for (int index = 0; index < count; index++)
+      base.bankOf()[first + index] = (byte) (index % banks);
+    return base.withFlow(
+        Math.round(BUSY_SHARE * transfers),
+        (_, random, sink) -> {
+          double draw = random.nextDouble();
+          int payer = communities.member(communities.any(random), random);
+          sink.transfer(payer, first + (int) (draw * draw * count), amounts.draw(random));
+        });
   }
 
   /** Each pair lies in one community, and moves a cent at a time so as not to outweigh it. */
@@ -201,15 +202,16 @@ public final class Payments {
   }
 
   private Dataset withProcessors(Dataset base, Communities communities) {
-    return base.withAccounts(
-            banks * processorsABank, index -> index / processorsABank, _ -> Dataset.UNPLANTED)
-        .withFlow(
-            Math.round(PROCESSED_SHARE * transfers),
-            (_, random, sink) -> {
-              int payer = communities.anyAccount(random);
-              int index = base.bank(payer) * processorsABank + random.nextInt(processorsABank);
-              sink.transfer(payer, accounts + index, amounts.draw(random));
-            });
+    for (int index = 0; index < banks * processorsABank; index++) {
+      base.bankOf()[accounts + index] = (byte) (index / processorsABank);
+    }
+    return base.withFlow(
+        Math.round(PROCESSED_SHARE * transfers),
+        (_, random, sink) -> {
+          int payer = communities.anyAccount(random);
+          int index = base.bank(payer) * processorsABank + random.nextInt(processorsABank);
+          sink.transfer(payer, accounts + index, amounts.draw(random));
+        });
   }
 
   Communities communities() {

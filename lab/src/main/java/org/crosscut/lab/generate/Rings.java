@@ -36,9 +36,9 @@ final class Rings {
       int turns =
           random.nextInt(Math.ceilDiv(FEWEST_MEMBERS, bankCount), MOST_MEMBERS / bankCount + 1);
       members[ring] = new int[turns * bankCount];
-      if (clusterOfMember.size() + members[ring].length > base.accounts() * 0.4) {
+      if (clusterOfMember.size() + members[ring].length > settings.accounts * 0.4) {
         throw new IllegalArgumentException(
-            base.accounts() + " accounts are too few for " + members.length + " rings");
+            settings.accounts + " accounts are too few for " + members.length + " rings");
       }
       for (int place = 0; place < members[ring].length; place++) {
         int account = communities.quietAccount(random);
@@ -51,7 +51,7 @@ final class Rings {
       }
       shapeOfCluster.put(cluster, shapes.get(ring % shapes.size()));
     }
-    double largest = AMOUNT_PER_DENSITY * settings.transfers / base.accounts();
+    double largest = AMOUNT_PER_DENSITY * settings.transfers / settings.accounts;
     return new Dataset(
             base.banks(),
             base.bankOf(),
