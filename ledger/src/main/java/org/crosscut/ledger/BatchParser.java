@@ -33,6 +33,10 @@ final class BatchParser {
   private static final Profile OF_FILES =
       Profile.parse("{\"columns\": {\"currency\": \"\", \"direction\": \"\"}}");
 
+  /** Under these, five columns mean nothing but what they say. */
+  private static final List<Profile> PLAIN_PROFILES =
+      List.of(Profile.NONE, Terms.LITERAL_IDS, OF_FILES.with(Terms.LITERAL_IDS));
+
   /** A batch, the line of each of its rows, and the first line that names its currency. */
   record Parsed(Batch batch, IntList lines, long currencyLine) {
     /** Says which line the ledger has refused. */
@@ -111,7 +115,7 @@ final class BatchParser {
                 .stream()
                 .mapToInt(layout::field)
                 .reduce(0, Math::max);
-    isPlain = header.size() == 5 && profile.equals(Profile.NONE);
+    isPlain = header.size() == 5 + fileColumns.counters() && PLAIN_PROFILES.contains(profile);
     skips = !profile.skip().isEmpty();
   }
 

@@ -28,7 +28,6 @@ import org.crosscut.ledger.SavedNames.Shelf;
  */
 final class ByContent extends Decision {
   private static final int NONE = -1;
-  private static final byte[] NO_VALUE = new byte[0];
 
   private static final class Day {
     long rows;
@@ -169,7 +168,7 @@ final class ByContent extends Decision {
           Shelf shelf = postings.shelf(bin);
           int slot = slotOf[row.index];
           record(slot, shelf, row.role.isOutside() ? batch.banks() : NONE);
-          if (row.again) slots.put(claimOf[row.index], shelf, NO_VALUE);
+          if (row.again) slots.put(claimOf[row.index], shelf);
           if (moves.length > 0 && moves[row.index] > 0) move(row, payer, payee, postings);
         });
   }
@@ -187,8 +186,9 @@ final class ByContent extends Decision {
   private void record(int slot, Shelf shelf, int banks) {
     if (recorded.get(slot)) return;
     recorded.set(slot);
-    ByteWriter value = new ByteWriter(24).writeVarInt(saved(slot) + more[slot]);
-    slots.put(slot, shelf, (banks == NONE ? value : value.writeVarInt(banks)).toArray());
+    int copies = saved(slot) + more[slot];
+    ByteWriter value = slots.put(slot, shelf).writeVarInt(copies);
+    if (banks != NONE) value.writeVarInt(banks);
   }
 
   @Override

@@ -242,10 +242,8 @@ final class ById extends Decision {
           row.version = revision == null ? row.version : revision.version;
         },
         (row, bin, payer, payee) ->
-            slots.put(
-                slotOf[row.index],
-                postings.shelf(bin),
-                SavedRow.of(row, row.version, payer, payee).encode()));
+            SavedRow.of(row, row.version, payer, payee)
+                .write(slots.put(slotOf[row.index], postings.shelf(bin))));
   }
 
   private @Nullable Revision revisionOf(Transfer row) {
@@ -262,10 +260,10 @@ final class ById extends Decision {
     if (standing[slot] != NONE) return;
     if (revision.replaced) {
       Shelf to = postings.shelf(postings.bin(revision.day));
-      slots.put(slot, to, SavedRow.noPayment(revision.role, revision.version).encode());
+      SavedRow.noPayment(revision.role, revision.version).write(slots.put(slot, to));
     } else {
-      byte[] value = Objects.requireNonNull(saved).withVersion(revision.version).encode();
-      slots.put(slot, postings.shelf(Objects.requireNonNull(shelf).bin), value);
+      Shelf same = postings.shelf(Objects.requireNonNull(shelf).bin);
+      Objects.requireNonNull(saved).withVersion(revision.version).write(slots.put(slot, same));
     }
   }
 }

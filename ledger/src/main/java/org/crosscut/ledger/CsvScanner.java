@@ -220,15 +220,16 @@ final class CsvScanner implements Row {
 
   @Override
   public String text(int field) {
-    return new String(bytes, start(field), length(field), UTF_8);
+    return length(field) == 0 ? "" : new String(bytes, start(field), length(field), UTF_8);
   }
 
   @Override
   public String bare(int field) {
-    if (field < 0 || field >= fields) {
+    if (field < 0 || field >= fields || length(field) == 0) {
       return "";
     }
-    return isQuoted(field) ? text(field) : Ids.unpadded(text(field));
+    boolean isUnpadded = bytes[start(field)] > '"' && bytes[end(field) - 1] > '"';
+    return isUnpadded || isQuoted(field) ? text(field) : Ids.unpadded(text(field));
   }
 
   /** The start of the field, for a message. */

@@ -17,6 +17,11 @@ final class FileColumns {
     again = header.indexOf("again");
   }
 
+  /** How many it has of those that say nothing of the transfer itself. */
+  int counters() {
+    return (copy < 0 ? 0 : 1) + (again < 0 ? 0 : 1);
+  }
+
   /** The amount and its currency before they were converted, or "" if they were not. */
   String writtenAmount(CsvScanner row) {
     return row.bare(writtenAmount);

@@ -93,8 +93,8 @@ final class NameSlots {
     return new ByteReader(values, valueAt[slot], values.length);
   }
 
-  /** Records a name. Each slot takes this at most once. */
-  void put(int slot, Shelf shelf, byte[] value) {
-    saved.put(highs[slot], lows[slot], shelf(slot), shelf, value);
+  /** Records a name, whose value the caller writes to the result. At most once for each slot. */
+  ByteWriter put(int slot, Shelf shelf) {
+    return saved.put(highs[slot], lows[slot], shelf(slot), shelf);
   }
 }

@@ -7,34 +7,45 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Set;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.rows.Profile.Scope;
+import org.crosscut.ledger.store.Decimal;
 
 /**
  * The SHA-256 digests by which a bank knows keys, bodies and rows again. They are stored, so they
  * never change. It belongs to one thread.
  *
  * <pre>
- * By id      = way:text minus:u32 [day:u32] [payer:text [payee:text]] [source:text] id:text
- * By content = way:text day:u32 payer:text payee:text amount:text
- * text       = length:u32 u8{length}
+ * By id      = way:u8 minus:u8 [day:u32] [payer:bytes [payee:bytes]] [source:bytes] id:string
+ * By content = way:u8 day:u32 payer:bytes payee:bytes (amount:Decimal | 255:u8 written:string)
+ * way        = 0 for undated rows, 1 for dated ones, or 8 for ids plus 1, 2, 4 by day, account, source
  * </pre>
  *
- * <p>Neither has the banks, which {@link NameSlots} mixes in.
+ * <p>The amount has no trailing zeros. Most rows fit one block of the digest. Neither has the
+ * banks, which {@link NameSlots} mixes in.
  */
 final class RowNames {
+  private static final int BY_DAY = 1;
+  private static final int BY_ACCOUNT = 2;
+  private static final int BY_SOURCE = 4;
+  private static final int BY_ID = 8;
+  private static final int WRITTEN = 255;
+
   private final MessageDigest sha = sha256();
   private final byte[] digest = new byte[32];
-  private final byte[] way;
+  private final int way;
   private final byte[] source;
-  private final Set<Scope> scope;
-  private byte[] message = new byte[256];
-  private int size;
+  private final ByteWriter message = new ByteWriter();
+  private final Decimal amount = new Decimal();
 
   RowNames(Way way, String source, Set<Scope> scope) {
-    this.way = way.name().getBytes(UTF_8);
+    int scopes =
+        (scope.contains(Scope.DAY) ? BY_DAY : 0)
+            | (scope.contains(Scope.ACCOUNT) ? BY_ACCOUNT : 0)
+            | (scope.contains(Scope.SOURCE) ? BY_SOURCE : 0);
+    this.way = way.isById() ? BY_ID | scopes : way.equals(Way.DATED_ROWS) ? 1 : 0;
     this.source = source.getBytes(UTF_8);
-    this.scope = scope;
   }
 
   static byte[] ofKey(String key) {
@@ -46,41 +57,36 @@ final class RowNames {
   }
 
   /** A check of an amount as it was written, which is never 0. */
-  int ofWritten(String amount) {
-    size = 0;
-    add(amount.getBytes(UTF_8));
+  int ofWritten(String written) {
+    message.clear().writeString(written);
     finish();
     int check = (int) Packed.INTS.get(digest, 0);
     return check == 0 ? 1 : check;
   }
 
   void nameById(Transfer row, String id, AccountId payer, AccountId payee) {
-    size = 0;
-    add(way);
-    add(row.amount.signum() < 0 ? 1 : 0);
-    if (scope.contains(Scope.DAY)) add(row.day);
-    if (scope.contains(Scope.ACCOUNT)) {
-      add(payer.bytes, payer.from, payer.to);
+    message.clear().writeByte(way).writeBoolean(row.amount.signum() < 0);
+    if ((way & BY_DAY) != 0) message.writeInt(row.day);
+    if ((way & BY_ACCOUNT) != 0) {
+      add(payer);
       // In the payee's statement, it is the payee's entries that are numbered.
-      if (!row.role.knowsPayer()) add(payee.bytes, payee.from, payee.to);
+      if (!row.role.knowsPayer()) add(payee);
     }
-    if (scope.contains(Scope.SOURCE)) add(source);
-    add(id.getBytes(UTF_8));
+    if ((way & BY_SOURCE) != 0) message.writeBytes(source);
+    message.writeString(id);
     name(row);
   }
 
   /** {@code written} is the amount before it was converted, or "". */
   void nameByContent(Transfer row, String written, AccountId payer, AccountId payee) {
-    size = 0;
-    add(way);
-    add(row.day);
-    add(payer.bytes, payer.from, payer.to);
-    add(payee.bytes, payee.from, payee.to);
-    String amount =
-        written.isEmpty()
-            ? row.amount.toBigDecimal().stripTrailingZeros().toPlainString()
-            : written;
-    add(amount.getBytes(UTF_8));
+    message.clear().writeByte(way).writeInt(row.day);
+    add(payer);
+    add(payee);
+    if (written.isEmpty()) {
+      amount.setWithoutTrailingZeros(row.amount).write(message, false);
+    } else {
+      message.writeByte(WRITTEN).writeString(written);
+    }
     name(row);
   }
 
@@ -90,32 +96,15 @@ final class RowNames {
     row.low = (long) Packed.LONGS.get(digest, Integer.BYTES);
   }
 
-  private void add(byte[] text) {
-    add(text, 0, text.length);
-  }
-
-  private void add(byte[] text, int from, int to) {
-    add(to - from);
-    makeRoom(to - from);
-    System.arraycopy(text, from, message, size, to - from);
-    size += to - from;
-  }
-
-  private void add(int number) {
-    makeRoom(Integer.BYTES);
-    Packed.INTS.set(message, size, number);
-    size += Integer.BYTES;
-  }
-
-  private void makeRoom(int bytes) {
-    if (size + bytes > message.length) {
-      message = Arrays.copyOf(message, 2 * (size + bytes));
-    }
+  private void add(AccountId account) {
+    message
+        .writeVarInt(account.to - account.from)
+        .writeRaw(account.bytes, account.from, account.to);
   }
 
   private void finish() {
     try {
-      sha.update(message, 0, size);
+      sha.update(message.lendArray(), 0, message.size());
       sha.digest(digest, 0, digest.length);
     } catch (DigestException e) {
       throw new IllegalStateException(e);

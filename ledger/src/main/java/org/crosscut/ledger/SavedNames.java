@@ -60,6 +60,7 @@ final class SavedNames implements AutoCloseable {
   }
 
   private final NameTable table;
+  private final NameTable.Putter putter;
   private final Books books;
   private final Int2ObjectMap<Shelf> byNumber = new Int2ObjectRBTreeMap<>();
   private final Int2ObjectMap<Shelf> byBin = new Int2ObjectOpenHashMap<>();
@@ -73,6 +74,7 @@ final class SavedNames implements AutoCloseable {
   SavedNames(Scratch scratch, int memtableNames, Books books) {
     this.books = books;
     table = new NameTable(scratch, memtableNames);
+    putter = table.new Putter();
   }
 
   /** Any thread may find names in it. Its bins are the numbers of shelves. */
@@ -100,15 +102,18 @@ final class SavedNames implements AutoCloseable {
     return shelf;
   }
 
-  /** Records a name, which was on the shelf {@code before} if it was known. */
-  void put(int high, long low, @Nullable Shelf before, Shelf shelf, byte[] value) {
-    table.put(high, low, before != null, shelf.number, value, 0, value.length);
+  /**
+   * Records a name, which was on the shelf {@code before} if it was known. The caller writes its
+   * value to the result. It is found from {@link #publish} on.
+   */
+  ByteWriter put(int high, long low, @Nullable Shelf before, Shelf shelf) {
     shelf.names++;
     if (before == null) {
       names++;
     } else {
       before.names--;
     }
+    return putter.begin(high, low, before != null, shelf.number);
   }
 
   boolean hasForgottenAny() {
@@ -125,8 +130,9 @@ final class SavedNames implements AutoCloseable {
     return new NameCount(names, limit, upTo == NEVER ? null : DayCount.text(upTo));
   }
 
-  /** Makes the number of names known to {@link #lastCount}. */
+  /** Makes the new names known to the table, and their number to {@link #lastCount}. */
   void publish() {
+    putter.flush();
     published = names;
   }
 

@@ -49,8 +49,7 @@ record SavedRow(
     return new SavedRow(role, version, written, true, payer, payee, amount);
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter(40);
+  void write(ByteWriter out) {
     out.writeByte(
         role.code
             | (version == Facts.NO_VERSION ? 0 : VERSIONED)
@@ -63,7 +62,6 @@ record SavedRow(
       writeEnd(out, payee, role.knowsPayee());
       amount.write(out, false);
     }
-    return out.toArray();
   }
 
   private static void writeEnd(ByteWriter out, int end, boolean numbered) {

@@ -36,7 +36,7 @@ public record Terms(
   public static final String EARLIER_RELEASE = "earlier-release";
 
   private static final Pattern SOURCE = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
-  private static final Profile LITERAL_IDS = Profile.parse("{\"literal_ids\": true}");
+  static final Profile LITERAL_IDS = Profile.parse("{\"literal_ids\": true}");
   private static final Profile OUTSIDERS = Profile.parse("{\"outsiders\": true}");
 
   public static final Terms NONE = of(Map.of());

@@ -61,6 +61,14 @@ public final class Decimal {
         : set(other.toBigDecimal().negate());
   }
 
+  /** Equal numbers then have equal bytes. */
+  public Decimal setWithoutTrailingZeros(Decimal other) {
+    if (other.wide != null) return set(other.wide.stripTrailingZeros());
+    set(other.units, other.units == 0 ? 0 : other.scale);
+    for (; units != 0 && units % 10 == 0; scale--) units /= 10;
+    return this;
+  }
+
   public void add(Decimal other) {
     long sum = units + other.units;
     boolean fits = ((units ^ sum) & (other.units ^ sum)) >= 0;

@@ -12,6 +12,7 @@ import java.util.Arrays;
  */
 final class NameMemtable {
   private static final int FIRST_SLOTS = 64;
+  static final int STAGE = 128;
 
   /** A slot is a lead, then tail:24 length:8 hides:1 bin:31, then the value's place plus one. */
   private static final int WORDS = 3;
@@ -22,6 +23,9 @@ final class NameMemtable {
   private int used;
   private long[] slots = new long[FIRST_SLOTS * WORDS];
   private int size;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private long touched;
 
   int size() {
     return size;
@@ -43,11 +47,23 @@ final class NameMemtable {
   /** Settles those of the search's names that are here. */
   void search(NameSearch search) {
     for (int name = 0; size > 0 && name < search.count(); name++) {
+      if (name % STAGE == 0) touch(search.leads(), name, Math.min(search.count(), name + STAGE));
       int at = locate(search.lead(name), search.tail(name));
       if (!isEmpty(at)) {
         search.settle(name, bin(at), values, start(at), start(at) + length(at));
       }
     }
+  }
+
+  /** Starts to bring the slots of these names into the cache, all at once. */
+  void touch(long[] leads, int from, int to) {
+    long sum = 0;
+    int capacity = capacity();
+    for (int name = from; name < to; name++) {
+      int at = (int) Math.unsignedMultiplyHigh(leads[name], capacity) * WORDS;
+      sum += slots[at] + slots[at + WORDS - 1];
+    }
+    touched = sum;
   }
 
   /** How many records each bin has. */
@@ -74,6 +90,10 @@ final class NameMemtable {
       @Override
       boolean next() {
         if (next == order.length) return false;
+        // The values lie in the order in which they came.
+        for (int i = next; next % STAGE == 0 && i < Math.min(order.length, next + STAGE); i++) {
+          touched += length(order[i]) == 0 ? 0 : values[start(order[i])];
+        }
         int at = order[next++];
         lead = slots[at];
         tail = tail(at);

@@ -48,6 +48,10 @@ final class NameSearch {
     return indexes.length;
   }
 
+  long[] leads() {
+    return leads;
+  }
+
   long lead(int name) {
     return leads[name];
   }

@@ -95,6 +95,40 @@ public final class NameTable implements AutoCloseable {
     if (++putsSinceSave % memtableRecords == 0) Tidier.attempt("save names", this::saveMemtable);
   }
 
+  /** Collects records, so that their cache misses overlap. For the thread that writes. */
+  public final class Putter {
+    private final int[] highs = new int[NameMemtable.STAGE];
+    private final long[] lows = new long[highs.length];
+    private final boolean[] found = new boolean[highs.length];
+    private final int[] bins = new int[highs.length];
+    private final int[] starts = new int[highs.length + 1];
+    private final ByteWriter values = new ByteWriter();
+    private int count;
+
+    /** As {@link #put}, by the next {@link #flush}. The caller writes the value to the result. */
+    public ByteWriter begin(int high, long low, boolean wasFound, int bin) {
+      if (count == highs.length) flush();
+      highs[count] = high;
+      lows[count] = low;
+      found[count] = wasFound;
+      bins[count] = bin;
+      starts[count++] = values.size();
+      return values;
+    }
+
+    public void flush() {
+      starts[count] = values.size();
+      synchronized (NameTable.this) {
+        memtable.touch(lows, 0, count);
+        for (int i = 0; i < count; i++) {
+          put(highs[i], lows[i], found[i], bins[i], values.lendArray(), starts[i], starts[i + 1]);
+        }
+      }
+      values.clear();
+      count = 0;
+    }
+  }
+
   /** Forgets, for good, the names whose newest record is in the bin. */
   public synchronized void forget(int bin) {
     if (!forgotten.get(bin)) {
