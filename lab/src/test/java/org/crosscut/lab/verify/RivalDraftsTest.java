@@ -164,17 +164,12 @@ class RivalDraftsTest {
     "6, 100, 8, 0.02, 12, 23",
     "4, 200, 6, 0.05, 8, 7",
     "4, 200, 6, 0.05, 8, 26",
+    "3, 60, 8, 0.05, 5, 8",
     "3, 60, 8, 0.05, 5, 33"
   })
   void withKTooHighTheHubTakesAPartitionThatKeepsEveryBound(
       int towns, int size, int payments, double leaving, int k, int seed) {
     assertEveryBound(new Towns(towns, size, payments, leaving, 2).build(seed), k, seed, 2);
-  }
-
-  @Test
-  @KnownBug("with k too high, a round and central may halve a small town differently")
-  void halvesOfASmallTownKeepTheBoundAgainstCentral() {
-    assertEveryBound(new Towns(3, 60, 8, 0.05, 2).build(8), 5, 8, 2);
   }
 
   /** The independent runs leave some towns whole, so not all may be cut. */

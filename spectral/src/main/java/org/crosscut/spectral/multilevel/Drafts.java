@@ -143,7 +143,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     long[] members = Marks.filter(core.takesPart(), v -> chosen[community[v]]);
     Core part = Core.withoutRings(graph, core.trees(), members);
     int parts = Math.max(pieces, tuning.recutClusters());
-    return recut(community, label, part, members, parts, goal(pieces, PIECES), seed);
+    return recut(community, label, part, members, parts, goal(pieces, Goal.Cut.SPARE), seed);
   }
 
   /** The same communities after single accounts have moved. */

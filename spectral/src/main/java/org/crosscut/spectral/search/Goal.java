@@ -17,10 +17,20 @@ public record Goal(int k, double noiseRetention, Cut cut, Tuning tuning) {
      * It must cut through communities or keep close ones apart, so size counts far more than
      * retention.
      */
-    PIECES
+    PIECES,
+    /**
+     * The same where any cut will do, so that only the money counts. The {@link Search} holds such
+     * pieces against those by {@link #PIECES}.
+     */
+    SPARE
   }
 
   boolean pieces() {
-    return cut == Cut.PIECES;
+    return cut != Cut.WHOLE;
+  }
+
+  /** Of a cluster's retention; the rest is by votes. */
+  double moneyShare() {
+    return cut == Cut.SPARE ? 1 : tuning.moneyShare();
   }
 }

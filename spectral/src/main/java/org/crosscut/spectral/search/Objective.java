@@ -145,7 +145,7 @@ final class Objective {
     }
     double votes = votesRetention(body);
     double believed = goal.pieces() ? votes : votes * Math.min(1, votes / goal.noiseRetention());
-    return believed + goal.tuning().moneyShare() * (moneyRetention(body) - believed);
+    return believed + goal.moneyShare() * (moneyRetention(body) - believed);
   }
 
   private double moneyRetention(Body body) {

@@ -22,10 +22,17 @@ public final class Search {
   /** Clusters that only stray payments link are not worth a place in the tree. */
   private static final double LEAST_SHARE_TO_JOIN = 0.02;
 
+  /**
+   * Votes can leave a piece none of its community's large payments. Money alone fits a sample's
+   * chance more, so its pieces win only if the worst by votes loses this many times as much.
+   */
+  private static final double MOST_EXCESS_LOSS = 1.25;
+
   private final Nodes nodes;
   private final Goal goal;
   private final State start;
   private final Objective objective;
+  private final double firstWorth;
 
   /**
    * One weighting of the aggregates.
@@ -78,6 +85,7 @@ public final class Search {
     this.goal = goal;
     this.start = numbered(first);
     this.objective = new Objective(start.clusters, goal);
+    this.firstWorth = worth(start);
   }
 
   /**
@@ -87,15 +95,44 @@ public final class Search {
    */
   public static Found run(Layer votes, Layer money, int rings, int[] first, Goal goal) {
     Nodes nodes = Nodes.of(votes, money, rings);
+    Search search = from(nodes, first, goal);
+    State best = search.run();
+    if (goal.cut() == Goal.Cut.SPARE) {
+      Search usual =
+          from(
+              nodes,
+              first,
+              new Goal(goal.k(), goal.noiseRetention(), Goal.Cut.PIECES, goal.tuning()));
+      State byVotes = usual.run();
+      if (worstLoss(byVotes) <= MOST_EXCESS_LOSS * worstLoss(best)) {
+        return usual.found(byVotes);
+      }
+    }
+    return search.found(best);
+  }
+
+  private static Search from(Nodes nodes, int[] first, Goal goal) {
     Search search = new Search(nodes, first, goal);
     // The objective takes its scale from the start, which must be like the clusters sought.
     return search.start.clusters.length > goal.k()
-        ? new Search(nodes, search.mergedToK(search.start).label, goal).run()
-        : search.run();
+        ? new Search(nodes, search.mergedToK(search.start).label, goal)
+        : search;
   }
 
-  private Found run() {
-    double first = worth(start);
+  /** The largest share of its money that a cluster loses. */
+  private static double worstLoss(State state) {
+    return Arrays.stream(state.clusters)
+        .filter(c -> c.money() > 0)
+        .mapToDouble(c -> c.moneyCut() / c.money())
+        .max()
+        .orElse(0);
+  }
+
+  private Found found(State state) {
+    return new Found(state.label, verdict(state));
+  }
+
+  private State run() {
     State best = moved(start);
     for (int pass = 0; pass < MOST_PASSES; pass++) {
       State next = moved(mergedToK(numbered(adopted(regrouped(best.label)))));
@@ -105,10 +142,10 @@ public final class Search {
         break;
       }
     }
-    return new Found(best.label, verdict(best, first));
+    return best;
   }
 
-  private Verdict verdict(State state, double firstWorth) {
+  private Verdict verdict(State state) {
     Nodes clusters = nodes.merged(state.label, state.clusters);
     double allVotes = Arrays.stream(state.clusters).mapToDouble(Body::votes).sum();
     int weak = 0;
