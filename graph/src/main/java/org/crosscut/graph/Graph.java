@@ -9,6 +9,7 @@ import org.crosscut.base.Pool;
 import org.crosscut.base.Refusal;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One rank's part of an undirected weighted graph, in rows.
@@ -35,7 +36,11 @@ public final class Graph {
   private final Partition partition;
   private final int first;
   private final int[] start;
-  private final Entries entries;
+  private Entries entries;
+
+  /** Unless it is null, the entries are another graph's. */
+  private @Nullable Weigher weigher;
+
   private final Halo halo;
 
   /** Works on some rows, which {@code rows} holds. {@code from} is a multiple of 64. */
@@ -54,6 +59,14 @@ public final class Graph {
   @FunctionalInterface
   public interface SummingPass {
     void run(Rows rows, int from, int to, double[] sums);
+  }
+
+  /**
+   * Changes the weights of so many rows, which are the listed vertices', and leaves the targets.
+   */
+  @FunctionalInterface
+  public interface Weigher {
+    void weigh(Rows rows, int[] vertex, int count, float[] scratchByEntry);
   }
 
   Graph(Team team, Partition partition, Entries entries, Halo halo) {
@@ -116,7 +129,7 @@ public final class Graph {
 
   /** The same graph, in arrays. */
   public Graph inHeap() {
-    if (entries instanceof Entries.InArrays) {
+    if (weigher == null && entries instanceof Entries.InArrays) {
       return this;
     }
     if (entryCount() > Integer.MAX_VALUE / 2) {
@@ -163,9 +176,31 @@ public final class Graph {
     return start[v + 1] - start[v];
   }
 
+  /** A bit for each owned vertex that has from {@code fewest} to {@code most} neighbours. */
+  public long[] withLength(int fewest, int most) {
+    long[] marks = new long[Math.ceilDiv(owned(), Long.SIZE)];
+    Parallel.forRange(
+        owned(),
+        16 * PAGE_ROWS,
+        (from, to) -> {
+          int[] begin = start;
+          for (int v = from; v < to; v++) {
+            if (Integer.compareUnsigned(begin[v + 1] - begin[v] - fewest, most - fewest) <= 0) {
+              marks[v >>> 6] |= 1L << v;
+            }
+          }
+        });
+    return marks;
+  }
+
+  /** The same for those with more than so many. */
+  public long[] longerThan(double neighbours) {
+    return withLength((int) (neighbours + 1), Integer.MAX_VALUE);
+  }
+
   /** A new reader, for one thread. */
   public Rows rows() {
-    return new Rows(entries);
+    return new Rows(entries, weigher);
   }
 
   /** Visits all rows, a chunk at a time and from several threads. */
@@ -244,6 +279,7 @@ public final class Graph {
   }
 
   public float[] weight() {
+    store();
     return arrays().weight();
   }
 
@@ -363,9 +399,36 @@ public final class Graph {
     return withWeights(weight);
   }
 
+  /**
+   * As {@link #reweighted}, but the weights are worked out each time that they are read, until they
+   * are {@linkplain #store stored}. This graph's own must be stored.
+   */
+  public Graph derived(Weigher weigh) {
+    Graph view = with(entries);
+    view.weigher = weigh;
+    return view;
+  }
+
+  /** Makes derived weights cheap to read, for the price of two passes. None may be under way. */
+  public void store() {
+    if (weigher != null) {
+      entries = reweighted((_, _, _) -> {}).entries;
+      weigher = null;
+    }
+  }
+
+  /**
+   * A packed copy of the marked rows with other weights, and without the entries that then weigh
+   * nothing. All other rows are empty, and the slots stay. The caller {@linkplain #discard
+   * discards} it.
+   */
+  public Graph excerpt(long[] marks, Weigher weigh) {
+    return with(Excerpt.of(this, marks, weigh));
+  }
+
   /** Frees a packed graph's weights at once, and not only when the graph is collected. */
   public void close() {
-    if (entries instanceof Entries.InColumns columns) {
+    if (weigher == null && entries instanceof Entries.InColumns columns) {
       columns.weight().close();
     }
   }

@@ -20,6 +20,7 @@ public final class Rows {
   private static final int RUN = 3;
 
   private final Entries entries;
+  private final Graph.@Nullable Weigher weigher;
   private final int[] graphStart;
   private Column.@Nullable Coder coder;
 
@@ -30,6 +31,10 @@ public final class Rows {
 
   private int count;
   private int[] start = new int[1];
+
+  /** By row, but only for a weigher. */
+  private int[] vertex = new int[0];
+
   private int[] target = new int[0];
   private int[] span = new int[0];
   private int[] codes = new int[0];
@@ -38,7 +43,8 @@ public final class Rows {
   private boolean hasTargets;
   private boolean hasWeights;
 
-  Rows(Entries entries) {
+  Rows(Entries entries, Graph.@Nullable Weigher weigher) {
+    this.weigher = weigher;
     this.entries = entries;
     this.graphStart = entries.start();
   }
@@ -67,6 +73,12 @@ public final class Rows {
     int shift = here[count] - there[from];
     for (int v = from + 1, place = count - from; v <= to; v++) {
       here[place + v] = there[v] + shift;
+    }
+    if (weigher != null) {
+      vertex = IntArrays.grow(vertex, count + to - from);
+      for (int v = from; v < to; v++) {
+        vertex[count + v - from] = v;
+      }
     }
     count += to - from;
     for (int first = from, end; first < to; first = end) {
@@ -99,11 +111,19 @@ public final class Rows {
         case Entries.InArrays arrays -> copy(arrays.target(), target);
         case Entries.InColumns columns -> decode(columns.target(), target);
       }
+      if (weigher != null) {
+        // The caller may overwrite the targets before it asks for the weights.
+        paid = paid.length < size() ? new float[roomy()] : paid;
+        weigher.weigh(this, vertex, count, paid);
+      }
     }
     return target;
   }
 
   public float[] weight() {
+    if (weigher != null) {
+      var _ = target();
+    }
     if (!hasWeights) {
       hasWeights = true;
       weight = weight.length < size() ? new float[roomy()] : weight;

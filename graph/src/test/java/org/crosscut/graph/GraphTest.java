@@ -196,6 +196,27 @@ class GraphTest {
           }
         };
     checkRows(graph.reweighted(rounded), packed.reweighted(rounded));
+    Graph.Weigher weigher = (rows, _, _, _) -> rounded.run(rows, 0, 0);
+    for (Graph derived : List.of(graph.derived(weigher), packed.derived(weigher))) {
+      checkRows(graph.reweighted(rounded), derived);
+      derived.store();
+      checkRows(graph.reweighted(rounded), derived);
+    }
+    long[] marks = new SplittableRandom(1).longs(Math.ceilDiv(graph.owned(), Long.SIZE)).toArray();
+    long[] all = graph.withLength(0, Integer.MAX_VALUE);
+    Arrays.setAll(marks, word -> all[word] & (word % 3 == 0 ? -1 : marks[word]));
+    Graph.Pass masked =
+        (rows, from, to) -> {
+          rounded.run(rows, from, to);
+          for (int v = from; v < to; v++) {
+            if ((marks[v >>> 6] >>> v & 1) == 0) {
+              Arrays.fill(rows.weight(), rows.start()[v - from], rows.start()[v - from + 1], 0);
+            }
+          }
+        };
+    Map<Long, Float> kept = entries(graph.reweighted(masked));
+    kept.values().removeIf(weight -> weight == 0);
+    assertEquals(kept, entries(packed.excerpt(marks, weigher).inHeap()));
     assertEquals(
         graph.entries(), packed.sumRows(1, (rows, _, _, sums) -> sums[0] += rows.size())[0]);
     return packed;

@@ -5,8 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.base.Indices;
-import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
@@ -18,15 +16,15 @@ import org.crosscut.spectral.pass.Vertices;
 /**
  * Joins the components that the ranks have found among their own vertices.
  *
- * <p>Nearly all vertices are in their rank's giant, and the giants touch each other. One bit for
- * each halo vertex shows that, and makes them the <em>core</em>, which is not looked at again. It
- * absorbs what lies beside it. The few edges that are then left go to every rank, and each finishes
- * alone. While they are many, every other component hooks onto its lowest neighbour, the core being
- * lowest of all, and the trees are flattened by pointer jumping (Shiloach and Vishkin). So a long
- * chain takes a logarithmic number of exchanges.
+ * <p>Nearly all vertices are in their rank's giant, and the giants touch each other. A sample of
+ * the rows shows that, and makes them the <em>core</em>, which is not looked at again. It absorbs
+ * what lies beside it. The few edges that are then left go to every rank, and each finishes alone.
+ * While they are many, every other component hooks onto its lowest neighbour, the core being lowest
+ * of all, and the trees are flattened by pointer jumping (Shiloach and Vishkin). So a long chain
+ * takes a logarithmic number of exchanges.
  */
 final class AcrossRanks {
-  private static final int CORE = -1;
+  private static final int CORE = Components.GIANT;
 
   /** A contact that the sample misses is found by hooking, which only takes longer. */
   private static final int SAMPLED_VERTICES = 1 << 12;
@@ -37,30 +35,31 @@ final class AcrossRanks {
   /** So few edges are cheaper to send to every rank than to hook in several exchanges. */
   static final int FEW_EDGES = 1 << 16;
 
-  private static final int GRAIN = 1 << 13;
-
   private final Graph graph;
   private final Team team;
   private final int[] root;
 
   /** The owned vertices that are not known to be in the core. */
-  private int[] open = new int[0];
+  private int[] open;
 
-  private AcrossRanks(Graph graph, int[] root) {
+  /** Those that were open at first. */
+  private int[] outside;
+
+  private AcrossRanks(Graph graph, Components own) {
     this.graph = graph;
     this.team = graph.team();
-    this.root = root;
+    this.root = own.root();
+    this.open = own.outside();
+    this.outside = open;
   }
 
   /**
-   * Turns roots within this rank into those of the whole graph, for every slot. Collective.
-   *
-   * @param giant the root of a large component of this rank
-   * @return the root of the core, which is the same on all ranks
+   * Turns components within this rank, which are used up, into those of the whole graph.
+   * Collective.
    */
-  static int joinInPlace(Graph graph, int[] root, int giant) {
-    AcrossRanks search = new AcrossRanks(graph, root);
-    search.markCore(giant);
+  static Components join(Graph graph, Components own) {
+    AcrossRanks search = new AcrossRanks(graph, own);
+    search.markCore(own.giant());
     for (int i = 0; i < ABSORPTIONS; i++) {
       search.absorbNeighboursOfCore();
       search.tellHalos();
@@ -69,7 +68,7 @@ final class AcrossRanks {
       search.hook();
       search.tellHalos();
     }
-    return search.nameCore();
+    return new Components(own.root(), search.outsideCore(search.outside), search.nameCore());
   }
 
   private void tellHalos() {
@@ -95,14 +94,9 @@ final class AcrossRanks {
       return false;
     }
     Int2IntMap joined = lowestRoots(Collectives.allGather(team, ends.toIntArray()));
-    Parallel.forRange(
-        root.length,
-        GRAIN,
-        (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            root[slot] = root[slot] == CORE ? CORE : joined.getOrDefault(root[slot], root[slot]);
-          }
-        });
+    for (int v : open) {
+      root[v] = joined.getOrDefault(root[v], root[v]);
+    }
     return true;
   }
 
@@ -121,27 +115,20 @@ final class AcrossRanks {
   }
 
   private void markCore(int giant) {
-    byte[] inGiant = new byte[graph.slots()];
-    Parallel.forRange(
-        graph.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            inGiant[v] = (byte) (root[v] == giant ? 1 : 0);
-          }
-        });
-    graph.refresh(inGiant);
-    boolean[] isCore = ranksOfCore(inGiant);
-    if (IntStream.range(0, isCore.length).anyMatch(rank -> !isCore[rank])) {
-      Arrays.fill(inGiant, 0, isCore[team.rank()] ? 0 : graph.owned(), (byte) 0);
-      graph.refresh(inGiant);
+    tellHalos();
+    boolean[] isCore = ranksOfCore();
+    if (!isCore[team.rank()]) {
+      Vertices.setAll(root, graph.owned(), v -> root[v] == CORE ? 1 + giant : root[v]);
+      outside = Vertices.map(graph.owned(), v -> v);
+      open = outside;
     }
-    Vertices.setAll(root, root.length, slot -> inGiant[slot] > 0 ? CORE : root[slot]);
-    open = Indices.where(graph.owned(), v -> root[v] != CORE);
+    if (IntStream.range(0, isCore.length).anyMatch(rank -> !isCore[rank])) {
+      tellHalos();
+    }
   }
 
   /** Of the sets of ranks whose giants are seen to be connected, the one that owns most. */
-  private boolean[] ranksOfCore(byte[] inGiant) {
+  private boolean[] ranksOfCore() {
     Rows row = graph.rows();
     int ranks = team.size();
     int words = Math.ceilDiv(ranks, Long.SIZE);
@@ -149,8 +136,8 @@ final class AcrossRanks {
     for (long at = 0; at < graph.owned(); at += 1 + graph.owned() / SAMPLED_VERTICES) {
       int v = (int) at;
       row.read(v, v + 1);
-      for (int e = 0; inGiant[v] > 0 && e < row.size(); e++) {
-        if (inGiant[row.target()[e]] > 0 && row.weight()[e] > 0) {
+      for (int e = 0; root[v] == CORE && e < row.size(); e++) {
+        if (root[row.target()[e]] == CORE && row.weight()[e] > 0) {
           int other = graph.partition().owner(graph.globalId(row.target()[e]));
           touches[team.rank() * words + other / Long.SIZE] |= 1L << other;
         }
@@ -183,10 +170,10 @@ final class AcrossRanks {
     int[] lowest = lowestNeighbours();
     boolean[] joins = new boolean[graph.owned()];
     for (int i = 0; i < open.length; i++) {
-      joins[root[open[i]] - graph.first()] |= lowest[i] == CORE;
+      joins[root[open[i]] - 1 - graph.first()] |= lowest[i] == CORE;
     }
     for (int v : open) {
-      root[v] = joins[root[v] - graph.first()] ? CORE : root[v];
+      root[v] = joins[root[v] - 1 - graph.first()] ? CORE : root[v];
     }
   }
 
@@ -253,15 +240,6 @@ final class AcrossRanks {
     for (int v = 0; v < graph.owned() && lowest == Integer.MAX_VALUE; v++) {
       lowest = root[v] == CORE ? graph.globalId(v) : lowest;
     }
-    int core = (int) -Collectives.max(team, -lowest);
-    Parallel.forRange(
-        root.length,
-        GRAIN,
-        (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            root[slot] = root[slot] == CORE ? core : root[slot];
-          }
-        });
-    return core;
+    return (int) -Collectives.max(team, -lowest);
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.spectral.components;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
@@ -30,7 +31,7 @@ public record Islands(
     Components components = Components.find(graph);
     int[] root = components.root();
     int giant = components.giant();
-    Roots rest = Roots.of(graph, root, Indices.where(graph.owned(), v -> root[v] != giant));
+    Roots rest = Roots.of(graph, root, components.outside());
     int[] ones = new int[rest.vertices().length];
     Arrays.fill(ones, 1);
     int vertices = graph.partition().total();
@@ -38,8 +39,14 @@ public record Islands(
     // By root, first its component's accounts and then its number.
     int[] number = new int[graph.owned()];
     rest.combineIntoRoots(number, ones, 0, Math::addExact);
-    int[] ownRoots = Indices.where(graph.owned(), v -> root[v] == graph.first() + v);
+
     boolean ownsGiant = graph.partition().owner(giant) == team.rank() && graph.owned() > 0;
+    int[] ownRoots =
+        IntStream.concat(
+                Arrays.stream(rest.vertices()).filter(v -> root[v] - 1 == graph.first() + v),
+                ownsGiant ? IntStream.of(giant - graph.first()) : IntStream.empty())
+            .sorted()
+            .toArray();
     if (ownsGiant) {
       number[giant - graph.first()] = Math.toIntExact(vertices - outsideGiant);
     }
@@ -49,8 +56,13 @@ public record Islands(
     rest.copyFromRootsInPlace(number);
     long ofGiant = ownsGiant ? number[giant - graph.first()] : CLUSTERED;
     int giantNumber = (int) Collectives.max(team, ofGiant);
-    IntUnaryOperator numberOf = v -> root[v] == giant ? giantNumber : number[v];
-    int[] members = Indices.where(graph.owned(), v -> numberOf.applyAsInt(v) != CLUSTERED);
+    IntUnaryOperator numberOf = v -> root[v] == Components.GIANT ? giantNumber : number[v];
+    int[] members =
+        (giantNumber == CLUSTERED
+                ? Arrays.stream(rest.vertices())
+                : IntStream.range(0, graph.owned()))
+            .filter(v -> numberOf.applyAsInt(v) != CLUSTERED)
+            .toArray();
     return new Islands(
         members,
         Arrays.stream(members).map(numberOf).toArray(),

@@ -15,7 +15,7 @@ import org.crosscut.graph.Graph;
  * @param remote reaches the list's roots at their owners
  */
 record Roots(int[] vertices, int count, int[] index, Remote remote) {
-  /** Collective. */
+  /** The roots are those of {@link Components}. Collective. */
   static Roots of(Graph graph, int[] root, int[] vertices) {
     Int2IntOpenHashMap placeOfRoot = new Int2IntOpenHashMap();
     IntArrayList distinct = new IntArrayList();
@@ -29,7 +29,7 @@ record Roots(int[] vertices, int count, int[] index, Remote remote) {
       } else {
         index[i] = distinct.size();
         placeOfRoot.put(id, distinct.size());
-        distinct.add(id);
+        distinct.add(id - 1);
       }
     }
     Remote remote = new Remote(graph.team(), graph.partition(), distinct.toIntArray());

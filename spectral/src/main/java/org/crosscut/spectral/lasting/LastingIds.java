@@ -85,7 +85,7 @@ public final class LastingIds {
     // The earlier holders of a tight cluster's id make way by taking today's labels too.
     Arrays.parallelSetAll(
         old, v -> fresh[v] < k && (tight[fresh[v]] || tight[old[v]]) ? fresh[v] : old[v]);
-    Refinement.refineInPlace(graph, old, k, SWEEPS, seed);
+    Refinement.refineInPlace(graph, old, k, SWEEPS, 0, seed);
     Standing kept = Standing.measure(graph, old, k);
     boolean passes =
         isNearlyAsGood(kept.ranks(), today.ranks()) && kept.grain() >= KEPT_GRAIN * today.grain();

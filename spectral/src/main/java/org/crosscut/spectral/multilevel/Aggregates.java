@@ -42,13 +42,13 @@ record Aggregates(Graph graph, double[] faint, double[] volume, double[] account
    * @param label by slot
    */
   static Aggregates of(Graph fine, int[] label, int count) {
-    return Contraction.of(List.of(weighting(fine, 1)), label, count).getFirst();
+    return Contraction.of(List.of(weighting(fine)), label, count).getFirst();
   }
 
-  /** Each vertex stands for so many accounts. */
-  static Contraction.Layer weighting(Graph fine, double accounts) {
+  /** Each vertex is one account. */
+  static Contraction.Layer weighting(Graph fine) {
     return new Contraction.Layer(
-        fine, (_, from, to, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts * (to - from)));
+        fine, (_, from, to, sums) -> sums.addTotal(NodeRow.ACCOUNTS, to - from));
   }
 
   /** The accounts are by owned vertex. */

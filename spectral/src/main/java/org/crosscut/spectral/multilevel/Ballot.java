@@ -1,7 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -64,18 +63,10 @@ final class Ballot {
     this.regions = regions;
     this.appeal = new float[OFFSET + regions];
     Arrays.fill(appeal, OFFSET + closed, appeal.length, 1);
-    this.free = new long[Math.ceilDiv(graph.owned(), Long.SIZE)];
-    this.unsettled = new long[free.length];
+    this.free = Marks.between(label, graph.owned(), Regions.FREE, Regions.FREE);
+    this.unsettled = Marks.between(label, graph.owned(), closed, Integer.MAX_VALUE);
     this.moving = new long[free.length];
     this.choice = new int[graph.owned()];
-    Parallel.forRange(graph.owned(), WORDS_A_TASK * Long.SIZE, this::enrol);
-  }
-
-  private void enrol(int from, int to) {
-    for (int v = from; v < to; v++) {
-      free[v / Long.SIZE] |= (label[v] == Regions.FREE ? 1L : 0L) << v;
-      unsettled[v / Long.SIZE] |= (label[v] >= closed ? 1L : 0L) << v;
-    }
   }
 
   /** Sets the factor on each open region's votes, which is 1 at first and never more. */
@@ -85,7 +76,10 @@ final class Ballot {
     }
   }
 
-  /** From now on a free vertex stays so unless one region has this share of the votes in play. */
+  /**
+   * From now on a free vertex with a free neighbour stays so, unless one region has this share of
+   * the votes in play.
+   */
   void demand(float share) {
     quorum = share;
   }
@@ -96,32 +90,17 @@ final class Ballot {
   }
 
   /** The owned vertices that have a region and vote no more. */
-  BitSet firm() {
+  long[] firm() {
     long[] firm = new long[free.length];
     Arrays.setAll(firm, word -> ~(unsettled[word] | free[word]));
-    return BitSet.valueOf(firm);
+    return firm;
   }
 
   /** These owned vertices keep their regions without a vote. */
-  void excuse(BitSet firm) {
-    long[] words = firm.toLongArray();
+  void excuse(long[] words) {
     for (int word = 0; word < words.length; word++) {
       unsettled[word] &= ~words[word];
     }
-  }
-
-  /**
-   * Polls and moves all voters, word after word, so that each hears of those before it. The graph
-   * has no halo. Returns what {@link #poll} does.
-   */
-  long[] sweep(long salt) {
-    Teller teller = idleTeller();
-    for (int word = 0; word < free.length; word++) {
-      moving[word] = teller.count(word, free[word] | unsettled[word], Hashing.mix(salt, word));
-      move(word);
-    }
-    tellers.add(teller);
-    return collectChanges();
   }
 
   private Teller idleTeller() {
@@ -290,7 +269,10 @@ final class Ballot {
       }
       int winner = (int) best ^ hash;
       float won = votesFor(winner);
-      boolean tooFew = quorum > 0 && won < quorum * (all - votesFor(OFFSET + Regions.OUT));
+      boolean tooFew =
+          quorum > 0
+              && won < quorum * (all - votesFor(OFFSET + Regions.OUT))
+              && votesFor(OFFSET + Regions.FREE) > 0;
       choice[v] = tooFew && label[v] == Regions.FREE ? Regions.FREE : winner - OFFSET;
       return won >= firmShare * all ? 1 : 0;
     }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
@@ -13,6 +14,7 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Members;
+import org.crosscut.spectral.pass.Sample;
 import org.crosscut.spectral.pass.Tally;
 import org.crosscut.spectral.pass.Vertices;
 
@@ -22,7 +24,8 @@ import org.crosscut.spectral.pass.Vertices;
  * <p>Stray payments link every aggregate to nearly every other, so the exact sum would grow with
  * the edges. Each node keeps only its heaviest links, and the total weight of the rest. Every rank
  * sums and thins its own members' edges, one rank for each node does the same to those rows, and
- * rank 0 receives a graph whose size follows the nodes.
+ * rank 0 receives a graph whose size follows the nodes. In a large graph, only a {@link Sample} of
+ * each large node's rows is read.
  */
 final class Contraction {
   private static final int FEWEST_LINKS_A_NODE = 24;
@@ -35,7 +38,10 @@ final class Contraction {
    */
   private static final int FULL_ROWS_A_NODE = 4;
 
-  /** A rank reads its rows in so many stripes, and holds the {@link Borders} of one at a time. */
+  /**
+   * A rank reads its rows in so many stripes, or fewer for a sample, and holds the {@link Borders}
+   * of one at a time.
+   */
   private static final int STRIPES = 32;
 
   private static final int FEWEST_PAGES_A_STRIPE = 64;
@@ -84,19 +90,29 @@ final class Contraction {
   static List<Aggregates> of(List<Layer> layers, int[] label, int count) {
     double excess = Math.max(1, count / MOST_COMPLETE_NODES);
     double links = Math.max(FEWEST_LINKS_A_NODE, MOST_COMPLETE_NODES / (excess * excess * excess));
-    return new Contraction(layers, label, count, (int) links).sum(1);
+    return new Contraction(layers, label, count, (int) links).sum();
   }
 
-  /** The same from one row in {@code stride}, and with few links however few the nodes. */
-  static Aggregates rough(Layer layer, int[] label, int count, int stride) {
-    return new Contraction(List.of(layer), label, count, FEWEST_LINKS_A_NODE)
-        .sum(stride)
-        .getFirst();
+  /** So many nodes with few links, whose sums the caller makes, on its own thread. */
+  static Aggregates ofSums(int count, BiConsumer<Integer, NodeRow> add) {
+    LongArrayList list = new LongArrayList();
+    try (NodeRow sums = new NodeRow(new Tally.Pool(count), count)) {
+      for (int node = 0; node < count; node++) {
+        add.accept(node, sums);
+        write(new NodeRow[] {sums}, list, node, FEWEST_LINKS_A_NODE);
+      }
+    }
+    long[] rows = list.toLongArray();
+    return assemble(rows, starts(rows), new double[count], count);
   }
 
-  private List<Aggregates> sum(int stride) {
+  private List<Aggregates> sum() {
     Team team = fine.team();
-    long[] own = ownRows(stride);
+    Sample sample = Sample.of(fine, label, count);
+    long[] own = ownRows(sample);
+    for (int row = 0; row < own.length; row = NodeRow.end(own, row)) {
+      NodeRow.scale(own, row, sample.scale()[NodeRow.node(own, row)]);
+    }
     long[] rows = team.size() == 1 ? own : Collectives.gather(team, wholeRows(team, own));
     int[] starts = starts(rows);
     return Parallel.map(
@@ -105,30 +121,25 @@ final class Contraction {
             assemble(
                 rows,
                 Vertices.map(starts.length / layers.size(), i -> starts[i * layers.size() + layer]),
+                sample.scale(),
                 team.rank() == 0 ? count : 0));
   }
 
-  private long[] ownRows(int stride) {
-    long[] marks =
-        Marks.where(
-            fine.owned(),
-            v -> label[v] >= 0 && label[v] < count && (stride == 1 || v % stride == 0));
-    long[] here =
-        Arrays.stream(Vertices.ownSizes(fine, label, count)).mapToLong(Math::round).toArray();
-    long[] size = Collectives.sum(fine.team(), here);
+  private long[] ownRows(Sample sample) {
+    long[] marks = sample.rows();
     List<Graph> weightings = layers.stream().map(Layer::fine).toList();
     Pool<Borders.Reader> readers = new Pool<>(() -> new Borders.Reader(weightings));
     LongArrayList[] carried = new LongArrayList[count];
     Arrays.setAll(carried, _ -> new LongArrayList());
+    int stripes = (int) Math.ceilDiv(STRIPES * (1L + Marks.count(marks)), 1L + fine.owned());
     int length =
         Graph.PAGE_ROWS
-            * Math.max(
-                FEWEST_PAGES_A_STRIPE * stride, 1 + fine.owned() / STRIPES / Graph.PAGE_ROWS);
+            * Math.max(FEWEST_PAGES_A_STRIPE, 1 + fine.owned() / stripes / Graph.PAGE_ROWS);
     for (int from = 0; ; from += length) {
       int to = from + Math.min(length, fine.owned() - from);
       boolean last = to == fine.owned();
       Borders borders = new Borders(readers, layers.size(), label, marks, from, to);
-      Members members = Members.of(label, from, to, count, stride);
+      Members members = Members.of(label, marks, from, to, count);
       long[] rows =
           rows(
               0,
@@ -137,7 +148,7 @@ final class Contraction {
                 addMembers(members, node, borders, sums);
                 if (last && members.size(node) + carried[node].size() > 0) {
                   takeUp(carried[node], sums);
-                  double share = Math.min(1, (double) FULL_ROWS_A_NODE * here[node] / size[node]);
+                  double share = Math.min(1, FULL_ROWS_A_NODE * sample.shareHere()[node]);
                   write(sums, into, node, (int) Math.ceil(share * mostLinks));
                 } else if (members.size(node) > 0) {
                   if (carried[node].size() > 2 * CARRIED * mostLinks * sums.length) {
@@ -244,7 +255,7 @@ final class Contraction {
   }
 
   /** A link that only one end kept is given back to the other, out of its faint weight. */
-  private static Aggregates assemble(long[] rows, int[] starts, int count) {
+  private static Aggregates assemble(long[] rows, int[] starts, double[] scale, int count) {
     double[][] totals = new double[NodeRow.TOTALS][count];
     double[] kept = new double[count];
     int[] rowOf = new int[count];
@@ -262,29 +273,50 @@ final class Contraction {
                 for (int which = 0; which < totals.length; which++) {
                   totals[which][node] = NodeRow.total(rows, starts[i], which);
                 }
-                kept[node] = addLinks(rows, rowOf, node, list);
+                kept[node] = addLinks(rows, rowOf, scale, node, list);
               }
               return list;
             });
     Graph graph = Graph.build(Team.SOLO, Partition.even(count, 1), edges);
     double[] linked = graph.degrees();
     double[] faint = totals[NodeRow.FAINT];
+    double[] volume = totals[NodeRow.VOLUME];
+    // Other samples may show a node more of a cut than its own did.
+    Arrays.setAll(
+        volume, v -> volume[v] + (scale[v] > 1 ? Math.max(0, linked[v] - faint[v] - kept[v]) : 0));
     Arrays.setAll(faint, v -> Math.clamp(faint[v] + kept[v] - linked[v], 0, faint[v]));
     return new Aggregates(graph, faint, totals[NodeRow.VOLUME], totals[NodeRow.ACCOUNTS]);
   }
 
-  /** Adds the links of which this node has the larger account, and returns the weight of all. */
-  private static double addLinks(long[] rows, int[] rowOf, int node, EdgeList edges) {
+  /** Adds the links of which this node has the better account, and returns the weight of all. */
+  private static double addLinks(
+      long[] rows, int[] rowOf, double[] scale, int node, EdgeList edges) {
     double all = 0;
     for (int at = NodeRow.firstLink(rowOf[node]); at < NodeRow.end(rows, rowOf[node]); at++) {
       int other = NodeRow.neighbour(rows[at]);
       float weight = NodeRow.weight(rows[at]);
       float back = NodeRow.weightTo(rows, rowOf[other], node);
-      if (weight > back || (weight == back && node < other)) {
+      // The larger of two estimates would be too large, so the one from the denser sample counts.
+      if (Math.max(scale[node], scale[other]) <= 1) {
+        if (weight > back || (weight == back && node < other)) {
+          edges.add(node, other, weight);
+        }
+      } else if (scale[node] < scale[other] || (scale[node] == scale[other] && node < other)) {
         edges.add(node, other, weight);
+      } else if (back == 0 && mostFaint(rows, rowOf[other]) > 0) {
+        edges.add(node, other, Math.min(weight, mostFaint(rows, rowOf[other])));
       }
       all += weight;
     }
     return all;
+  }
+
+  /** About the most that a link can weigh which the row has dropped. */
+  private static float mostFaint(long[] rows, int row) {
+    float most = (float) NodeRow.total(rows, row, NodeRow.FAINT);
+    for (int at = NodeRow.firstLink(row); most > 0 && at < NodeRow.end(rows, row); at++) {
+      most = Math.min(most, NodeRow.weight(rows[at]));
+    }
+    return most;
   }
 }

@@ -10,7 +10,6 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.spectral.pass.Marks;
-import org.crosscut.spectral.pass.Vertices;
 
 /**
  * What is set aside before aggregation.
@@ -82,7 +81,8 @@ record Core(
 
   /** Gives each owned vertex its ring, {@link Regions#FREE} or {@link Regions#OUT}. */
   void labelOwned(int[] label) {
-    Vertices.setAll(label, graph.owned(), v -> Marks.has(free, v) ? Regions.FREE : Regions.OUT);
+    Arrays.fill(label, 0, graph.owned(), Regions.FREE);
+    Marks.forEach(Marks.others(free, graph.owned()), v -> label[v] = Regions.OUT);
     for (int i = 0; i < inRings.length; i++) {
       label[inRings[i]] = ringOf[i];
     }
@@ -92,7 +92,8 @@ record Core(
   int[] labels() {
     int[] label = new int[graph.slots()];
     labelOwned(label);
-    graph.refresh(label);
+    Arrays.fill(label, graph.owned(), label.length, Regions.FREE);
+    graph.refreshChanged(label, Marks.others(free, graph.owned()));
     return label;
   }
 }

@@ -4,10 +4,8 @@ import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
@@ -102,9 +100,9 @@ final class Cover {
     }
   }
 
-  /** Parts each open region into its owned vertices that pass a test and those that do not. */
-  void separate(IntPredicate test) {
-    int[] apart = Indices.where(graph.owned(), v -> label[v] >= closed && test.test(v));
+  /** Parts each open region into its marked owned vertices and the others. */
+  void separate(long[] marks) {
+    int[] apart = Marks.list(Marks.filter(marks, v -> label[v] >= closed));
     int before = count();
     long[] change = new long[2 * before];
     for (int v : apart) {
@@ -138,7 +136,7 @@ final class Cover {
 
   /** Starts regions at a share of the free vertices. False if there are no free vertices. */
   boolean plant(double share) {
-    long[] free = Marks.where(graph.owned(), v -> label[v] == FREE);
+    long[] free = Marks.between(label, graph.owned(), FREE, FREE);
     if (Collectives.sum(graph.team(), Marks.count(free)) == 0) {
       return false;
     }
@@ -179,17 +177,6 @@ final class Cover {
         if (TURNS_A_SWEEP * resize(change) <= series.calmMoves) {
           return;
         }
-      }
-    }
-  }
-
-  /** The same for a graph without a halo, on one thread, in fewer sweeps. */
-  void voteInOrder(int mostSweeps, double calmMoves) {
-    Ballot ballot = ballot(closed);
-    for (int sweep = 0; sweep < mostSweeps; sweep++) {
-      ballot.weigh(this::appeal);
-      if (resize(ballot.sweep(Hashing.mix(seed, turn++))) <= calmMoves) {
-        return;
       }
     }
   }

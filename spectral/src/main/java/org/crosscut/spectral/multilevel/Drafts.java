@@ -45,6 +45,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
    */
   Draft fromSketch(long seed) {
     progress.stage("sketch");
+    votes.graph().store();
     int cells = tuning.cellsACluster() * k;
     Level level =
         aggregated(
@@ -77,15 +78,15 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   /** Of at most k clusters, given by slot. */
   private Merit merit(int[] label, Goal.Cut cut) {
     return Merit.of(
-        ClusterTotals.measure(votes.graph(), label, k),
-        ClusterTotals.measure(graph, label, k),
+        ClusterTotals.estimate(votes.graph(), label, k),
+        ClusterTotals.estimate(graph, label, k),
         sizes(label, this::weightOfAccounts),
         goal(k, cut));
   }
 
   /** The same by votes alone, which is enough to tell the weak clusters. */
   Merit meritOfVotes(int[] label) {
-    ClusterTotals totals = ClusterTotals.measure(votes.graph(), label, k);
+    ClusterTotals totals = ClusterTotals.estimate(votes.graph(), label, k);
     return Merit.of(totals, totals, sizes(label, this::weightOfAccounts), goal(k, WHOLE));
   }
 
@@ -146,6 +147,24 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     return recut(community, label, part, members, parts, goal(pieces, Goal.Cut.SPARE), seed);
   }
 
+  /** The share of the chosen communities' accounts that {@link #settled} would move. */
+  double movedAmong(Draft draft, boolean[] chosen, long seed) {
+    progress.stage("settle");
+    int[] label = spread(draft);
+    long[] voters = Marks.filter(voters(), v -> chosen[label[v]]);
+    Vertices.assign(graph, label, Marks.list(Marks.others(voters(), graph.owned())), Regions.OUT);
+    Settling.moveInPlace(votes.graph(), label, voters, draft.communities(), seed);
+    long moved = Marks.count(Marks.filter(voters, v -> label[v] != draft.community()[v]));
+    long[] all = Collectives.sum(graph.team(), new long[] {moved, Marks.count(voters)});
+    return (double) all[0] / Math.max(1, all[1]);
+  }
+
+  /** The same communities, searched again with this core's rings. */
+  Draft withRings(Draft draft, long seed) {
+    return searchedWhole(
+        new int[graph.slots()], draft.community(), draft.communities(), WHOLE, seed);
+  }
+
   /** The same communities after single accounts have moved. */
   Draft settled(Draft draft, long seed) {
     return settled(
@@ -183,6 +202,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
    */
   private Draft settled(int[] label, int count, Goal.Cut cut, long seed) {
     progress.stage("settle");
+    votes.graph().store();
     Arrays.stream(core.trees().peeled()).forEach(v -> label[v] = Regions.OUT);
     int[] community = Arrays.copyOf(label, graph.owned());
     long[] voters = voters();
@@ -190,10 +210,15 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     graph.refresh(label);
     Erosion erosion = new Erosion(votes, label, count);
     Vertices.assign(graph, label, silent, Regions.OUT);
-    Settling.moveInPlace(votes.graph(), label, count, seed);
+    Settling.moveInPlace(votes.graph(), label, voters, count, seed);
     Vertices.assign(graph, label, silent, Tables.select(community, silent));
     boolean[] eroded = erosion.eroded(label);
     Marks.forEach(voters, v -> community[v] = eroded[community[v]] ? community[v] : label[v]);
+    return searchedWhole(label, community, count, cut, seed);
+  }
+
+  /** Searches on from whole communities. The labels are scratch space by slot. */
+  private Draft searchedWhole(int[] label, int[] community, int count, Goal.Cut cut, long seed) {
     core.labelOwned(label);
     Regions regions = regions(votes.graph(), label, core, k, seed);
     regions.adopt(community, count);
@@ -206,7 +231,8 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
   }
 
   private Regions regions(Graph weights, int[] label, Core part, int clusters, long seed) {
-    return new Regions(weights, label, part.rings(), part.freeCount(), clusters, tuning, seed);
+    return new Regions(
+        weights, graph, label, part.rings(), part.freeCount(), clusters, tuning, seed);
   }
 
   /** Rings beyond so many clusters leave the communities no fewer aggregates. */
@@ -227,7 +253,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
     progress.stage("purify");
     regions.purify();
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
-    regions.separate(v -> Marks.has(votes.inChain(), v));
+    regions.separate(votes.inChain());
     progress.stage("eigenvectors");
     return level(label, regions);
   }
@@ -242,7 +268,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
       int[] community, int[] label, Core part, long[] members, int parts, Goal goal, long seed) {
     progress.stage("recut");
     core.trees().detach(label);
-    Graph inside = votes.within(label);
+    Graph inside = votes.within(part.takesPart(), label);
     try {
       part.labelOwned(label);
       graph.refresh(label);
@@ -256,7 +282,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
       }
       return searched(label, regions, community, goal);
     } finally {
-      inside.close();
+      inside.discard();
     }
   }
 
@@ -279,7 +305,7 @@ record Drafts(Graph graph, Votes votes, Core core, int k, Tuning tuning, Progres
         Contraction.of(
             List.of(
                 Aggregates.weighting(votes.graph(), this::weightOfAccounts),
-                Aggregates.weighting(graph, 1)),
+                Aggregates.weighting(graph)),
             label,
             regions.count());
     return new Level(graph, label, regions.closed(), layers.getFirst(), layers.getLast());

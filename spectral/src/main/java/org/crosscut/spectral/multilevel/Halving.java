@@ -46,7 +46,13 @@ final class Halving {
 
   private final int[] community;
   private final int count;
-  private final double busyNeighbours;
+  private final long[] busy;
+
+  /** Marks the members that have a coupling to another rank. */
+  private final long[] heardElsewhere;
+
+  /** A belief that is sent alone needs its place too. */
+  private final boolean fewAreHeardElsewhere;
 
   /** By slot, in units of {@link #ONE}. */
   private final byte[] belief;
@@ -58,16 +64,28 @@ final class Halving {
   private final short[] lasting;
 
   private Halving(Graph votes, int[] community, int count, long seed) {
-    this.members = Marks.where(votes.owned(), v -> community[v] >= 0);
     this.community = community;
     this.count = count;
-    float[] scale = Couplings.scales(votes, members, community, true, count);
-    this.couplings = votes.reweighted((rows, from, to) -> couple(rows, from, to, scale));
-    double entries = Collectives.sum(votes.team(), votes.entryCount());
-    this.busyNeighbours = BUSY_IN_MEAN_DEGREES * entries / votes.partition().total();
+    this.lasting = new short[votes.owned()];
+    long[] labelled = Marks.between(community, votes.owned(), 0, Integer.MAX_VALUE);
+    float[] scale = Couplings.scales(votes, labelled, community, true, count);
+    Graph.Weigher within = Votes.keepingWithin(community);
+    this.heardElsewhere = Marks.none(votes.owned());
+    this.couplings =
+        votes.excerpt(
+            labelled,
+            (rows, vertex, listed, scratch) -> {
+              within.weigh(rows, vertex, listed, scratch);
+              couple(rows, vertex, listed, scale);
+            });
+    this.members = couplings.longerThan(0);
+    long[] all =
+        Collectives.sum(votes.team(), new long[] {votes.entryCount(), Marks.count(heardElsewhere)});
+    this.busy = votes.longerThan(BUSY_IN_MEAN_DEGREES * all[0] / votes.partition().total());
+    this.fewAreHeardElsewhere = 3 * all[1] < votes.partition().total();
     this.belief = new byte[votes.slots()];
     this.earlier = new byte[votes.owned()];
-    this.lasting = new short[votes.owned()];
+
     Marks.forEach(
         members,
         v -> {
@@ -91,32 +109,32 @@ final class Halving {
       }
       return halving.halves(firmness);
     } finally {
-      halving.couplings.close();
+      halving.couplings.discard();
     }
   }
 
-  private void couple(Rows rows, int from, int to, float[] scale) {
-    Votes.keepWithin(rows, from, to, community);
+  private void couple(Rows rows, int[] vertex, int listed, float[] scale) {
     int[] start = rows.start();
+    int[] target = rows.target();
     float[] weight = rows.weight();
-    for (int v = from; v < to; v++) {
-      if (community[v] >= 0) {
-        int e = start[v - from];
-        int end = start[v - from + 1];
-        Couplings.ofVotesInPlace(weight, e, end, scale[community[v]]);
-        while (e < end && weight[e] == 0) {
-          e++;
-        }
-        if (e == end) {
-          Marks.clear(members, v);
-        }
+    for (int i = 0; i < listed; i++) {
+      int v = vertex[i];
+      Couplings.ofVotesInPlace(weight, start[i], start[i + 1], scale[community[v]]);
+      int leaves = 0;
+      for (int e = start[i]; e < start[i + 1]; e++) {
+        leaves |= (lasting.length - 1 - target[e]) & -Float.floatToRawIntBits(weight[e]);
       }
+      heardElsewhere[v >>> 6] |= (long) (leaves >>> 31) << v;
     }
     Votes.round(weight, rows.size());
   }
 
   private void step(boolean lasts) {
-    couplings.refresh(belief);
+    if (fewAreHeardElsewhere) {
+      couplings.refreshChanged(belief, heardElsewhere);
+    } else {
+      couplings.refresh(belief);
+    }
     double[] sums = sums(this::believe);
     Marks.forEach(
         members,
@@ -134,7 +152,7 @@ final class Halving {
   }
 
   private boolean isBusy(int v) {
-    return couplings.length(v) > busyNeighbours;
+    return Marks.has(busy, v);
   }
 
   /** Writes the next beliefs over the earlier ones. */

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.spectral.Solution;
@@ -27,6 +28,9 @@ import org.crosscut.spectral.tuning.Tuning;
  */
 public final class Multilevel {
   private static final int REFINING_SWEEPS = 4;
+
+  /** Where few move, what they set going is left to the refinement on raw edges. */
+  private static final double CALM_REFINING = 0.03;
 
   private final Graph graph;
   private final Islands islands;
@@ -98,6 +102,7 @@ public final class Multilevel {
       int weak = seeded.draft().verdict().weak();
       return new Solution(finished(seeded), islands.count(), weak, false, false);
     }
+
     Drafts drafts = plain.with(groups.withPaths(plain.core(), plain.votes()));
     Entry best = clarified(drafts, seeded.draft());
     if (mayBeMisled(best)) {
@@ -146,7 +151,11 @@ public final class Multilevel {
 
   /** The clusters that are mostly accounts in chains, and more than so many. */
   private long chainClusters(int[] label, double[] size, int least) {
-    double[] chained = plain.sizes(label, v -> Marks.has(plain.votes().inChain(), v) ? 1 : 0);
+    double[] own = new double[k];
+    Arrays.stream(Marks.list(plain.votes().inChain()))
+        .filter(v -> label[v] >= 0)
+        .forEach(v -> own[label[v]]++);
+    double[] chained = Collectives.sum(graph.team(), own);
     return IntStream.range(0, k).filter(c -> chained[c] > Math.max(least, size[c] / 2)).count();
   }
 
@@ -160,7 +169,15 @@ public final class Multilevel {
 
   /** Settles and recuts while that gains, and then halves each community that is really several. */
   private Entry clarified(Drafts drafts, Draft first) {
-    Draft draft = drafts.settled(first, seed);
+    boolean onlySpare = first.verdict().unclear() - (k - first.communities()) <= tolerated;
+    Draft draft =
+        onlySpare
+                && !isWorthIt(
+                    first,
+                    seed,
+                    some -> drafts.movedAmong(first, some, seed) >= effort.leastMovedShare())
+            ? drafts.withRings(first, seed)
+            : drafts.settled(first, seed);
 
     for (int cut = 0; cut < effort.mostRecuts() && draft.verdict().unclear() > tolerated; cut++) {
       long salt = Hashing.mix(seed, cut);
@@ -235,7 +252,7 @@ public final class Multilevel {
 
   private Core core() {
     DanglingTrees trees = DanglingTrees.peel(graph, islands.clusteredVertices() / k / 2);
-    long[] takesPart = Marks.where(graph.owned(), _ -> true);
+    long[] takesPart = Marks.all(graph.owned());
     Arrays.stream(islands.members()).forEach(v -> Marks.clear(takesPart, v));
     Arrays.stream(trees.peeled()).forEach(v -> Marks.clear(takesPart, v));
     return groups.core(trees, takesPart);
@@ -246,7 +263,7 @@ public final class Multilevel {
     int[] hidden = core.ringsWithTrees();
     int[] kept = Tables.select(label, hidden);
     Vertices.assign(graph, label, hidden, Regions.OUT);
-    Refinement.refineInPlace(graph, label, k, REFINING_SWEEPS, seed);
+    Refinement.refineInPlace(graph, label, k, REFINING_SWEEPS, CALM_REFINING, seed);
     Vertices.assign(graph, label, hidden, kept);
   }
 }

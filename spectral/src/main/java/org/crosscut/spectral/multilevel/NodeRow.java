@@ -68,6 +68,18 @@ final class NodeRow implements AutoCloseable {
     return at < end && neighbour(rows[at]) == neighbour ? weight(rows[at]) : 0;
   }
 
+  /** Multiplies a row's totals and links. */
+  static void scale(long[] rows, int row, double factor) {
+    for (int which = 0; which < TOTALS; which++) {
+      rows[row + 1 + which] = Double.doubleToRawLongBits(factor * total(rows, row, which));
+    }
+    for (int at = firstLink(row), end = end(rows, row); at < end; at++) {
+      rows[at] =
+          (long) neighbour(rows[at]) << 32
+              | Float.floatToRawIntBits((float) (factor * weight(rows[at])));
+    }
+  }
+
   void addTotal(int which, double amount) {
     totals[which] += amount;
   }

@@ -28,7 +28,7 @@ record Paths(Graph graph, Survey survey, float share) {
     double[] bins =
         Neighbours.sums(
             graph,
-            Marks.filter(allowed, v -> survey.mayHaveShare(v, share)),
+            Marks.filter(survey.mayHaveShare(share), v -> Marks.has(allowed, v)),
             Survey.BINS,
             (rows, sums) -> markEnds(rows, ends, sums));
     float least = HeavyEdges.threshold(Collectives.sum(graph.team(), bins), Long.MAX_VALUE);

@@ -2,14 +2,13 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
 import org.crosscut.graph.Tables;
-import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.pass.Marks;
 
 /** Peels leaves, round after round. A round costs time and bytes only for those that it removes. */
 final class Peeling {
@@ -19,8 +18,10 @@ final class Peeling {
   private final Graph graph;
   private final long mostAccounts;
 
-  /** By owned vertex: neighbours not yet peeled, or -1 once it is peeled itself. */
-  private final int[] neighbours;
+  private final long[] isPeeled;
+
+  /** By owned vertex, how many of its neighbours have been folded into it. */
+  private final int[] children;
 
   /** By owned vertex: its parent once peeled; until then the exclusive or of its children. */
   private final int[] parent;
@@ -31,27 +32,30 @@ final class Peeling {
   Peeling(Graph graph, long mostAccounts) {
     this.graph = graph;
     this.mostAccounts = mostAccounts;
-    this.neighbours = Vertices.map(graph.owned(), graph::length);
+    this.isPeeled = Marks.none(graph.owned());
+    this.children = new int[graph.owned()];
     this.parent = new int[graph.owned()];
     this.carried = new int[graph.owned()];
   }
 
   /** Collective. */
   DanglingTrees run() {
-    int[] leaves = Indices.where(graph.owned(), this::isLeaf);
+    int[] leaves = Marks.list(Marks.filter(graph.withLength(1, 1), this::isLeaf));
     for (int round = 0;
         round < MOST_ROUNDS && Collectives.sum(graph.team(), leaves.length) > 0;
         round++) {
       leaves = remove(leaves);
     }
-    int[] peeled = Indices.where(graph.owned(), this::isPeeled);
+    int[] peeled = Marks.list(isPeeled);
     return new DanglingTrees(graph, peeled, findAnchors(peeled));
   }
 
   /** Pointer jumping: each step doubles the distance to the ancestor that a vertex knows. */
   private Remote findAnchors(int[] peeled) {
     int[] ancestor = parent;
-    Vertices.setAll(ancestor, graph.owned(), v -> isPeeled(v) ? parent[v] : graph.first() + v);
+    Marks.forEach(
+        Marks.between(children, graph.owned(), 1, Integer.MAX_VALUE),
+        v -> ancestor[v] = isPeeled(v) ? parent[v] : graph.first() + v);
     while (true) {
       int[] known = Tables.select(ancestor, peeled);
       Remote remote = new Remote(graph.team(), graph.partition(), known);
@@ -66,7 +70,7 @@ final class Peeling {
   }
 
   private boolean isPeeled(int v) {
-    return neighbours[v] < 0;
+    return Marks.has(isPeeled, v);
   }
 
   /** The one neighbour of a leaf that is not its child. */
@@ -80,7 +84,7 @@ final class Peeling {
   }
 
   private boolean isLeaf(int v) {
-    return neighbours[v] == 1 && carried[v] < mostAccounts;
+    return graph.length(v) - children[v] == 1 && carried[v] < mostAccounts;
   }
 
   /** Folds the leaves into their parents, and returns the parents that are now leaves. */
@@ -90,7 +94,7 @@ final class Peeling {
     Arrays.setAll(notices, _ -> IntStream.builder());
     Rows row = graph.rows();
     for (int leaf : leaves) {
-      neighbours[leaf] = -1;
+      Marks.set(isPeeled, leaf);
       parent[leaf] = parentOf(row, leaf);
       notices[partition.owner(parent[leaf])]
           .add(parent[leaf])
@@ -105,12 +109,13 @@ final class Peeling {
         if (!isPeeled(v)) {
           parent[v] ^= notice[i + 1];
           carried[v] += notice[i + 2];
-          if (--neighbours[v] == 1) {
+          if (graph.length(v) - ++children[v] == 1) {
             parents.add(v);
           }
         } else if (notice[i] < notice[i + 1]) {
           // The last two vertices of a tree have each left for the other: the lower is its root.
-          neighbours[v] = 0;
+          Marks.clear(isPeeled, v);
+          children[v]++;
         }
       }
     }

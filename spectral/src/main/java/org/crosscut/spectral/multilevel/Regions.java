@@ -1,9 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.BitSet;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -52,9 +49,13 @@ final class Regions {
    */
   private static final double LEAST_PURIFIED_SHARE = 0.5;
 
+  /** Votes are worked out as they are read, unless a larger share of the rows must go on voting. */
+  private static final double MOST_SHARE_UNSTORED = 0.2;
+
   private static final int GRAIN = 1 << 16;
 
   private final Graph graph;
+  private final Graph money;
   private final int[] label;
   private final Cover cover;
   private final int closed;
@@ -70,24 +71,36 @@ final class Regions {
   private double uncovered = 1;
 
   /** The owned vertices that settled after a head start. Merging cannot unsettle them. */
-  private BitSet firm = new BitSet();
+  private long[] firm;
 
   /**
    * Starts with no regions but the closed ones.
    *
+   * @param graph has the votes, of some or all of the edges
+   * @param money has all edges
    * @param label by slot, halo included; this object goes on to change it
    * @param closed the labels below this are given, and neither spread nor change
    * @param vertices the number of {@link #FREE} vertices on all ranks
    */
-  Regions(Graph graph, int[] label, int closed, long vertices, int k, Tuning tuning, long seed) {
+  Regions(
+      Graph graph,
+      Graph money,
+      int[] label,
+      int closed,
+      long vertices,
+      int k,
+      Tuning tuning,
+      long seed) {
     this.tuning = tuning;
     this.graph = graph;
+    this.money = money;
     this.label = label;
     this.cover = new Cover(graph, label, closed, (double) vertices / k, tuning, seed);
     this.closed = closed;
     this.k = k;
     this.vertices = vertices;
     this.seed = seed;
+    this.firm = Marks.none(graph.owned());
     double meanDegree = Collectives.sum(graph.team(), freeEntries()) / vertices;
     this.processors =
         freeWithMoreNeighbours(
@@ -112,16 +125,20 @@ final class Regions {
    */
   void growWithHeadStart() {
     silenceProcessors();
-    int found = Tiles.labelInPlace(graph, label, closed, vertices, k, tuning, seed);
+    int found = Tiles.labelInPlace(money, label, firm, closed, vertices, k, tuning, seed);
     if (found > 0) {
       cover.adopt(closed + found);
       // A community that no tile has found must stay free, and not scatter over those found.
       Ballot ballot = cover.ballot(closed);
       ballot.demand(Tile.QUORUM);
       ballot.expectCalm();
+      ballot.excuse(firm);
       cover.vote(ballot, new Series(JOINING_SWEEPS, CALM_JOINING * vertices, 0));
       firm = ballot.firm();
       uncovered = Math.max(1, vertices - processorCount - cover.covered()) / (double) vertices;
+    }
+    if (uncovered > MOST_SHARE_UNSTORED) {
+      graph.store();
     }
     grow();
   }
@@ -203,9 +220,9 @@ final class Regions {
     voteAgain(new Series(tuning.purifyingSweeps(), calm * vertices, wantedRegions() / 2));
   }
 
-  /** Parts each open region into its owned vertices that pass a test and those that do not. */
-  void separate(IntPredicate test) {
-    cover.separate(test);
+  /** Parts each open region into its marked owned vertices and the others. */
+  void separate(long[] marks) {
+    cover.separate(marks);
   }
 
   /** What the search needs to choose from. A head start's regions are whole, and need no choice. */
@@ -253,7 +270,7 @@ final class Regions {
         (from, to) -> {
           long sum = 0;
           for (int v = from; v < to; v++) {
-            sum += label[v] == FREE ? graph.length(v) : 0;
+            sum += label[v] == FREE ? money.length(v) : 0;
           }
           return sum;
         };
@@ -261,6 +278,6 @@ final class Regions {
   }
 
   private int[] freeWithMoreNeighbours(double than) {
-    return Indices.where(graph.owned(), v -> graph.length(v) > than && label[v] == FREE);
+    return Marks.list(Marks.filter(money.longerThan(than), v -> label[v] == FREE));
   }
 }

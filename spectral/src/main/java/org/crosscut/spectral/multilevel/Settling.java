@@ -67,9 +67,9 @@ final class Settling {
   /** By owned vertex that votes in a turn, its state after it. */
   private final int[] next;
 
-  private Settling(Graph votes, int[] label, int count, double strength) {
+  private Settling(Graph votes, int[] label, long[] members, int count, double strength) {
     this.votes = votes;
-    this.members = Marks.where(votes.owned(), v -> label[v] >= 0);
+    this.members = members;
     long[] sample = Marks.sample(members, votes, SAMPLED_ROWS, 0);
     this.scale = (float) strength * Couplings.scales(votes, sample, label, false, 1)[0];
     this.count = count;
@@ -83,8 +83,9 @@ final class Settling {
    * Some labels may go out of use. Collective.
    *
    * @param label by slot, below {@code count}, or -1 to take no part
+   * @param members marks the owned vertices that may move; all take part
    */
-  static void moveInPlace(Graph votes, int[] label, int count, long seed) {
+  static void moveInPlace(Graph votes, int[] label, long[] members, int count, long seed) {
     double[] size = Vertices.sizes(votes, label, count);
     double all = Arrays.stream(size).sum();
     // What a neighbour in each community says. One in a giant says little, since chance would put
@@ -93,7 +94,7 @@ final class Settling {
         Arrays.stream(size).map(s -> StrictMath.log(1 + ODDS * all / (1 + s))).toArray();
     double mean = IntStream.range(0, count).mapToDouble(c -> nats[c] * size[c] / all).sum();
     Settling settling =
-        new Settling(votes, label, count, Math.max(LEAST_STRENGTH, STRENGTH_A_NAT * mean));
+        new Settling(votes, label, members, count, Math.max(LEAST_STRENGTH, STRENGTH_A_NAT * mean));
     Vertices.setAll(label, label.length, v -> label[v] << BELIEF_BITS | ONE / 2);
     settling.run(size, Arrays.stream(nats).map(of -> of / mean).toArray(), seed);
     Vertices.setAll(label, label.length, v -> label[v] >> BELIEF_BITS);

@@ -2,7 +2,6 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.spectral.components.DisjointSets;
 
 /**
@@ -15,8 +14,8 @@ import org.crosscut.spectral.components.DisjointSets;
  */
 final class Siblings {
   // Parts are distinct if they keep more than this, from chance (0) to all (1), and so many
-  // standard
-  // errors. Mixtures of two communities differ only a little, and the search can still join them.
+  // standard errors. Mixtures of two communities differ only a little, and the search can still
+  // join them.
   private static final double LEAST_SEPARATION = 0.02;
   private static final double ERRORS = 2;
 
@@ -29,38 +28,56 @@ final class Siblings {
   /** Between sets, each named by its lowest region. The diagonal has the weight inside. */
   private final double[][] weight;
 
+  /** The same between regions. */
+  private final double[][] byRegion;
+
   private final double[] volume;
 
   private Siblings(double[][] weight, double usualEdge) {
     this.usualEdge = usualEdge;
-    this.weight = weight;
+    this.byRegion = weight;
+    this.weight = Arrays.stream(weight).map(double[]::clone).toArray(double[][]::new);
     this.volume = Arrays.stream(weight).mapToDouble(row -> Arrays.stream(row).sum()).toArray();
   }
 
-  /** The labels are by vertex, and below {@code count}. */
-  static Numbering of(EdgeList heldOut, int[] label, int count) {
+  /** The tile's labels are below {@code count}. */
+  static Siblings of(TileGraph tile, int count) {
     double[][] weight = new double[count][count];
     double sum = 0;
     double squares = 0;
-    for (int i = 0; i < heldOut.size(); i++) {
-      int a = label[heldOut.from()[i]];
-      int b = label[heldOut.to()[i]];
+    for (int i = 0; i < tile.heldOutCount; i++) {
+      int a = tile.label[(int) (tile.heldOut[i] >> Integer.SIZE)];
+      int b = tile.label[TileGraph.neighbour((int) tile.heldOut[i])];
       if (a >= 0 && b >= 0) {
-        double vote = heldOut.weight()[i];
+        double vote = TileGraph.vote((int) tile.heldOut[i]);
         weight[a][b] += vote;
         weight[b][a] += vote;
         sum += vote;
         squares += vote * vote;
       }
     }
-    return new Siblings(weight, squares / sum).joins();
+    return new Siblings(weight, squares / sum);
   }
 
-  private Numbering joins() {
+  /** Of the held-out votes between regions, the share inside one. */
+  double keptShare() {
+    double kept = 0;
+    double all = Double.MIN_NORMAL;
+    for (int a = 0; a < byRegion.length; a++) {
+      for (int b = 0; b < byRegion.length; b++) {
+        all += byRegion[a][b];
+        kept += a == b ? byRegion[a][b] : 0;
+      }
+    }
+    return kept / all;
+  }
+
+  /** Call it once. */
+  Numbering joins() {
     int count = volume.length;
     DisjointSets tree = new DisjointSets(count);
     DisjointSets whole = new DisjointSets(count);
-    double[][] byRegion = Arrays.stream(weight).map(double[]::clone).toArray(double[][]::new);
+
     for (int pair = closest(); pair >= 0; pair = closest()) {
       int kept = pair / count;
       absorb(kept, pair % count);

@@ -29,7 +29,7 @@ record SpareLabels(Graph graph, Survey survey, Drafts drafts, int k, Tuning tuni
     if (spare == 0) {
       return;
     }
-    ClusterTotals totals = ClusterTotals.measure(graph, label, k);
+    ClusterTotals totals = ClusterTotals.estimate(graph, label, k);
     TightPairs pairs = pairs(label, totals);
     int[] largestFirst =
         IntStream.range(0, inUse)
@@ -52,7 +52,7 @@ record SpareLabels(Graph graph, Survey survey, Drafts drafts, int k, Tuning tuni
       return;
     }
     cutInPlace(label, inUse, cut, labels, seed);
-    ClusterTotals after = ClusterTotals.measure(graph, label, k);
+    ClusterTotals after = ClusterTotals.estimate(graph, label, k);
     pairs(label, after).labelInPlace(label, k, unused(after));
   }
 

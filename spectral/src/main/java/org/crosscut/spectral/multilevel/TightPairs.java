@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,7 +17,6 @@ import org.crosscut.graph.Tables;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Survey;
-import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Pins;
 
@@ -39,8 +37,8 @@ final class TightPairs {
 
   private static final int NONE = -1;
 
-  /** The first search is only for pairs whose conductance is within this of the floor. */
-  private static final double NEAR_FLOOR = 0.1;
+  /** Each search is for pairs whose conductance is within so much of the floor. */
+  private static final double[] REACHES = {0.1, 0.2, 0.35};
 
   private final Graph graph;
   private final Survey survey;
@@ -77,8 +75,7 @@ final class TightPairs {
     Arrays.fill(partner, NONE);
     // Each end of such a pair has this share of its money on their edge.
     double share = (1 - sought) / (1 + sought);
-    this.choosing =
-        Marks.where(graph.owned(), v -> mayLeave[v] > 0 && survey.mayHaveShare(v, share));
+    this.choosing = Marks.filter(survey.mayHaveShare(share), v -> mayLeave[v] > 0);
     Neighbours.forEach(graph, choosing, rows -> choose(rows, mayLeave));
     this.chosen = lowest(keysOfPairs(count), count);
     this.ends = findEnds();
@@ -117,17 +114,14 @@ final class TightPairs {
             .sorted()
             .toArray();
     double floor = floorShare * conductances[conductances.length / 2];
-    return nearFloor(graph, survey, mayLeave, floor, count)
-        .orElseGet(() -> new TightPairs(graph, survey, mayLeave, floor, 1, count));
-  }
-
-  /** A large graph has enough such pairs, and few of its rows need be read to find them. */
-  private static Optional<TightPairs> nearFloor(
-      Graph graph, Survey survey, byte[] mayLeave, double floor, int count) {
-    TightPairs pairs = new TightPairs(graph, survey, mayLeave, floor, floor + NEAR_FLOOR, count);
-    return pairs.worst(count, pairs::score) <= floor + NEAR_FLOOR
-        ? Optional.of(pairs)
-        : Optional.empty();
+    // A large graph has enough pairs near the floor, and few of its rows need be read to find them.
+    for (double reach : REACHES) {
+      TightPairs pairs = new TightPairs(graph, survey, mayLeave, floor, floor + reach, count);
+      if (pairs.worst(count, pairs::score) <= floor + reach) {
+        return pairs;
+      }
+    }
+    return new TightPairs(graph, survey, mayLeave, floor, 1, count);
   }
 
   /**
@@ -198,8 +192,10 @@ final class TightPairs {
                     partner[v] >= owned
                         && graph.precedes(v, partner[v])
                         && key(v, score(v)) < bound));
-    int[] partnerId =
-        Vertices.map(owned, v -> partner[v] < owned ? NONE : graph.globalId(partner[v]));
+    int[] partnerId = new int[owned];
+    Arrays.fill(partnerId, NONE);
+    Marks.forEach(
+        choosing, v -> partnerId[v] = partner[v] < owned ? NONE : graph.globalId(partner[v]));
     int[] answer =
         Tables.lookUp(graph.team(), graph.partition(), partnerId, Tables.select(partnerId, asking));
     int[] across =

@@ -1,11 +1,15 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.tuning.Tuning;
 
 /**
@@ -21,11 +25,14 @@ final class Tiles {
   private static final int CLUSTERS_A_TILE = 8;
   private static final int FEWEST_IN_TILE = 1 << 15;
 
-  /** Each thread holds a copy of one, at about 120 bytes a row. */
-  private static final int MOST_IN_TILE = 1 << 21;
-
   /** Smaller clusters are found after a few turns anyway, and a tile would have too many. */
   private static final int FEWEST_IN_CLUSTER = 256;
+
+  /** A border moves by up to this share of a tile, so as not to cut through a community. */
+  private static final double MOST_SHIFT = 0.2;
+
+  /** A community ends where the neighbours of its rows lie this many times less densely. */
+  private static final double FALL = 8;
 
   private Tiles() {}
 
@@ -33,39 +40,103 @@ final class Tiles {
    * Gives some of the owned {@link Regions#FREE} vertices regions from {@code first} on, and
    * returns how many all ranks have made. The halo is left as it was. Collective.
    *
+   * @param graph with the weights of money
+   * @param sure gets a mark for each vertex that need not vote again
    * @param vertices the number of free vertices on all ranks
    */
   static int labelInPlace(
-      Graph graph, int[] label, int first, long vertices, int k, Tuning tuning, long seed) {
+      Graph graph,
+      int[] label,
+      long[] sure,
+      int first,
+      long vertices,
+      int k,
+      Tuning tuning,
+      long seed) {
     double cluster = (double) vertices / k;
-    double longest = Math.clamp(CLUSTERS_A_TILE * cluster, FEWEST_IN_TILE, MOST_IN_TILE);
+    double longest =
+        Math.clamp(
+            CLUSTERS_A_TILE * cluster,
+            FEWEST_IN_TILE,
+            TileGraph.MOST_ROWS / (1 + 2 * MOST_SHIFT) - 2 * Long.SIZE);
     if (vertices < 2 * longest || cluster < FEWEST_IN_CLUSTER) {
       return 0;
     }
-    Partition tiles = Partition.even(graph.owned(), (int) (graph.owned() / longest) + 1);
-    List<Numbering> found =
+    Partition tiles = inWords(graph, (int) longest);
+    Pool<Tile> searchers = new Pool<>(() -> new Tile(new TileGraph(), cluster, tuning));
+    List<Tile.Found> found =
         Parallel.map(
             tiles.ranks(),
-            tile ->
-                Tile.cut(graph, label, tiles.first(tile), tiles.count(tile))
-                    .communities(cluster, tuning, Hashing.mix(seed, graph.first(), tile)));
+            place -> {
+              int from = tiles.first(place) * Long.SIZE;
+              int length = Math.min(tiles.count(place) * Long.SIZE, graph.owned() - from);
+              long salt = Hashing.mix(seed, graph.first(), place);
+              return searchers.lend(tile -> tile.search(graph, label, from, length, salt));
+            });
     // A tile that has fused all its communities passes too. Only most tiles together are evidence.
-    long inPassed = found.stream().mapToLong(tile -> tile.number().length).sum();
+    long inPassed = found.stream().mapToLong(tile -> tile.community().length).sum();
     if (2 * Collectives.sum(graph.team(), inPassed) < graph.partition().total()) {
       return 0;
     }
-    Partition own = Partition.ofSizes(found.stream().mapToInt(Numbering::count).toArray());
+    Partition own = Partition.ofSizes(found.stream().mapToInt(Tile.Found::count).toArray());
     Partition all = Partition.ofCounts(graph.team(), own.total());
     int base = first + all.first(graph.team().rank());
     Parallel.forEach(
         found.size(),
-        tile -> write(found.get(tile).number(), base + own.first(tile), label, tiles.first(tile)));
+        tile -> write(found.get(tile), base + own.first(tile), label, sure, tiles.first(tile)));
     return all.total();
   }
 
-  private static void write(int[] community, int base, int[] label, int from) {
-    for (int v = 0; v < community.length; v++) {
-      label[from + v] = community[v] < 0 ? label[from + v] : base + community[v];
+  /** Tiles of about so many rows, counted in words of 64. */
+  private static Partition inWords(Graph graph, int rows) {
+    int words = Math.ceilDiv(graph.owned(), Long.SIZE);
+    int[] border = Partition.even(words, Math.ceilDiv(words + 1, rows / Long.SIZE)).starts();
+    int reach = (int) (MOST_SHIFT * graph.owned() / (border.length - 1));
+    Parallel.forEach(
+        border.length - 2,
+        i ->
+            border[i + 1] +=
+                Math.round(
+                    (float) toNearestEnd(graph, border[i + 1] * Long.SIZE, reach) / Long.SIZE));
+    return new Partition(border);
+  }
+
+  /** The way from a row to the nearer end of its community, or zero if neither is in reach. */
+  private static int toNearestEnd(Graph graph, int row, int reach) {
+    Rows rows = graph.rows();
+    rows.read(row, row + Long.SIZE);
+    int[] way =
+        Arrays.stream(rows.target(), 0, rows.size())
+            .filter(slot -> slot < graph.owned() && Math.abs(slot - row) < 2 * reach)
+            .map(slot -> slot - row)
+            .sorted()
+            .toArray();
+    if (way.length < Long.SIZE) {
+      return 0;
+    }
+    // The best range, if each neighbour in it gains one and each row costs a little.
+    double cost = way.length / 2.0 / (1 + way[3 * way.length / 4] - way[way.length / 4]) / FALL;
+    int low = way.length / 2;
+    int high = low;
+    for (int i = 0; i < way.length; i++) {
+      low = i - low < cost * (way[i] - way[low]) && i < way.length / 2 ? i : low;
+      high = i - high > cost * (way[i] - way[high]) && i > way.length / 2 ? i : high;
+    }
+    int nearer = Math.abs(way[low]) < Math.abs(way[high]) ? way[low] : way[high];
+    return Math.abs(nearer) < reach ? nearer : 0;
+  }
+
+  private static void write(Tile.Found tile, int base, int[] label, long[] sure, int firstWord) {
+    short[] community = tile.community();
+    for (int word = 0, v = 0, from = firstWord * Long.SIZE; v < community.length; word++) {
+      long labelled = 0;
+      for (int end = Math.min(community.length, v + Long.SIZE); v < end; v++) {
+        if (community[v] >= 0) {
+          label[from + v] = base + community[v];
+          labelled |= 1L << v;
+        }
+      }
+      sure[firstWord + word] = Marks.has(tile.sure(), word) ? labelled : 0;
     }
   }
 }

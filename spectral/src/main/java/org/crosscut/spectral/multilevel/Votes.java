@@ -1,9 +1,9 @@
 package org.crosscut.spectral.multilevel;
 
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -11,7 +11,6 @@ import org.crosscut.graph.Rows;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Survey;
-import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.tuning.Tuning;
 
@@ -43,49 +42,25 @@ record Votes(Graph graph, long[] links, long[] processors, long[] inChain, doubl
    */
   private static final double BISECTION_SHARE = 0.763;
 
-  /** In place of a number of neighbours. */
-  private static final int LINK = 1;
+  /** The noise is measured on about so many rows. */
+  private static final double SAMPLED_ROWS = 1 << 17;
 
   /** A vote keeps four bits of its mantissa, so that it takes about a byte in a packed graph. */
   private static final int DROPPED_BITS = 19;
 
-  /** The survey has the halo's degrees. Collective. */
+  /** They are not stored yet. The survey has the halo's degrees. Collective. */
   static Votes of(Graph graph, Survey survey, int k, Tuning tuning) {
     double vertices = graph.partition().total();
     double meanNeighbours = Collectives.sum(graph.team(), graph.entryCount()) / vertices;
     double most = Math.max(vertices / k, tuning.processorInMeanDegrees() * meanNeighbours);
-    int[] odd = Indices.where(graph.owned(), v -> graph.length(v) <= 2 || graph.length(v) > most);
-    int[] kind = new int[graph.slots()];
-    Vertices.assign(
-        graph,
-        kind,
-        odd,
-        Vertices.map(odd.length, i -> graph.length(odd[i]) <= 2 ? LINK : graph.length(odd[i])));
-    long[] links = Marks.where(kind.length, slot -> kind[slot] != 0);
-    int[] busy = Arrays.stream(Marks.list(links)).filter(slot -> kind[slot] > LINK).toArray();
-    Arrays.stream(busy).forEach(slot -> Marks.clear(links, slot));
-    Scale scale =
-        new Scale(
-            survey, tuning, kind, Marks.of(kind.length, busy), most, Marks.none(graph.owned()));
-    double[] byPage = new double[2 * Math.ceilDiv(graph.owned(), Graph.PAGE_ROWS)];
-    Pool<FloatArrayList> scratch = new Pool<>(FloatArrayList::new);
-    Graph votes =
-        graph.reweighted((rows, from, to) -> {
-          scratch.use(lighter -> scale.damp(rows, from, to, lighter));
-          if (busy.length > 0) {
-            scale.quietProcessors(rows, from, to);
-          }
-          scale.quietChains(rows, from, to);
-          round(rows.weight(), rows.size());
-          addSquares(rows, to - from, byPage, 2 * (from / Graph.PAGE_ROWS));
-        });
-    double[] own = new double[2];
-    for (int i = 0; i < byPage.length; i++) {
-      own[i % 2] += byPage[i];
-    }
-    double[] sums = Collectives.sum(graph.team(), own);
+    Scale scale = Scale.of(graph, survey, tuning, most);
+    Graph votes = graph.derived(scale);
+    long[] sample = Marks.sample(Marks.all(graph.owned()), graph, SAMPLED_ROWS, 0);
+    double[] sums =
+        Collectives.sum(graph.team(), Neighbours.sums(votes, sample, 2, Votes::addSquares));
     double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
-    return new Votes(votes, links, scale.processors, scale.inChain, BISECTION_SHARE * spectralEdge);
+    return new Votes(
+        votes, scale.links, scale.processors, scale.inChain(graph), BISECTION_SHARE * spectralEdge);
   }
 
   static void round(float[] vote, int size) {
@@ -97,13 +72,13 @@ record Votes(Graph graph, long[] links, long[] processors, long[] inChain, doubl
   }
 
   /** Adds up the rows' votes, and next to that for each row their squares over their sum. */
-  private static void addSquares(Rows rows, int count, double[] sums, int at) {
+  private static void addSquares(Neighbours rows, double[] sums) {
     int[] start = rows.start();
     float[] vote = rows.weight();
     Hoist.arrays(start, vote);
     double all = 0;
     double usual = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < rows.count(); i++) {
       float sum = 0;
       float squares = 0;
       for (int e = start[i], end = start[i + 1]; e < end; e++) {
@@ -113,53 +88,89 @@ record Votes(Graph graph, long[] links, long[] processors, long[] inChain, doubl
       all += sum;
       usual += sum > 0 ? squares / sum : 0;
     }
-    sums[at] += all;
-    sums[at + 1] += usual;
+    sums[0] += all;
+    sums[1] += usual;
   }
 
   boolean isLink(int slot) {
     return Marks.has(links, slot);
   }
 
-  /** The votes inside the labels, which are by slot. All others are zero. The caller closes it. */
-  Graph within(int[] label) {
-    return graph.reweighted((rows, from, to) -> keepWithin(rows, from, to, label));
+  /** The marked rows' votes inside the labels, which are by slot. The caller discards it. */
+  Graph within(long[] marks, int[] label) {
+    return graph.excerpt(marks, keepingWithin(label));
   }
 
   /** Zeroes the weights between unlike or negative labels. */
-  static void keepWithin(Rows rows, int from, int to, int[] label) {
-    int[] start = rows.start();
-    float[] vote = rows.weight();
-    int[] heard = Neighbours.lookUpInPlace(rows.target(), rows.size(), label);
-    Hoist.arrays(start, vote, heard);
-    for (int v = from; v < to; v++) {
-      int own = label[v] < 0 ? Integer.MIN_VALUE : label[v];
-      for (int e = start[v - from], end = start[v - from + 1]; e < end; e++) {
-        vote[e] = ClusterTotals.ifSame(own, heard[e], vote[e]);
-      }
-    }
+  static Graph.Weigher keepingWithin(int[] label) {
+    Pool<IntArrayList> lists = new Pool<>(IntArrayList::new);
+    return (rows, vertex, count, _) ->
+        lists.use(list -> {
+          list.clear();
+          list.addElements(0, rows.target(), 0, rows.size());
+          int[] heard = Neighbours.lookUpInPlace(list.elements(), rows.size(), label);
+          int[] start = rows.start();
+          float[] vote = rows.weight();
+          Hoist.arrays(start, vote, heard);
+          for (int i = 0; i < count; i++) {
+            int own = label[vertex[i]] < 0 ? Integer.MIN_VALUE : label[vertex[i]];
+            for (int e = start[i], end = start[i + 1]; e < end; e++) {
+              vote[e] = ClusterTotals.ifSame(own, heard[e], vote[e]);
+            }
+          }
+        });
   }
 
   /**
    * Turns the weights of some rows into votes.
    *
-   * @param kind by slot: {@link #LINK}, a processor's number of neighbours, or 0
-   * @param processors unlike the kinds, these marks fit the cache
+   * @param lengthOf by slot of a processor, its number of neighbours
    * @param most neighbours of a vertex that is no processor
    */
   private record Scale(
-      Survey survey, Tuning tuning, int[] kind, long[] processors, double most, long[] inChain) {
-    void damp(Rows rows, int from, int to, FloatArrayList scratch) {
+      Survey survey,
+      Tuning tuning,
+      long[] links,
+      long[] processors,
+      Int2IntMap lengthOf,
+      double most)
+      implements Graph.Weigher {
+    /** Collective. */
+    static Scale of(Graph graph, Survey survey, Tuning tuning, double most) {
+      long[] odd = Marks.union(graph.withLength(0, 2), graph.longerThan(most));
+      // One more than the number of neighbours, so that zero stands for all the usual vertices.
+      int[] told = new int[graph.slots()];
+      Marks.forEach(odd, v -> told[v] = 1 + graph.length(v));
+      graph.refreshChanged(told, odd);
+      long[] links = Marks.between(told, told.length, 1, Integer.MAX_VALUE);
+      long[] processors = Marks.filter(links, slot -> told[slot] - 1 > 2);
+      Int2IntMap lengthOf = new Int2IntOpenHashMap();
+      for (int slot : Marks.list(processors)) {
+        Marks.clear(links, slot);
+        lengthOf.put(slot, told[slot] - 1);
+      }
+      return new Scale(survey, tuning, links, processors, lengthOf, most);
+    }
+
+    @Override
+    public void weigh(Rows rows, int[] vertex, int count, float[] scratch) {
+      damp(rows, vertex, count, scratch);
+      if (!lengthOf.isEmpty()) {
+        quietProcessors(rows, vertex, count);
+      }
+      quietChains(rows, vertex, count);
+      round(rows.weight(), rows.size());
+    }
+
+    private void damp(Rows rows, int[] vertex, int count, float[] lighter) {
       int size = rows.size();
-      scratch.size(Math.max(scratch.size(), size));
       int[] start = rows.start();
       float[] weight = rows.weight();
-      float[] lighter = scratch.elements();
       Hoist.arrays(start, weight, lighter);
       survey.degrees(rows.target(), size, lighter);
-      for (int v = from; v < to; v++) {
-        float own = survey.degree(v);
-        for (int e = start[v - from], last = start[v - from + 1]; e < last; e++) {
+      for (int i = 0; i < count; i++) {
+        float own = survey.degree(vertex[i]);
+        for (int e = start[i], last = start[i + 1]; e < last; e++) {
           lighter[e] = Math.min(own, lighter[e]);
         }
       }
@@ -171,38 +182,54 @@ record Votes(Graph graph, long[] links, long[] processors, long[] inChain, doubl
       }
     }
 
-    void quietProcessors(Rows rows, int from, int to) {
+    private void quietProcessors(Rows rows, int[] vertex, int count) {
       int[] start = rows.start();
       int[] target = rows.target();
       float[] vote = rows.weight();
       Hoist.arrays(target, processors);
-      for (int v = from; v < to; ) {
+      for (int i = 0; i < count; ) {
         // Most rows are no processor's, and are read in one flat loop.
-        int own = kind[v];
-        int first = start[v++ - from];
-        while (own <= LINK && v < to && kind[v] <= LINK) {
-          v++;
+        int own = lengthOf.get(vertex[i]);
+        int first = start[i++];
+        while (own == 0 && i < count && !Marks.has(processors, vertex[i])) {
+          i++;
         }
-        for (int e = first, end = start[v - from]; e < end; e++) {
-          if (own > LINK || Marks.has(processors, target[e])) {
-            int busier = Math.max(own, kind[target[e]]);
+        for (int e = first, end = start[i]; e < end; e++) {
+          if (own > 0 || Marks.has(processors, target[e])) {
+            int busier = Math.max(own, lengthOf.get(target[e]));
             vote[e] *= (float) (most / busier * most / busier);
           }
         }
       }
     }
 
-    /** Also marks each link that has another for a neighbour. */
-    void quietChains(Rows rows, int from, int to) {
+    private void quietChains(Rows rows, int[] vertex, int count) {
       int[] start = rows.start();
-      for (int v = from; v < to; v++) {
-        for (int e = start[v - from]; kind[v] == LINK && e < start[v - from + 1]; e++) {
-          if (kind[rows.target()[e]] == LINK) {
+      for (int i = 0; i < count; i++) {
+        for (int e = start[i]; Marks.has(links, vertex[i]) && e < start[i + 1]; e++) {
+          if (Marks.has(links, rows.target()[e])) {
             rows.weight()[e] *= tuning.chainShare();
-            Marks.set(inChain, v);
           }
         }
       }
+    }
+
+    /** Marks each owned link that has another for a neighbour. */
+    long[] inChain(Graph graph) {
+      long[] marks = Marks.none(graph.owned());
+      Neighbours.forEach(
+          graph,
+          graph.withLength(1, 2),
+          rows -> {
+            for (int i = 0; i < rows.count(); i++) {
+              for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+                if (Marks.has(links, rows.target()[e])) {
+                  Marks.set(marks, rows.vertices()[i]);
+                }
+              }
+            }
+          });
+      return marks;
     }
   }
 }

@@ -9,9 +9,10 @@
  *       HeavyGroups} and {@code HeavyLinkage} find rings. The {@code Core} is what is left.
  *   <li>{@code Votes} are weights in which large payments, processors and chains count for little.
  *   <li>{@code Tiles} finds the communities that stand together in the order of the rows: each
- *       {@code Tile} grows {@code Patches}, merges them, votes, and joins {@code Siblings}. {@code
- *       Regions} makes a {@code Cover} of the rest by plurality {@code Ballot}, and {@code Merging}
- *       joins those into at most about 3k {@code Aggregates}.
+ *       {@code Tile} copies its rows to a {@code TileGraph}, grows {@code Patches}, merges them,
+ *       votes, and joins {@code Siblings}. {@code Regions} makes a {@code Cover} of the rest by
+ *       plurality {@code Ballot}, and {@code Merging} joins those into at most about 3k {@code
+ *       Aggregates}.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}.
  *   <li>A {@code Draft} in doubt is clarified. {@code Settling} moves single vertices, except where
@@ -26,7 +27,8 @@
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
  *
- * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank
- * 0. An array by slot lasts only for one step, and at most one weighting exists beside the votes.
+ * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a sample of a graph into
+ * aggregates at rank 0. An array by slot lasts only for one step, and at most one weighting exists
+ * beside the votes. Those are stored only once a step is to read most of them.
  */
 package org.crosscut.spectral.multilevel;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 
@@ -16,6 +17,48 @@ public final class Marks {
 
   public static long[] none(int count) {
     return new long[Math.ceilDiv(count, Long.SIZE)];
+  }
+
+  public static long[] all(int count) {
+    return others(none(count), count);
+  }
+
+  /** The numbers below {@code count} that are not marked. */
+  public static long[] others(long[] marks, int count) {
+    long[] others = none(count);
+    Arrays.setAll(
+        others, word -> ~marks[word] & (-1L >>> -Math.min(Long.SIZE, count - word * Long.SIZE)));
+    return others;
+  }
+
+  public static long[] union(long[] marks, long[] more) {
+    long[] union = new long[marks.length];
+    Arrays.setAll(union, word -> marks[word] | more[word]);
+    return union;
+  }
+
+  /**
+   * The places below {@code count} whose values are from {@code least} to {@code most}. This takes
+   * a fifth of the time of {@link #where}, if nearly all or nearly none are.
+   */
+  public static long[] between(int[] values, int count, int least, int most) {
+    long[] marks = none(count);
+    Parallel.forRange(
+        count,
+        GRAIN,
+        (from, to) -> {
+          Hoist.arrays(values, marks);
+          for (int first = from; first < to; first += Long.SIZE) {
+            long word = 0;
+            for (int v = first, end = Math.min(to, first + Long.SIZE); v < end; v++) {
+              if (Integer.compareUnsigned(values[v] - least, most - least) <= 0) {
+                word |= 1L << v;
+              }
+            }
+            marks[first >>> 6] = word;
+          }
+        });
+    return marks;
   }
 
   /** The numbers below {@code count} that pass. Several threads call the test. */

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.pass;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
@@ -79,9 +80,30 @@ public final class Survey {
     return Float.intBitsToFloat(top[v] << SHIFT);
   }
 
-  /** False only if no edge has this share of the owned vertex's degree. */
-  public boolean mayHaveShare(int v, double share) {
-    return Float.intBitsToFloat((top[v] + 1) << SHIFT) >= share * degree(v);
+  /** Marks at least the owned vertices that have this share of their degree on one edge. */
+  public long[] mayHaveShare(double share) {
+    return withTop(1, share, 0);
+  }
+
+  /** Marks the owned vertices whose {@link #top} is at least this weight. */
+  public long[] reaching(float weight) {
+    return withTop(0, 0, weight);
+  }
+
+  private long[] withTop(int roundedUp, double share, float weight) {
+    long[] marks = Marks.none(top.length);
+    Parallel.forRange(
+        top.length,
+        Vertices.grain(top.length, 0),
+        (from, to) -> {
+          Hoist.arrays(top, degree, marks);
+          for (int v = from; v < to; v++) {
+            double lead =
+                Float.intBitsToFloat((top[v] + roundedUp) << SHIFT) - share * degree(v) - weight;
+            marks[v >>> 6] |= ~Double.doubleToRawLongBits(lead) >>> 63 << v;
+          }
+        });
+    return marks;
   }
 
   /** On all ranks. */

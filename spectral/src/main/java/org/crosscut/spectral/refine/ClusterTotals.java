@@ -9,8 +9,8 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
-import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Sample;
 
 /**
  * The accounts, volume and cut of each of the k clusters. Version 1 on the wire:
@@ -41,21 +41,39 @@ public final class ClusterTotals {
    * @param label by slot
    */
   public static ClusterTotals measure(Graph graph, int[] label, int k) {
-    return measure(graph, label, k, Marks.none(graph.owned()), new double[k]);
+    return measure(graph, label, k, new double[k]);
+  }
+
+  /** The same from a {@link Sample} of the rows. The accounts are exact. */
+  public static ClusterTotals estimate(Graph graph, int[] label, int k) {
+    Sample sample = Sample.of(graph, label, k);
+    Neighbours.Summand some =
+        (rows, sums) -> {
+          int[] ofRow = Arrays.copyOf(rows.vertices(), rows.count());
+          add(
+              Neighbours.lookUpInPlace(ofRow, ofRow.length, label),
+              rows.start(),
+              rows.lookUp(label),
+              rows.weight(),
+              sums);
+        };
+    double[] own = Neighbours.sums(graph, sample.rows(), (FIELDS + 1) * k, some);
+    double[] scaled = new double[FIELDS * k];
+    Arrays.setAll(scaled, i -> own[i] * sample.scale()[i / FIELDS]);
+    double[] all = Collectives.sum(graph.team(), scaled);
+    IntStream.range(0, k).forEach(c -> all[FIELDS * c + ACCOUNTS] = sample.size()[c]);
+    return new ClusterTotals(all);
   }
 
   /**
-   * The same pass also tells more.
+   * As {@link #measure}, and the pass also tells more.
    *
-   * @param loose gets a mark for each measured vertex that is not {@linkplain Refinement#isFirm
-   *     firm}
    * @param staying gets for each cluster the sum of the shares of their money that its accounts
    *     keep in it
    */
-  static ClusterTotals measure(Graph graph, int[] label, int k, long[] loose, double[] staying) {
+  static ClusterTotals measure(Graph graph, int[] label, int k, double[] staying) {
     double[] own =
-        graph.sumRows(
-            (FIELDS + 1) * k, (rows, from, to, sums) -> add(rows, from, to, label, loose, sums));
+        graph.sumRows((FIELDS + 1) * k, (rows, from, to, sums) -> add(rows, from, to, label, sums));
     double[] all = Collectives.sum(graph.team(), own);
     System.arraycopy(all, FIELDS * k, staying, 0, k);
     return new ClusterTotals(Arrays.copyOf(all, FIELDS * k));
@@ -63,28 +81,30 @@ public final class ClusterTotals {
 
   /** The same pass, which then shows each chunk to {@code also}, with labels for its targets. */
   static ClusterTotals measure(Graph graph, int[] label, int k, Graph.Pass also) {
-    long[] loose = Marks.none(graph.owned());
+
     Graph.SummingPass both =
         (rows, from, to, sums) -> {
-          add(rows, from, to, label, loose, sums);
+          add(rows, from, to, label, sums);
           also.run(rows, from, to);
         };
     double[] own = Arrays.copyOf(graph.sumRows((FIELDS + 1) * k, both), FIELDS * k);
     return new ClusterTotals(Collectives.sum(graph.team(), own));
   }
 
-  private static void add(Rows rows, int from, int to, int[] label, long[] loose, double[] sums) {
-    int k = sums.length / (FIELDS + 1);
-    int[] start = rows.start();
+  private static void add(Rows rows, int from, int to, int[] label, double[] sums) {
     int[] other = Neighbours.lookUpInPlace(rows.target(), rows.size(), label);
-    float[] weight = rows.weight();
+    add(Arrays.copyOfRange(label, from, to), rows.start(), other, rows.weight(), sums);
+  }
+
+  private static void add(int[] ofRow, int[] start, int[] other, float[] weight, double[] sums) {
+    int k = sums.length / (FIELDS + 1);
     Hoist.arrays(start, other, weight);
-    for (int v = from; v < to; v++) {
-      int own = label[v];
+    for (int i = 0; i < ofRow.length; i++) {
+      int own = ofRow[i];
       if (own >= 0 && own < k) {
         double volume = 0;
         double cut = 0;
-        for (int e = start[v - from], last = start[v - from + 1]; e < last; e++) {
+        for (int e = start[i], last = start[i + 1]; e < last; e++) {
           volume += weight[e];
           cut += weight[e] - ifSame(own, other[e], weight[e]);
         }
@@ -92,7 +112,6 @@ public final class ClusterTotals {
         sums[FIELDS * own + VOLUME] += volume;
         sums[FIELDS * own + CUT] += cut;
         sums[FIELDS * k + own] += volume > 0 ? 1 - cut / volume : 0;
-        loose[v >>> 6] |= (Refinement.isFirm(volume - cut, volume) ? 0L : 1L) << v;
       }
     }
   }

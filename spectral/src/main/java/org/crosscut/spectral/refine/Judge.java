@@ -32,7 +32,7 @@ final class Judge implements RowSource.Sink, AutoCloseable {
   private static final double RING_SHARE = 0.05;
 
   /** A vertex with this share of its weight in its own cluster is not examined. */
-  private static final float SETTLED_SHARE = 0.6f;
+  static final float SETTLED_SHARE = 0.6f;
 
   /** Totals are estimates, too rough to say what is left once more than this share has gone. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.8;
@@ -60,6 +60,7 @@ final class Judge implements RowSource.Sink, AutoCloseable {
   private final int[] label;
   private final ClusterTotals totals;
   private final int k;
+  private final boolean isHasty;
   private final double meanAccounts;
   private final Tally weights;
   private final Tally evidence;
@@ -91,7 +92,9 @@ final class Judge implements RowSource.Sink, AutoCloseable {
   /** The moves chosen, and the vertices that need no further look. */
   record Verdicts(List<Move> moves, IntList firm) {}
 
-  Judge(Case given, int[] label, ClusterTotals totals) {
+  /** A hasty one passes over the vertices whose own cluster outweighs each other one. */
+  Judge(Case given, int[] label, ClusterTotals totals, boolean isHasty) {
+    this.isHasty = isHasty;
     this.given = given;
     this.label = label;
     this.totals = totals;
@@ -136,7 +139,8 @@ final class Judge implements RowSource.Sink, AutoCloseable {
       }
       if (Refinement.isFirm(inside, all)) {
         firm.add(v);
-      } else if (inside < SETTLED_SHARE * all) {
+      } else if (inside < SETTLED_SHARE * all
+          && !(isHasty && outweighsEach(own, inside, heard, weight, start[i], start[i + 1]))) {
         // One cap for all edges, or the second heaviest could say more than the heaviest.
         float most = Float.intBitsToFloat(top);
         float cap = Math.max(DAMPED_SHARE * (all - most), most / MOST_DAMPING);
@@ -144,6 +148,28 @@ final class Judge implements RowSource.Sink, AutoCloseable {
         examine(v);
       }
     }
+  }
+
+  /**
+   * True only if a vertex has at most one edge to each other cluster, and that is lighter than its
+   * weight inside. Both weight and evidence then say that it stays, and most of those that are not
+   * settled need no tally.
+   */
+  private static boolean outweighsEach(
+      int own, float inside, int[] heard, float[] weight, int from, int to) {
+    long seen = 0;
+    long twice = 0;
+    int top = 0;
+    int signs = 0;
+    for (int e = from; e < to; e++) {
+      int foreign = ((heard[e] ^ own) | -(heard[e] ^ own)) >> 31;
+      long bit = (foreign & 1L) << heard[e];
+      twice |= seen & bit;
+      seen |= bit;
+      top = Math.max(top, Float.floatToRawIntBits(weight[e]) & foreign);
+      signs |= heard[e];
+    }
+    return twice == 0 && signs >= 0 && Float.intBitsToFloat(top) < inside;
   }
 
   private boolean isCluster(int id) {

@@ -59,7 +59,7 @@ public final class RawRefinement {
   /** The same step with every edge in view. Takes and returns labels by slot. Collective. */
   public static int[] refineWhole(Graph graph, int[] label, int k, long seed) {
     int[] refined = label.clone();
-    Refinement.refineInPlace(graph, refined, k, SWEEPS, seed);
+    Refinement.refineInPlace(graph, refined, k, SWEEPS, 0, seed);
     return refined;
   }
 }

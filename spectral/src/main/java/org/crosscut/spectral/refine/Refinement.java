@@ -72,15 +72,21 @@ public final class Refinement {
    * Refines clusters 0 to k - 1 of a whole graph, and empties none. Collective.
    *
    * @param label by slot; any other label than those k stays, and attracts nothing
+   * @param calmShare if under this share of the vertices that are not firm would move, they would
+   *     set hardly any others going, and one sweep over them alone is all
    */
-  public static void refineInPlace(Graph graph, int[] label, int k, int sweeps, long seed) {
-    long[] open = Marks.none(graph.owned());
-    ClusterTotals totals = ClusterTotals.measure(graph, label, k, open, new double[k]);
+  public static void refineInPlace(
+      Graph graph, int[] label, int k, int sweeps, double calmShare, long seed) {
+    long[] open = Marks.between(label, graph.owned(), 0, k - 1);
+    ClusterTotals totals = ClusterTotals.estimate(graph, label, k);
+    Refinement refinement =
+        new Refinement(RowSource.of(graph), label, new byte[0], open, totals, 0);
+    int[] processors = refinement.processors(busy(graph));
+    boolean isCalm = refinement.screen(processors, calmShare);
     for (int v : Pins.of(graph, label, k, v -> !Marks.has(open, v))) {
       Marks.clear(open, v);
     }
-    new Refinement(RowSource.of(graph), label, new byte[0], open, totals, 0)
-        .run(busy(graph), sweeps, seed);
+    refinement.sweep(processors, isCalm ? 1 : sweeps, seed);
   }
 
   /** Whether a vertex with so much of its weight inside its cluster is sure to stay. */
@@ -102,12 +108,45 @@ public final class Refinement {
   static long[] busy(Graph graph) {
     double entries = Collectives.sum(graph.team(), graph.entryCount());
     double busy = busyFrom(entries / graph.partition().total());
-    return Marks.where(graph.owned(), v -> graph.length(v) > busy);
+    return graph.longerThan(busy);
   }
 
   void run(long[] busy, int sweeps, long seed) {
+    sweep(processors(busy), sweeps, seed);
+  }
+
+  /** Also closes them. */
+  private int[] processors(long[] busy) {
     int[] processors = Processors.of(source, busy, label, totals);
     Arrays.stream(processors).filter(v -> v >>> 6 < open.length).forEach(v -> Marks.clear(open, v));
+    return processors;
+  }
+
+  /**
+   * Judges all open vertices in one pass, moves none, and closes the firm ones. If all is calm,
+   * returns true and leaves only those open that would move.
+   */
+  private boolean screen(int[] processors, double calmShare) {
+    toggleQuiet(processors);
+    long[] moving = new long[open.length];
+    Parallel.forEach(
+        source.parts(),
+        part -> {
+          try (Judge judge = new Judge(given, label, totals, true)) {
+            source.read(part, open, new Sieve(label, open, judge));
+            judge.verdicts().firm().forEach(v -> Marks.clear(open, v));
+            judge.verdicts().moves().forEach(move -> Marks.set(moving, move.vertex()));
+          }
+        });
+    toggleQuiet(processors);
+    long[] counts =
+        Collectives.sum(source.team(), new long[] {Marks.count(moving), Marks.count(open)});
+    boolean isCalm = counts[0] < calmShare * counts[1];
+    System.arraycopy(moving, 0, open, 0, isCalm ? open.length : 0);
+    return isCalm;
+  }
+
+  private void sweep(int[] processors, int sweeps, long seed) {
     toggleQuiet(processors);
     long firstMoves = 0;
     for (int sweep = 0; sweep < sweeps; sweep++) {
@@ -130,7 +169,7 @@ public final class Refinement {
   }
 
   private Judge.Verdicts judge(int part, long[] due) {
-    try (Judge judge = new Judge(given, label, totals)) {
+    try (Judge judge = new Judge(given, label, totals, false)) {
       source.read(part, due, judge);
       return judge.verdicts();
     }

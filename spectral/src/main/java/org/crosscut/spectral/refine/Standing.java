@@ -3,7 +3,6 @@ package org.crosscut.spectral.refine;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.pass.Marks;
 
 /**
  * A partition into k clusters, in the terms of the Quality promise.
@@ -21,8 +20,7 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
    */
   public static Standing measure(Graph graph, int[] label, int k) {
     double[] staying = new double[k];
-    ClusterTotals totals =
-        ClusterTotals.measure(graph, label, k, Marks.none(graph.owned()), staying);
+    ClusterTotals totals = ClusterTotals.measure(graph, label, k, staying);
     double all = totals.allAccounts();
     double nats =
         IntStream.range(0, k)

@@ -44,7 +44,7 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
    */
   public static HeavyEdges heaviest(Graph graph, Survey survey, long budget, IntPredicate allowed) {
     float threshold = threshold(survey.entriesInBin(), budget);
-    long[] ends = Marks.where(graph.owned(), v -> survey.top(v) >= threshold && allowed.test(v));
+    long[] ends = Marks.filter(survey.reaching(threshold), allowed);
     return gatherLinked(graph, ends, (_, _, weight) -> weight >= threshold);
   }
 

@@ -104,7 +104,8 @@ public final class Search {
               first,
               new Goal(goal.k(), goal.noiseRetention(), Goal.Cut.PIECES, goal.tuning()));
       State byVotes = usual.run();
-      if (worstLoss(byVotes) <= MOST_EXCESS_LOSS * worstLoss(best)) {
+      if (byVotes.clusters.length > best.clusters.length
+          || worstLoss(byVotes) <= MOST_EXCESS_LOSS * worstLoss(best)) {
         return usual.found(byVotes);
       }
     }

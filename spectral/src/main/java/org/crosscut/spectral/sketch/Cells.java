@@ -73,7 +73,7 @@ public record Cells(int[] cell, int count) {
         rows.length,
         GRAIN,
         (from, to) -> {
-          Members members = Members.of(cell, from, to, count, 1);
+          Members members = Members.of(cell, null, from, to, count);
           Panel panel = new Panel();
           for (int own = 0; own < count; own++) {
             for (int at = members.start()[own], end = members.start()[own + 1];

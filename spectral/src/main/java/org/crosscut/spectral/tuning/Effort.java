@@ -6,8 +6,9 @@ package org.crosscut.spectral.tuning;
  *
  * @param doubtfulShare of the k labels may be in doubt without cause for more work
  * @param evenShare a draft is uneven if its sizes tell less than this share of k even ones would
- * @param triedCommunities a recut or a halving is first tried on about so many, drawn by size, and
- *     left out if it does nothing for them
+ * @param triedCommunities a settling, a recut or a halving is first tried on about so many, drawn
+ *     by size, and left out if it does nothing for them
+ * @param leastMovedShare of the accounts in a trial, for settling to be worth its passes
  * @param mostRecuts of one draft
  * @param leastRecutGain as a share of the objective
  * @param mostHalvings of one draft, each of all its communities
@@ -20,6 +21,7 @@ public record Effort(
     double doubtfulShare,
     double evenShare,
     int triedCommunities,
+    double leastMovedShare,
     int mostRecuts,
     double leastRecutGain,
     int mostHalvings,
@@ -31,6 +33,7 @@ public record Effort(
           /* doubtfulShare= */ 0.02,
           /* evenShare= */ 0.75,
           /* triedCommunities= */ 100,
+          /* leastMovedShare= */ 0.01,
           /* mostRecuts= */ 2,
           /* leastRecutGain= */ 0.005,
           /* mostHalvings= */ 3,

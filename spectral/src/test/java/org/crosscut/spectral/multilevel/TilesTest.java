@@ -10,6 +10,7 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
+import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Vertices;
 import org.crosscut.spectral.tuning.Tuning;
 import org.junit.jupiter.api.Test;
@@ -33,13 +34,18 @@ class TilesTest {
   }
 
   private static int[] found(int ranks, int k, EdgeList edges) {
+    return found(ranks, k, VERTICES, edges);
+  }
+
+  private static int[] found(int ranks, int k, int vertices, EdgeList edges) {
     return SmallGraphs.byVertex(
         ranks,
-        VERTICES,
+        vertices,
         edges,
         graph -> {
           int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
-          Tiles.labelInPlace(graph, label, 0, VERTICES, k, Tuning.DEFAULT, 1);
+          Tiles.labelInPlace(
+              graph, label, Marks.none(graph.owned()), 0, vertices, k, Tuning.DEFAULT, 1);
           return label;
         });
   }
@@ -57,6 +63,19 @@ class TilesTest {
     int[] label =
         Arrays.stream(found(ranks, k, graph.edges())).map(l -> l - Regions.FREE).toArray();
     assertTrue(graph.recovered(label) > 0.9, "recovered " + graph.recovered(label));
+  }
+
+  /** A border in the middle of a community would leave neither half enough votes in its tile. */
+  @Test
+  void bordersFallBetweenCommunities() {
+    int size = 3500;
+    Planted graph = new Planted(20, size, 0.05, 1, 1);
+    int[] label = found(1, 20, graph.vertices(), graph.edges());
+    for (int first = 0; first < label.length; first += size) {
+      int own = label[first + size / 2];
+      long alike = Arrays.stream(label, first, first + size).filter(other -> other == own).count();
+      assertTrue(own >= 0 && alike > 0.95 * size, alike + " in the community at " + first);
+    }
   }
 
   @Test

@@ -1,0 +1,286 @@
+package org.crosscut.spectral.multilevel;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.shorts.ShortArrays;
+import java.util.Arrays;
+import org.crosscut.base.Hoist;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Marks;
+
+/**
+ * One thread's copy of a range of rows, without the edges that lead to others, at four bytes an
+ * entry. It is filled anew for each {@link Tile}.
+ *
+ * <pre>
+ * Entry = neighbour:21 vote:10 isFirstOfRow:1
+ * </pre>
+ *
+ * <p>A vote here is the fourth root of a weight, which needs no damping. Every loop over entries is
+ * flat: one for each row would mispredict its end, which costs more than the row's work.
+ */
+final class TileGraph {
+  private static final int NEIGHBOUR_SHIFT = 11;
+
+  static final int MOST_ROWS = 1 << (Integer.SIZE - NEIGHBOUR_SHIFT);
+
+  /** Added to a label, this makes an index of {@link Regions#FREE} and {@link Regions#OUT} too. */
+  static final int OFFSET = -Regions.FREE;
+
+  private static final int MOST_VOTE = (1 << (NEIGHBOUR_SHIFT - 1)) - 1;
+  private static final int USUAL_VOTE = 64;
+  private static final int GAUGED_PLACES = 16;
+
+  /** One edge in this many is held out of the rows; a power of two. */
+  private static final int HELD_OUT = 8;
+
+  // A tally is a voter's stamp, above a sum of votes times appeal, above a label.
+  private static final int LABEL_BITS = 11;
+  private static final int STAMP_SHIFT = 50;
+  private static final int FULL_APPEAL = 1 << 10;
+
+  int rows;
+  int[] start = new int[1];
+  int[] entry = new int[0];
+
+  /** By row: a region, {@link Regions#FREE} or {@link Regions#OUT}. */
+  short[] label = new short[0];
+
+  /** The edges that are held out, each as its lower row above its entry. */
+  long[] heldOut = new long[0];
+
+  int heldOutCount;
+
+  /** For each 64 rows, the votes of those at home, and the part of it that stays in the tile. */
+  private long[] allOfWord = new long[0];
+
+  private long[] nearOfWord = new long[0];
+
+  // By entry of a chunk.
+  private int[] vote = new int[0];
+  private int[] rowsBegun = new int[0];
+  private int[] keptBefore = new int[0];
+  private long[] sumsBefore = new long[0];
+
+  static int neighbour(int entry) {
+    return entry >>> NEIGHBOUR_SHIFT;
+  }
+
+  static int vote(int entry) {
+    return entry >>> 1 & MOST_VOTE;
+  }
+
+  /**
+   * Copies so many rows, from one on. The free ones that have {@link Tile#QUORUM} of their votes
+   * here are <em>at home</em>, and stay free. Returns their share of the free ones.
+   */
+  double fill(Graph money, int[] outerLabel, int from, int length) {
+    rows = length;
+    heldOutCount = 0;
+    start = IntArrays.ensureCapacity(start, length + 1, 0);
+    label = ShortArrays.ensureCapacity(label, length, 0);
+    allOfWord = Marks.none(length);
+    nearOfWord = Marks.none(length);
+    Rows reader = money.rows();
+    float scale = gauge(reader, from);
+    long offered = 0;
+    for (int v = 0; v < length; v += Graph.ROWS_A_CHUNK) {
+      int count = Math.min(length - v, Graph.ROWS_A_CHUNK);
+      reader.read(from + v, from + v + count);
+      makeRoom(reader.size());
+      entry = IntArrays.grow(entry, start[v] + reader.size() + 1);
+      heldOut = LongArrays.grow(heldOut, heldOutCount + reader.size());
+      toVotes(reader.weight(), reader.size(), scale, vote);
+      for (int i = 1; i < count; i++) {
+        rowsBegun[reader.start()[i]]++;
+      }
+      sift(reader.target(), reader.size(), from, v);
+      offered += finishRows(reader.start(), v, count, outerLabel, from);
+    }
+    return (double) sizes(0)[OFFSET + Regions.FREE] / Math.max(1, offered);
+  }
+
+  private void makeRoom(int entries) {
+    if (vote.length <= entries) {
+      vote = new int[2 * entries + 1];
+      rowsBegun = new int[vote.length];
+      keptBefore = new int[vote.length];
+      sumsBefore = new long[vote.length];
+    }
+  }
+
+  /** The factor that gives the median of a few weights the usual vote. */
+  private float gauge(Rows reader, int from) {
+    reader.clear();
+    for (int v = 0; v < rows; v += 1 + rows / GAUGED_PLACES) {
+      reader.add(from + v, from + v + 1);
+    }
+    Arrays.sort(reader.weight(), 0, reader.size());
+    float median = reader.size() == 0 ? 1 : reader.weight()[reader.size() / 2];
+    return USUAL_VOTE / (float) Math.sqrt(Math.sqrt(median));
+  }
+
+  private static void toVotes(float[] weight, int size, float scale, int[] vote) {
+    Hoist.arrays(weight, vote);
+    for (int e = 0; e < size; e++) {
+      weight[e] = scale * (float) Math.sqrt((float) Math.sqrt(weight[e]));
+    }
+    for (int e = 0; e < size; e++) {
+      vote[e] = (int) weight[e];
+    }
+    for (int e = 0; e < size; e++) {
+      vote[e] = Math.min(MOST_VOTE, vote[e]);
+    }
+  }
+
+  /** Sorts a chunk's entries into kept, held out and far. Each flag is -1 or 0. */
+  private void sift(int[] target, int size, int from, int firstRow) {
+    int[] kept = entry;
+    long[] held = heldOut;
+    int[] votes = vote;
+    int[] begun = rowsBegun;
+    int[] before = keptBefore;
+    long[] sums = sumsBefore;
+    Hoist.arrays(target, kept, held, votes);
+    Hoist.arrays(begun, before, sums);
+    int last = rows - 1;
+    int at = start[firstRow];
+    int out = heldOutCount;
+    long sum = 0;
+    for (int e = 0, v = firstRow; e < size; e++) {
+      v += begun[e];
+      int other = target[e] - from;
+      int inside = ~(other | (last - other)) >> 31;
+      int isHeld = (((v + other) & (HELD_OUT - 1)) - 1) >> 31;
+      int packed = other << NEIGHBOUR_SHIFT | votes[e] << 1;
+      before[e] = at;
+      sums[e] = sum;
+      sum += (long) (votes[e] & inside) << Integer.SIZE | votes[e];
+      kept[at] = packed;
+      at -= inside & ~isHeld;
+      held[out] = (long) v << Integer.SIZE | Integer.toUnsignedLong(packed);
+      out += (inside & isHeld & (v - other)) >>> 31;
+    }
+    before[size] = at;
+    sums[size] = sum;
+    heldOutCount = out;
+    Arrays.fill(begun, 0, size + 1, 0);
+  }
+
+  /** Returns how many of the chunk's rows were free. */
+  private int finishRows(int[] begin, int firstRow, int count, int[] outerLabel, int from) {
+    int offered = 0;
+    for (int i = 0, v = firstRow; i < count; i++, v++) {
+      long sums = sumsBefore[begin[i + 1]] - sumsBefore[begin[i]];
+      long near = sums >>> Integer.SIZE;
+      long all = Integer.toUnsignedLong((int) sums);
+      boolean isFree = outerLabel[from + v] == Regions.FREE;
+      entry[start[v]] |= 1;
+      start[v + 1] = keptBefore[begin[i + 1]];
+      offered += isFree ? 1 : 0;
+      label[v] = Regions.OUT;
+      if (isFree && near > Tile.QUORUM * all) {
+        label[v] = Regions.FREE;
+        allOfWord[v >>> 6] += all;
+        nearOfWord[v >>> 6] += near;
+      }
+    }
+    return offered;
+  }
+
+  /** Of the votes of those at home among 64 rows, the share that stays in the tile. */
+  double nearShare(int word) {
+    return nearOfWord[word] / (1.0 + allOfWord[word]);
+  }
+
+  /** By label plus {@link #OFFSET}, for so many regions. */
+  int[] sizes(int regions) {
+    int[] size = new int[OFFSET + regions];
+    for (int v = 0; v < rows; v++) {
+      size[OFFSET + label[v]]++;
+    }
+    return size;
+  }
+
+  /** Joins regions. */
+  void renumber(int[] number) {
+    short[] newOfOld = new short[OFFSET + number.length];
+    for (int old = -OFFSET; old < number.length; old++) {
+      newOfOld[OFFSET + old] = (short) (old < 0 ? old : number[old]);
+    }
+    for (int v = 0; v < rows; v++) {
+      label[v] = newOfOld[OFFSET + label[v]];
+    }
+  }
+
+  /**
+   * Each row at home takes the region with most votes, 64 rows at a time, so that it hears of those
+   * before it. Returns the number of moves.
+   *
+   * @param appeal by region, of which there are about 1,000 at most, a factor of up to 1 on its
+   *     votes
+   */
+  int sweep(double[] appeal) {
+    long[] tally = new long[1 << LABEL_BITS];
+    int[] factor = new int[tally.length];
+    for (int region = 0; region < appeal.length; region++) {
+      factor[OFFSET + region] = (int) Math.ceil(FULL_APPEAL * appeal[region]) << LABEL_BITS;
+    }
+    int moves = 0;
+    for (int from = 0; from < rows; from += Long.SIZE) {
+      if (from % Graph.PAGE_ROWS == 0) {
+        Arrays.fill(tally, 0, OFFSET + appeal.length, 0);
+      }
+      int to = Math.min(rows, from + Long.SIZE);
+      count(start[from], start[to], (long) (from % Graph.PAGE_ROWS) << STAMP_SHIFT, tally, factor);
+      moves += move(from, to);
+    }
+    return moves;
+  }
+
+  /**
+   * Notes the best tally so far at each entry. Stamps ascend, so a maximum forgets the rows before.
+   */
+  private void count(int from, int to, long firstStamp, long[] tally, int[] factor) {
+    int[] entries = entry;
+    short[] labels = label;
+    long[] bestSoFar = sumsBefore;
+    int[] heard = vote;
+    Hoist.arrays(entries, labels, heard);
+    Hoist.arrays(bestSoFar, tally, factor);
+    // Alone in a loop, the reads of labels overlap.
+    for (int e = 0; e < to - from; e++) {
+      int packed = entries[from + e];
+      heard[e] =
+          (OFFSET + labels[neighbour(packed)]) << NEIGHBOUR_SHIFT
+              | (packed & ((1 << NEIGHBOUR_SHIFT) - 1));
+    }
+    long stamp = firstStamp;
+    long best = 0;
+    for (int e = 0; e < to - from; e++) {
+      int packed = heard[e];
+      int region = neighbour(packed);
+      stamp += (long) (packed & 1) << STAMP_SHIFT;
+      long sum = Math.max(tally[region], stamp | region) + (long) vote(packed) * factor[region];
+      tally[region] = sum;
+      best = Math.max(best, sum);
+      bestSoFar[e] = best;
+    }
+  }
+
+  private int move(int from, int to) {
+    int moves = 0;
+    for (int v = from, first = start[from]; v < to; v++) {
+      if (label[v] != Regions.OUT && start[v + 1] > start[v]) {
+        long best = sumsBefore[start[v + 1] - 1 - first];
+        int winner = ((int) best & ((1 << LABEL_BITS) - 1)) - OFFSET;
+        if (winner >= 0) {
+          moves += -((winner ^ label[v]) & Character.MAX_VALUE) >>> 31;
+          label[v] = (short) winner;
+        }
+      }
+    }
+    return moves;
+  }
+}
