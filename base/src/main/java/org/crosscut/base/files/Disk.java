@@ -26,6 +26,9 @@ import java.util.stream.Stream;
  * anew.
  */
 public final class Disk {
+  /** The free space that a voter needs to take batches. */
+  public static final long FLOOR_BYTES = 512L << 20;
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   private static final int PAGE_BYTES = 4096;

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.crosscut.base.Unavailable;
 
 /**
@@ -20,10 +21,18 @@ import org.crosscut.base.Unavailable;
  *
  * <p>It lies in {@code java.io.tmpdir} but has no name there, so its space comes back when it is
  * closed or the process dies. It is never synced. A full or failing disk gives {@link Unavailable}.
+ * A large one stops short of the space that a voter on the same disk needs to take batches.
  * Interrupting a thread that reads or writes it closes it for all.
  */
 public final class Spill implements AutoCloseable {
+  private static final long BYTES_BETWEEN_LOOKS = 16 << 20;
+
+  /** With a margin for what other files take before they look. */
+  private static final long LEFT_FREE_BYTES = Disk.FLOOR_BYTES * 3 / 2;
+
   private final FileChannel channel;
+  private final LongSupplier freeBytes;
+  private final AtomicLong written = new AtomicLong();
   private final AtomicLong size = new AtomicLong();
 
   public Spill() {
@@ -32,6 +41,11 @@ public final class Spill implements AutoCloseable {
 
   /** In another folder. */
   public Spill(Path folder) {
+    this(folder, folder.toFile()::getUsableSpace);
+  }
+
+  Spill(Path folder, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     try {
       channel =
           FileChannel.open(
@@ -61,11 +75,22 @@ public final class Spill implements AutoCloseable {
   /** Writes what remains of the buffer. One on the heap costs a copy more than a direct one. */
   public void write(long offset, ByteBuffer bytes) {
     try {
+      requireRoom(bytes.remaining());
       for (long at = offset; bytes.hasRemaining(); ) {
         at += channel.write(bytes, at);
       }
     } catch (IOException e) {
       throw unusable(e);
+    }
+  }
+
+  private void requireRoom(int bytes) throws IOException {
+    long before = written.getAndAdd(bytes);
+    if (before / BYTES_BETWEEN_LOOKS == (before + bytes) / BYTES_BETWEEN_LOOKS) return;
+    long free = freeBytes.getAsLong();
+    if (free - bytes < LEFT_FREE_BYTES) {
+      throw new IOException(
+          "the disk has only %d MiB left, which are kept for the log".formatted(free >> 20));
     }
   }
 

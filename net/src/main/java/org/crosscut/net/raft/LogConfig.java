@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import org.crosscut.base.files.Disk;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +32,7 @@ public record LogConfig(
     LongSupplier freeBytes,
     BooleanSupplier patient) {
 
-  public static final long DEFAULT_FLOOR_BYTES = 512L << 20;
+  public static final long DEFAULT_FLOOR_BYTES = Disk.FLOOR_BYTES;
 
   public LogConfig {
     if (checkpointBytes <= 0 || floorBytes < 0 || electionTimeout.toMillis() < 10) {
