@@ -9,3 +9,40 @@ A full-size bank and a full-size hub had each run alone on one large machine, wi
 3. What do the nodes themselves use while they carry a gigabyte a bank, and do acknowledgments suffer?
 
 A smaller cluster would not answer the first, which depends on the real sizes at both ends.
+
+## The first run
+
+It ran fe74f2fd with default settings, and cost 94 core-hours. **It fitted, and took nearly three times the aim.** I gave the machines back without scoring the result.
+
+| | First round | Later round | Later, with all of a bank's voters computing, just restarted |
+|---|--:|--:|--:|
+| Seconds | 528 | 505 | 402 |
+| Until the last upload had arrived | 349 | 338 | 258 |
+| The hub, until it had sent the labels | 117 | 97 | 89 |
+| The banks' close | 60 | 67 | 53 |
+| CPU seconds at banks: engines; nodes | 8,060; not counted | 7,570; 3,290 | 10,900; 5,190, with their start |
+| At the hub | 1,840; 730 | 1,560; 300 | |
+| Ten-second spans with an acknowledgment p99 under 25 ms | No ingest: my feeders had too little heap | 87% | 27% |
+
+1. **Memory and disk.** A bank's engine held 7 to 9 GB and its node 1.4, which left about 5 for the page cache. From the draw on, each pass read the pairs from disk again, at 200 to 470 MB/s. A bank took 670 to 1,140 CPU seconds where it had taken 590 alone.
+   The hub's engines stayed at 7 GB, so the limit that I had thought necessary is not.
+2. **Bytes between ranks** cost the hub little CPU, but its cores were only 55 to 75% busy in the merge and the first stages of the solver. A rank moves about 130 MB/s.
+3. **The nodes** cost far more than I had guessed, and not for the uploads. A bank takes 60 batches a second of about 110 rows, and each costs its leader 4.5 ms and a follower 1.7, mostly in waking threads.
+
+What no run of one part had shown: **banks wait for each other.** These machines differ 1.4 times in speed, and at each exchange between banks the others idled for the slowest, up to a minute in all.
+And the close took a minute for under 100 CPU seconds a bank, on one core or waiting for the disk.
+
+**All three voters or one?** The third column needs only the removal of one `limit(1)` in `Lineup`. It saves a fifth of the time, costs about a third more CPU, and ruins the acknowledgments, since the leader computes too.
+Each rank sent 9.4 GB, two thirds of it for the resistances, and a voter's disk was down to 4 GB. One voter stays.
+
+A bank of 700 million transfers had a leader 6 s after all its voters were started again.
+
+### Merging under the uploads
+
+The hub idled for five minutes, and then merged for 25 to 34 s. It had resolved only the ghosts that a kept edge names, so it could not begin before the last page.
+
+- Each rank now gets the vertices of all ghosts of its banks as soon as the rosters have come. That is about 0.8 GB more between ranks, while nothing waits for it, and one pass over the edges fewer.
+- Edges are reversed in waves, by their place in the bank's upload. Waves by arrival would waste less time, but a rank must send the same messages when it is replayed.
+  [I had rejected waves](compact-hub.md#the-merge) because few ranks of a large team have work in each. That is so, and does not matter: one rank reverses a bank's edges faster than the link brings them.
+
+Only sorting and writing the rows is left for after the last page.

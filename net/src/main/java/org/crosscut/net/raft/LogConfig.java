@@ -1,12 +1,11 @@
 package org.crosscut.net.raft;
 
-import org.crosscut.base.files.Disk;
-
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.crosscut.base.files.Disk;
 
 /**
  * The settings of one voter.
