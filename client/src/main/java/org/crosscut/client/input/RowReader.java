@@ -88,12 +88,19 @@ final class RowReader {
         || amount.isBlank()) {
       return incomplete(row, fromBank);
     }
+    String servicer = entry == Entry.PAID ? fromBank : toBank;
+    if (entry != Entry.NONE && !servicer.equals(holder)) {
+      throw new BadInput(
+          ("this is read as %s's own, but is a statement of %s. Load each bank's apart, or if the two"
+                  + " are one, use --bank-names '%2$s=%1$s'.")
+              .formatted(holder, servicer));
+    }
     int from = bankIndex.applyAsInt(fromBank);
     int to = bankIndex.applyAsInt(toBank);
     String outsider = from == OUTSIDER ? fromBank : to == OUTSIDER ? toBank : "";
     if (!outsider.isEmpty()) {
       requireOutsiders(outsider, amount);
-      if (from == to && entry == Entry.NONE) {
+      if (from == to) {
         return skipped("no member at either end");
       }
     }

@@ -216,6 +216,12 @@ class MessagesTest {
   }
 
   @Test
+  void anotherBanksStatementIsRefusedSinceItsReceiptsWouldCountAgain() throws IOException {
+    Path file = write(camt(entry("2", "CRDT", "EUR 12", detail(related("Dbtr", "y", "BBBBNL2A")))));
+    assertRefused(file, new InputOptions(BICS.profile(), "b", Map.of(), false), "a statement of a");
+  }
+
+  @Test
   void noEntityIsFetchedOrExpanded() throws IOException {
     Path other = Reading.write(folder.resolve("other.txt"), "T1");
     String message = pacs(1, transfer(in("TxId", "&e;"), "EUR 1", ""));
