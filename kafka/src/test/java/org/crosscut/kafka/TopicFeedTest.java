@@ -1,5 +1,6 @@
 package org.crosscut.kafka;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -221,7 +222,7 @@ class TopicFeedTest {
       }
       if (wave == 3) {
         scene.cluster.kill("a-1");
-        scene.cluster.start("a-1", Reporter.SILENT);
+        scene.cluster.launch("a-1");
       }
       if (wave == 4) consumers.removeFirst().close();
       if (wave == 4) scene.broker.restart();
@@ -230,6 +231,28 @@ class TopicFeedTest {
     consumers.forEach(Running::close);
     assertEquals(expected, scene.books());
     assertEquals(bad, scene.deadLetters("busy").keySet());
+  }
+
+  @Test
+  void anIdleFeedReadsAgainWhatARestoredBankHasLost(@TempDir Path aside) throws Exception {
+    Command command = new Command("restored", 1);
+    Path data = scene.cluster.data("a-1");
+    Path backup = aside.resolve("backup");
+    command.send(EURO);
+    try (Running _ = new Running(command.feed())) {
+      awaitRows(before.plus(1, 0));
+      scene.cluster.stop("a-1");
+      assertEquals(0, new ProcessBuilder("cp", "-a", data.toString(), backup.toString()).start().waitFor());
+      scene.cluster.launch("a-1");
+      command.send(EURO, EURO);
+      awaitRows(before.plus(3, 0));
+      scene.cluster.stop("a-1");
+      Files.move(data, aside.resolve("lost"));
+      Files.move(backup, data);
+      scene.cluster.launch("a-1");
+      awaitRows(before.plus(3, 0));
+    }
+    assertEquals(before.plus(3, 300), scene.books());
   }
 
   @Test
