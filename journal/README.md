@@ -6,7 +6,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | Subject | Pages |
 |---|---|
 | Storage | [The log](log.md), [its own core and simulation](own-core.md), [the ledger](ledger.md), [bins, and ids on disk](bins.md), [the table of names](table-of-names.md), [old and newer formats](formats.md), [recovery](recovery.md), [old backups, retired keys and small heaps](witness.md), [bad disks](bad-disks.md), [errors](errors.md), [clocks](clocks.md), [voters in 3 GiB](voters.md), [bounding their memory](voter-memory.md), [serving](serving.md) |
-| Input | [Counting by name](counting-by-name.md); [Declared meaning](declared-meaning.md), [loading files](loading-files.md), [the cost of a load](cost-of-a-load.md), [double loads and misread rows](loads-and-misreads.md), [excerpts and overlaps](excerpts.md) |
+| Input | [Counting by name](counting-by-name.md); [Declared meaning](declared-meaning.md), [loading files](loading-files.md), [the cost of a load](cost-of-a-load.md), [double loads and misread rows](loads-and-misreads.md), [excerpts and overlaps](excerpts.md), [Kafka](kafka.md), [ISO 20022 and parts](messages-and-parts.md) |
 | Steering a round | [Round control](round-control.md), [keeping a failure in its site](failure-in-its-site.md), [ending every round](ending-rounds.md), [teams](teams.md), [outliving a leader](outliving-a-leader.md), [refusing without a log](refusing-without-a-log.md), [voters and workers](workers.md), [the engine](engine.md) |
 | Links | [The transport](transport.md), [sessions](sessions.md), [many banks](many-banks.md), [full links](full-links.md), [porters](porters.md), [the order of messages](messages.md), [their encoding](encoding.md) |
 | A bank's round | [Its work](bank-round.md), [from disk](streamed-bank.md), [who owns an edge](ownership.md), [ghosts](ghosts.md), [blocks](blocks.md), [the halo](halo-order.md), [names by slice](names-by-slice.md), [streamed names](streamed-names.md), [crossing traffic](crossing-traffic.md), [kept blocks](kept-blocks.md), [its start](start-of-a-round.md), [strips](strips.md), [groups](groups.md) |
@@ -14,7 +14,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | The hub | [The merge](merge.md), [fitting five voters](compact-hub.md), [the full size on 32 machines](thirty-two-machines.md), [the round around the solver](around-the-solver.md), [the eigensolver](eigensolver.md), [k-means](k-means.md), [multilevel](multilevel.md), [refinement](refinement.md), [spare labels](spare-labels.md), [small graphs](small-graphs.md), [the solver's cost](solver-cost.md), [tiles](tiles.md), [one objective](one-objective.md), [why two runs part](two-runs.md), [one solver for all sizes](one-solver.md), [the solver on compact rows](solver-on-compact-rows.md) |
 - [The full size on the voters alone](thirty-two-machines.md)
 | Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md) |
-| Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [upgrades by levels](levels.md), [backups](backups.md), [the audit log](audit-log.md) |
+| Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [upgrades by levels](levels.md), [backups](backups.md), [the audit log](audit-log.md), [Kubernetes](kubernetes.md) |
 | Testing | [Hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md), [an outside record](an-outside-record.md) |
 | Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [figures of 0.2.0](earlier-figures.md) |
 

@@ -1,6 +1,5 @@
 package org.crosscut.kafka;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,6 +12,7 @@ import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -242,7 +242,8 @@ class TopicFeedTest {
     try (Running _ = new Running(command.feed())) {
       awaitRows(before.plus(1, 0));
       scene.cluster.stop("a-1");
-      assertEquals(0, new ProcessBuilder("cp", "-a", data.toString(), backup.toString()).start().waitFor());
+      assertEquals(
+          0, new ProcessBuilder("cp", "-a", data.toString(), backup.toString()).start().waitFor());
       scene.cluster.launch("a-1");
       command.send(EURO, EURO);
       awaitRows(before.plus(3, 0));
