@@ -1,5 +1,12 @@
 package org.crosscut.base.files;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.OptionalLong;
+import java.io.IOException;
+import java.io.FileInputStream;
+import java.io.InputStream;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -30,11 +37,15 @@ public final class SpareMemory {
   /** The rest is for a heap that grows faster than loans can be written out. */
   private static final double SHARE_OF_LIMIT = 5.0 / 6;
 
+  private static final double SHARE_LEFT_AVAILABLE = 0.15;
+  private static final Pattern MEMINFO =
+      Pattern.compile("MemTotal: +(\\d+).*?MemAvailable: +(\\d+)", Pattern.DOTALL);
+
   private static final String MOST_FREE = "MaxHeapFreeRatio";
-  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration TICK = Duration.ofMillis(100);
 
   /** An idle loan spares the next borrower its page faults, so few are freed at a time. */
-  private static final int FREED_A_TICK = 8;
+  private static final int FREED_A_TICK = 16;
 
   public static final SpareMemory OF_PROCESS = new SpareMemory(SpareMemory::besideHeap);
 
@@ -68,7 +79,20 @@ public final class SpareMemory {
   private static long besideHeap() {
     Runtime jvm = Runtime.getRuntime();
     long limit = jvm.maxMemory() / Math.max(1, Integer.getInteger(LENDERS_PROPERTY, 1));
-    return (long) (SHARE_OF_LIMIT * limit) - jvm.totalMemory();
+    long allowed = (long) (SHARE_OF_LIMIT * limit) - jvm.totalMemory();
+    return Math.min(allowed, OF_PROCESS.heldBytes() + spareInMachine().orElse(allowed));
+  }
+
+  /** What Linux has available beyond a reserve, whoever else runs there. It may be negative. */
+  private static OptionalLong spareInMachine() {
+    try (InputStream in = new FileInputStream("/proc/meminfo")) {
+      Matcher told = MEMINFO.matcher(new String(in.readNBytes(256), US_ASCII));
+      if (!told.find()) return OptionalLong.empty();
+      double reserveKib = SHARE_LEFT_AVAILABLE * Long.parseLong(told.group(1));
+      return OptionalLong.of(Long.parseLong(told.group(2)) - (long) reserveKib << 10);
+    } catch (IOException notLinux) {
+      return OptionalLong.empty();
+    }
   }
 
   public synchronized Lending open() {
