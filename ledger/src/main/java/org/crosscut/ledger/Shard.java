@@ -43,6 +43,7 @@ public final class Shard {
   static final int LARGEST_PIECE = 480 << 10;
 
   private static final int LEAST_SPACING = 1 << 9;
+  private static final int SMALL_BYTES = 1 << 15;
   private static final int START_BYTES = 16;
 
   private final ShardSource source;
@@ -107,7 +108,7 @@ public final class Shard {
     Layout layout = known;
     if (layout == null || bounds.length == 0) return sums();
     long leastBytes = (long) bounds.length / 2 * layout.lengths.length * LEAST_SPACING;
-    if (leastBytes > 2 * total(layout.lengths)) return sums();
+    if (total(layout.lengths) < Math.max(leastBytes / 2, SMALL_BYTES)) return sums();
     Stretches ahead =
         new Stretches(layout.lengths, layout.marks, bounds, asked -> fetch(layout, asked));
     Sums.Runs runs = runs(layout, layout.starts, run -> (from, to) -> ahead.bytes(run, from, to));
@@ -116,7 +117,7 @@ public final class Shard {
   }
 
   private Sums.Runs open() {
-    ByteReader in = Envelope.read(FORMAT, VERSION, source.answer(number(), request().toArray()));
+    ByteReader in = Envelope.read(FORMAT, VERSION, source.head(partition));
     long name = in.readLong();
     BinMap bins = BinMap.read(in);
     int[] lengths = in.readInts();

@@ -2,8 +2,12 @@ package org.crosscut.bank.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Segments;
+import org.crosscut.ledger.Snapshot;
 import org.crosscut.site.engine.Rank;
 
 /** One rank's calls to the {@link VoterService}. */
@@ -11,6 +15,12 @@ record VoterCalls(Rank.Voters voters, long round) implements Voters {
   @Override
   public byte[] answer(int shard, byte[] request) {
     return read(shard, request(VoterService.SUMS, shard).writeBytes(request));
+  }
+
+  @Override
+  public List<byte[]> heads(int first, int most) {
+    ByteWriter request = request(VoterService.HEADS, first).writeVarInt(most);
+    return Segments.read(new ByteReader(read(first % Snapshot.SHARDS, request)));
   }
 
   @Override

@@ -7,6 +7,8 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.net.rpc.BulkCall;
@@ -20,6 +22,7 @@ import org.crosscut.site.node.Node;
  * bank.read    round:varint kind:u8 number:varint Rest
  * Rest       = table:string parts:varint     for an excerpt
  *            | request:bytes                 for sums
+ *            | most:varint                   for heads
  *            | file:string                   for a file; other kinds have none
  * bank.store   file                          replies with its content name
  * </pre>
@@ -32,6 +35,7 @@ final class VoterService {
   static final int NAMES = 1;
   static final int EXCERPT = 2;
   static final int FILE = 3;
+  static final int HEADS = 4;
 
   /** What a reply is taken to need while it is being made. */
   private static final long REPLY_BYTES = 4 << 20;
@@ -95,6 +99,8 @@ final class VoterService {
       Snapshot snapshot = ledger.snapshot(round);
       return switch (kind) {
         case SUMS -> snapshot.answer(number, in.readBytes());
+        case HEADS ->
+            Segments.write(new ByteWriter(), snapshot.heads(number, in.readVarInt())).toArray();
         case NAMES -> snapshot.namePage(number);
         default -> throw new IllegalArgumentException("no read is of kind " + kind);
       };

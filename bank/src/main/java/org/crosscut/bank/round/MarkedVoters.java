@@ -1,13 +1,22 @@
 package org.crosscut.bank.round;
 
+import static org.crosscut.ledger.Snapshot.SHARDS;
+
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.crosscut.ledger.Shard;
+import org.jspecify.annotations.Nullable;
 
-/** Gives a whole round the same {@link Shard}s, so that its searches use its readings' marks. */
+/**
+ * Gives a whole round the same {@link Shard}s, so that its searches use its readings' marks. Small
+ * shards are fetched many at a time, since a small bank's calls cost more than all else it does.
+ */
 final class MarkedVoters implements Voters {
   private final Voters voters;
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
+  private final Map<Integer, Ahead> ahead = new ConcurrentHashMap<>();
 
   MarkedVoters(Voters voters) {
     this.voters = voters;
@@ -15,7 +24,33 @@ final class MarkedVoters implements Voters {
 
   @Override
   public Shard partition(int partition) {
-    return shards.computeIfAbsent(partition, voters::partition);
+    return shards.computeIfAbsent(partition, Voters.super::partition);
+  }
+
+  @Override
+  public byte[] head(int partition) {
+    Ahead ofKind = ahead.computeIfAbsent(partition / SHARDS, _ -> new Ahead());
+    byte[] head = ofKind.take(partition);
+    if (head == null) head = voters.head(partition);
+    ofKind.areSmall = 2 * head.length < FEW_BYTES;
+    return head;
+  }
+
+  /** The heads of one kind that have come before they were asked for. */
+  private final class Ahead {
+    private final Map<Integer, byte[]> heads = new HashMap<>();
+    volatile boolean areSmall = true;
+
+    synchronized byte @Nullable [] take(int partition) {
+      if (areSmall && !heads.containsKey(partition)) {
+        int end = partition + 1;
+        while (end % SHARDS > 0 && !heads.containsKey(end)) end++;
+        List<byte[]> some = voters.heads(partition, end - partition);
+        for (int i = 0; i < some.size(); i++) heads.put(partition + i, some.get(i));
+        areSmall = 2 * some.getFirst().length < FEW_BYTES;
+      }
+      return heads.remove(partition);
+    }
   }
 
   @Override

@@ -1,13 +1,11 @@
 package org.crosscut.base.files;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.OptionalLong;
-import java.io.IOException;
-import java.io.FileInputStream;
-import java.io.InputStream;
+
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
@@ -15,9 +13,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.crosscut.base.ThreadSupply;
 import org.jspecify.annotations.Nullable;
 
