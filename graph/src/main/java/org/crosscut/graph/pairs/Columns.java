@@ -72,6 +72,14 @@ public final class Columns {
     }
   }
 
+  /** Adds each value to the sum of its end. The sums begin with that of vertex {@code from}. */
+  public static void addAt(int size, int[] end, int from, float[] values, double[] sums) {
+    Hoist.arrays(end, values, sums);
+    for (int i = 0; i < size; i++) {
+      sums[end[i] - from] += values[i];
+    }
+  }
+
   /** Replaces ones and zeros by the places of the ones, and returns their number. */
   public static int listInPlace(int size, int[] flags) {
     int count = sum(size, flags);

@@ -155,9 +155,20 @@ public final class Tile implements AutoCloseable {
 
   /** Leaves and counts those with a one at an end. The marks are by place in this tile. */
   public int keepMarkedInPlace(byte[] marks) {
-    flagMarked(size, near, isInside() ? far : near, from(), marks, weightBits);
+    if (isInside()) {
+      flagMarked(size, near, far, from(), marks, weightBits);
+    } else {
+      flagMarked(size, near, from(), marks, weightBits);
+    }
     keepInPlace(Columns.listInPlace(size, weightBits), weightBits);
     return size;
+  }
+
+  private static void flagMarked(int size, int[] end, int from, byte[] marks, int[] flags) {
+    Hoist.arrays(end, marks, flags);
+    for (int i = 0; i < size; i++) {
+      flags[i] = marks[end[i] - from];
+    }
   }
 
   private static void flagMarked(

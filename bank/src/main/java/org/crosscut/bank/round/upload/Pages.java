@@ -9,6 +9,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Counts;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
@@ -84,15 +85,19 @@ final class Pages {
     return row < tiles.own() ? tiles.rankOf(tiles.tileOf(row)) : 0;
   }
 
+  /** A page has the rows of one {@link Tile#STRIP}, and so whole chunks. */
   private List<Fragment> fragments(Tile tile) {
     int first = tile.from() / EdgePage.ROWS;
     LongArrayList[] byPage = new LongArrayList[EdgePage.count(tile.to()) - first];
     Arrays.setAll(byPage, _ -> new LongArrayList(tile.entries(Tile.ONCE) / byPage.length));
+    long[] keys = new long[Tile.CHUNK];
     while (tile.next(Tile.ONCE)) {
       if (tile.kind() == Tile.GHOSTS) {
         seatInPlace(tile.size(), tile.far);
       }
-      add(tile.size(), tile.near, tile.far, tile.weight, first, byPage);
+      keys(tile.size(), tile.near, tile.far, tile.weight, keys);
+      LongArrayList page = byPage[tile.near[0] / EdgePage.ROWS - first];
+      page.addElements(page.size(), keys, 0, tile.size());
     }
     return IntStream.range(0, byPage.length)
         .mapToObj(i ->
@@ -106,13 +111,13 @@ final class Pages {
     }
   }
 
-  private static void add(
-      int size, int[] row, int[] seat, float[] weight, int firstPage, LongArrayList[] byPage) {
+  private static void keys(int size, int[] row, int[] seat, float[] weight, long[] into) {
+    Hoist.arrays(row, seat, weight, into);
     for (int i = 0; i < size; i++) {
-      byPage[(row[i] >>> EdgePage.ROW_BITS) - firstPage].add(
+      into[i] =
           (long) (row[i] & EdgePage.ROWS - 1) << ROW_SHIFT
               | (long) seat[i] << STEP_BITS
-              | (char) WeightCode.step(weight[i]));
+              | (char) WeightCode.step(weight[i]);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.boundary;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
@@ -34,15 +35,7 @@ final class Support {
     byte[] codes = new byte[share.vertices()];
     share.pass(tile -> {
       if (tile.isOfGhosts()) {
-        double[] sums = new double[2 * (tile.to() - tile.from())];
-        int[] ofPayer = new int[Tile.CHUNK];
-        int[] toBulk = new int[Tile.CHUNK];
-        while (tile.next()) {
-          Columns.lookUp(tile.size(), local, tile.far, ofPayer);
-          slow.toBulk(tile.size(), tile.far, toBulk);
-          add(tile, ofPayer, toBulk, budget.slow() / budget.single(), sums);
-        }
-        encode(sums, tile.from(), offset(bank), codes);
+        give(tile, local, slow, budget.slow() / budget.single(), offset(bank), codes);
       }
     });
     share.tiles().share(codes);
@@ -53,23 +46,51 @@ final class Support {
    * Sums the routes' conductances, and those times their slow resistances. The payers may all lie
    * behind one weak cut, so the mean of those limits the sum.
    */
-  private static void add(Tile tile, int[] local, int[] toBulk, float slowFactor, double[] sums) {
-    for (int i = 0, size = tile.size(), from = tile.from(); i < size; i++) {
+  private static void give(
+      Tile tile, char[] local, SlowResistances slow, float slowFactor, int offset, byte[] codes) {
+    double[] routes = new double[tile.to() - tile.from()];
+    double[] remoteRoutes = new double[routes.length];
+    int[] briefs = new int[Tile.CHUNK];
+    float[] ofPayer = new float[Tile.CHUNK];
+    float[] remote = new float[Tile.CHUNK];
+    while (tile.next()) {
+      int size = tile.size();
+      Columns.lookUp(size, local, tile.far, briefs);
+      Magnitudes.values(size, briefs, 0, briefs, ofPayer);
+      slow.toBulk(size, tile.far, briefs);
+      Magnitudes.values(size, briefs, 0, briefs, remote);
+      throughPayersInPlace(size, ofPayer, tile.weight);
+      toRoutesInPlace(size, slowFactor, remote, tile.weight);
+      Columns.addAt(size, tile.near, tile.from(), tile.weight, routes);
+      Columns.addAt(size, tile.near, tile.from(), remote, remoteRoutes);
+    }
+    encode(routes, remoteRoutes, tile.from(), offset, codes);
+  }
 
-      float remote = slowFactor * Magnitudes.value(toBulk[i]);
-      if (remote < Float.POSITIVE_INFINITY) {
-        float ofPayer = Magnitudes.value(local[i]);
-        float near = Magnitudes.max(1 / tile.weight[i] + ofPayer, ofPayer / PART_OF_A_PAYER);
-        float route = 1 / Magnitudes.max(near, remote);
-        sums[2 * (tile.near[i] - from)] += route;
-        sums[2 * (tile.near[i] - from) + 1] += route * remote;
-      }
+  /** Turns weights into resistances. */
+  private static void throughPayersInPlace(int size, float[] ofPayer, float[] weight) {
+    Hoist.arrays(ofPayer, weight);
+    for (int i = 0; i < size; i++) {
+      weight[i] = Math.max(1 / weight[i] + ofPayer[i], ofPayer[i] / PART_OF_A_PAYER);
     }
   }
 
-  private static void encode(double[] sums, int from, int offset, byte[] codes) {
-    for (int i = 0; i < sums.length / 2; i++) {
-      float support = (float) sums[2 * i] / Magnitudes.max(1, (float) sums[2 * i + 1]);
+  /** A payer outside the bulk gives two zeros. */
+  private static void toRoutesInPlace(
+      int size, float slowFactor, float[] toBulk, float[] resistance) {
+    Hoist.arrays(toBulk, resistance);
+    for (int i = 0; i < size; i++) {
+      float remote = slowFactor * toBulk[i];
+      float route = 1 / Math.max(resistance[i], remote);
+      resistance[i] = route;
+      toBulk[i] = route * Math.min(remote, Float.MAX_VALUE);
+    }
+  }
+
+  private static void encode(
+      double[] routes, double[] remoteRoutes, int from, int offset, byte[] codes) {
+    for (int i = 0; i < routes.length; i++) {
+      float support = (float) routes[i] / Magnitudes.max(1, (float) remoteRoutes[i]);
       codes[from + i] =
           (byte)
               ((Math.min(Magnitudes.level(support), Magnitudes.INFINITE - STEP) - offset) / STEP);

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.draw;
 
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Tile;
 
 /** A sum for each vertex of a tile. A float would drift over a merchant's millions of pairs. */
@@ -19,16 +20,9 @@ final class Sums {
 
   /** Adds a number for each entry at its near end, and another at a far end inside the tile. */
   void add(Tile tile, float[] atNear, float[] atFar) {
-    add(tile.size(), tile.near, from, atNear, sums);
+    Columns.addAt(tile.size(), tile.near, from, atNear, sums);
     if (tile.isInside()) {
-      add(tile.size(), tile.far, from, atFar, sums);
-    }
-  }
-
-  private static void add(int size, int[] end, int from, float[] values, double[] sums) {
-    Hoist.arrays(end, values, sums);
-    for (int i = 0; i < size; i++) {
-      sums[end[i] - from] += values[i];
+      Columns.addAt(tile.size(), tile.far, from, atFar, sums);
     }
   }
 

@@ -1,6 +1,8 @@
 package org.crosscut.spectral.sparsify.error;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Distinct;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 
@@ -31,6 +33,16 @@ final class Chosen {
   /** How many are before this vertex. */
   int place(int v) {
     return distinct.numberOf(v);
+  }
+
+  /** Lists the places of the ends that are chosen, and returns their number. */
+  int list(int size, int[] end, int[] places) {
+    Distinct among = distinct;
+    Hoist.arrays(end, places, among);
+    for (int i = 0; i < size; i++) {
+      places[i] = among.oneIfHas(end[i]);
+    }
+    return Columns.listInPlace(size, places);
   }
 
   /** Sets a one for each that is among the vertices from this one on. */

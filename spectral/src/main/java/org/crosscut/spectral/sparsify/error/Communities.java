@@ -8,6 +8,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Indices;
+import org.crosscut.graph.pairs.Columns;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +34,13 @@ final class Communities implements Scan {
   private static final int MOST_INSIDE_A_REGION = 1 << 22;
 
   private final Tiles tiles;
+  private final Diagonal diagonal;
   private final List<int[]> regions = new ArrayList<>();
   private Chosen candidates;
   private int @Nullable [] ghosts;
 
   /** {@code noise} is that of {@link Noise#around}. */
-  Communities(Tiles tiles, Remoteness remoteness, char[] noise) {
+  Communities(Tiles tiles, Diagonal diagonal, Remoteness remoteness, char[] noise) {
     IntUnaryOperator cost = remoteness.slow()::neighbours;
     long entries = remoteness.entries();
     long remoteEntries =
@@ -50,6 +53,7 @@ final class Communities implements Scan {
         Largest.threshold(
             tiles.own(), v -> Magnitudes.value(noise[v]), cost, (long) (NOISIEST_PART * entries));
     this.tiles = tiles;
+    this.diagonal = diagonal;
     this.candidates =
         new Chosen(
             Indices.where(
@@ -64,33 +68,38 @@ final class Communities implements Scan {
     if ((from >= tiles.own()) != (ghosts == null)) {
       return SKIP;
     }
-    long[] counts = new long[to - from];
+    int[] inside = new int[to - from];
+    int[] ofGhosts = new int[ghosts == null ? to - from : 0];
+    int[] places = new int[Tile.CHUNK];
     Chunks count =
         (tile, _) -> {
-          count(tile.size(), tile.near, tile.far, from, counts);
-          count(tile.isInside() ? tile.size() : 0, tile.far, tile.near, from, counts);
+          count(tile.isOfGhosts() ? tile.size() : 0, tile.near, from, ofGhosts);
+          for (int side = tile.isInside() ? 1 : 0; side >= 0; side--) {
+            int found = candidates.list(tile.size(), side == 0 ? tile.far : tile.near, places);
+            Columns.lookUp(found, side == 0 ? tile.near : tile.far, places, places);
+            count(found, places, from, inside);
+          }
         };
-    return new Reader(false, count, () -> members(from, counts));
+    return new Reader(false, count, () -> members(from, inside, ofGhosts));
   }
 
-  /** Counts the entries among the candidates above all entries. */
-  private void count(int size, int[] end, int[] other, int from, long[] counts) {
-    Chosen among = candidates;
-    Hoist.arrays(end, other, counts, among);
+  private static void count(int size, int[] end, int from, int[] counts) {
+    Hoist.arrays(end, counts);
     for (int i = 0; i < size; i++) {
-      counts[end[i] - from] += (long) among.oneIfHas(other[i]) << Integer.SIZE | 1;
+      counts[end[i] - from]++;
     }
   }
 
-  private int[] members(int from, long[] counts) {
+  private int[] members(int from, int[] inside, int[] ofGhosts) {
     IntArrayList found = new IntArrayList();
-    for (int i = 0; i < counts.length; i++) {
-      int inside = (int) (counts[i] >>> Integer.SIZE);
-      boolean isCandidate = ghosts == null || candidates.oneIfHas(from + i) > 0;
-      if (inside >= FEWEST_INSIDE
-          && inside >= (isCandidate ? LEAST_PART_INSIDE : PART_TO_JOIN) * (int) counts[i]) {
-        found.add(from + i);
-        found.add(inside);
+    for (int i = 0; i < inside.length; i++) {
+      if (inside[i] >= FEWEST_INSIDE) {
+        boolean isCandidate = ghosts == null || candidates.oneIfHas(from + i) > 0;
+        int pairs = ghosts == null ? ofGhosts[i] : diagonal.length(from + i);
+        if (inside[i] >= (isCandidate ? LEAST_PART_INSIDE : PART_TO_JOIN) * pairs) {
+          found.add(from + i);
+          found.add(inside[i]);
+        }
       }
     }
     return found.toIntArray();

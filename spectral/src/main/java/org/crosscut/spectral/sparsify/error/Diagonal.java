@@ -2,6 +2,8 @@ package org.crosscut.spectral.sparsify.error;
 
 import java.util.List;
 import org.crosscut.base.Hoist;
+import org.crosscut.graph.pairs.Columns;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
  * Each vertex's sums, in one int. From the top it has G's degree with its ground (15 bits), H's
@@ -21,8 +23,12 @@ final class Diagonal implements Scan {
   private final Comparison comparison;
   private final int[] codes;
 
+  /** By own account, the brief of its number of pairs. */
+  private final char[] lengths;
+
   private Diagonal(Comparison comparison) {
     this.comparison = comparison;
+    this.lengths = new char[comparison.tiles().own()];
     this.codes = new int[comparison.tiles().vertices()];
   }
 
@@ -36,23 +42,27 @@ final class Diagonal implements Scan {
   @Override
   public Reader open(int from, int to) {
     double[] exact = new double[2 * (to - from)];
-    double[] kept = new double[2 * (to - from)];
+    double[] kept = new double[to - from];
     Chunks sum =
         (tile, isKept) -> {
-          add(tile.size(), tile.near, tile.weight, from, isKept ? kept : exact);
-          add(
-              tile.isInside() ? tile.size() : 0,
-              tile.far,
-              tile.weight,
-              from,
-              isKept ? kept : exact);
+          for (int side = tile.isInside() ? 1 : 0; side >= 0; side--) {
+            int[] end = side == 0 ? tile.near : tile.far;
+            if (isKept) {
+              Columns.addAt(tile.size(), end, from, tile.weight, kept);
+            } else {
+              add(tile.size(), end, tile.weight, from, exact);
+            }
+          }
         };
     return new Reader(
         true,
         sum,
         () -> {
           for (int v = from, at = 0; v < to; v++, at += 2) {
-            codes[v] = encode(v, exact[at], kept[at], (int) exact[at + 1]);
+            codes[v] = encode(v, exact[at], kept[v - from], (int) exact[at + 1]);
+          }
+          for (int v = from, end = Math.min(to, lengths.length); v < end; v++) {
+            lengths[v] = Magnitudes.brief((float) exact[2 * (v - from) + 1]);
           }
           return NOTHING;
         });
@@ -103,6 +113,11 @@ final class Diagonal implements Scan {
 
   float degree(int v) {
     return degreeIn(codes[v]);
+  }
+
+  /** The pairs of an own account of this rank, to 0.2%. */
+  int length(int account) {
+    return (int) Magnitudes.value(lengths[account]);
   }
 
   /** About how many pairs a vertex has. */

@@ -25,16 +25,15 @@ final class Noise implements Scan {
   /** A mean over a few stars says little, so each row counts this many more that do not err. */
   private static final int QUIET_STARS = 4;
 
-  /** A row's downward steps, its upward steps and its pairs, unsigned. */
-  private static final int SUMS = 3;
-
   private final Tiles tiles;
+  private final Diagonal diagonal;
   private final char[] stars;
   private final float step;
   private final char[] around;
   private double typical;
 
-  Noise(Tiles tiles, Stars stars, float limit) {
+  Noise(Tiles tiles, Diagonal diagonal, Stars stars, float limit) {
+    this.diagonal = diagonal;
     this.tiles = tiles;
     this.stars = stars.steps();
     this.step = limit / Stars.STEPS_A_LIMIT;
@@ -58,7 +57,8 @@ final class Noise implements Scan {
     if (from >= tiles.own()) {
       return SKIP;
     }
-    int[] sums = new int[SUMS * (to - from)];
+    // A row's upward steps, above its downward ones.
+    long[] sums = new long[to - from];
     int[] other = new int[Tile.CHUNK];
     Chunks sum =
         (tile, _) -> {
@@ -80,25 +80,22 @@ final class Noise implements Scan {
         });
   }
 
-  private static void add(int size, int[] end, int[] otherStar, int from, int[] sums) {
+  private static void add(int size, int[] end, int[] otherStar, int from, long[] sums) {
     Hoist.arrays(end, otherStar, sums);
     for (int i = 0; i < size; i++) {
-      int at = SUMS * (end[i] - from);
-      int star = otherStar[i];
-      sums[at] += star & 0xff;
-      sums[at + 1] += star >>> Byte.SIZE;
-      sums[at + 2]++;
+      sums[end[i] - from] +=
+          (long) (otherStar[i] >>> Byte.SIZE) << Integer.SIZE | otherStar[i] & 0xff;
     }
   }
 
-  private float average(int[] sums, int firstRow, int endRow, int from) {
+  private float average(long[] sums, int firstRow, int endRow, int from) {
     long allLow = 0;
     long allHigh = 0;
     long entries = 0;
     for (int row = firstRow; row < endRow; row++) {
-      long low = Integer.toUnsignedLong(sums[SUMS * row]);
-      long high = Integer.toUnsignedLong(sums[SUMS * row + 1]);
-      int pairs = sums[SUMS * row + 2];
+      long low = Integer.toUnsignedLong((int) sums[row]);
+      long high = sums[row] >>> Integer.SIZE;
+      int pairs = diagonal.length(from + row);
       around[from + row] = Magnitudes.brief(step * Math.min(low, high) / (pairs + QUIET_STARS));
       allLow += low;
       allHigh += high;

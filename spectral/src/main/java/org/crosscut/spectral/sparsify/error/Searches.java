@@ -49,7 +49,8 @@ final class Searches {
   /** Collective. */
   Result run() {
     Survey survey = survey();
-    Communities communities = new Communities(comparison.tiles(), remoteness, survey.noise);
+    Communities communities =
+        new Communities(comparison.tiles(), diagonal, remoteness, survey.noise);
     Leads leads =
         survey.typical <= NOISY_ERROR * limit && remoteness.isLargeAndPlain()
             ? ripple(survey.ripples, communities)
@@ -74,7 +75,7 @@ final class Searches {
 
   private Survey survey() {
     Stars stars = Stars.of(comparison, diagonal, limit);
-    Noise noise = new Noise(comparison.tiles(), stars, limit);
+    Noise noise = new Noise(comparison.tiles(), diagonal, stars, limit);
     Ripples ripples = new Ripples(comparison, diagonal, stars.suspects(), limit);
     comparison.pass(noise, cuts.ghosts(), ripples);
     return new Survey(stars.suspects(), ripples, noise.typical(), noise.around());

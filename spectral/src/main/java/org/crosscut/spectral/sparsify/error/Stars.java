@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.error;
 
 import java.util.Arrays;
 import java.util.List;
+import org.crosscut.base.Counts;
 import org.crosscut.base.codec.Packed;
 
 /**
@@ -75,7 +76,7 @@ record Stars(char[] steps, int[][] suspects) {
       int bits = Float.floatToRawIntBits(error[at]);
       if (bits > least) {
         worst[0] = (long) bits << Integer.SIZE | from + at / Comparison.SIDES;
-        Arrays.sort(worst);
+        Counts.finishSortInPlace(worst);
         least = (int) (worst[0] >>> Integer.SIZE);
       }
     }

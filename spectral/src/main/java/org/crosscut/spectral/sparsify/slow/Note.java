@@ -16,8 +16,11 @@ final class Note {
 
   /** The level is at least one. */
   static float of(int level, int note) {
-    return Float.intBitsToFloat(
-        level << LEVEL_SHIFT | Math.max(0, Math.min(note, LARGEST)) << NOTE_SHIFT);
+    return Float.intBitsToFloat(bits(level, note));
+  }
+
+  static int bits(int level, int note) {
+    return level << LEVEL_SHIFT | Math.max(0, Math.min(note, LARGEST)) << NOTE_SHIFT;
   }
 
   static int level(float weight) {

@@ -95,7 +95,8 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
         omit(size, side == 0 ? tile.near : tile.far, other);
       }
       int count = Columns.listInPlace(size, isKept);
-      raiseInPlace(count, tile.near, tile.far, tile.weight);
+      tile.keepInPlace(count, isKept);
+      raiseInPlace(count, tile.weight);
       mark(count, tile.near);
       mark(tile.isInside() ? count : 0, tile.far);
       return count;
@@ -135,17 +136,24 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
       }
     }
 
-    private void raiseInPlace(int count, int[] near, int[] far, float[] weight) {
-      int[] place = isKept;
+    private void raiseInPlace(int count, float[] weight) {
+      Columns.lookUp(count, resistance, isKept, resistance);
+      Hoist.arrays(resistance, weight, bits, isKept);
       for (int i = 0; i < count; i++) {
-        int level = Math.max(1, Note.level(weight[place[i]]));
-        int raised =
-            Math.max(
-                level,
-                Math.min(Note.level(1 / QUANTA_A_VERTEX / resistance[place[i]]), HIGHEST_LEVEL));
-        near[i] = near[place[i]];
-        far[i] = far[place[i]];
-        weight[i] = Note.of(raised, raised - level);
+        resistance[i] = 1 / QUANTA_A_VERTEX / resistance[i];
+      }
+      Columns.toBits(count, resistance, isKept);
+      Columns.toBits(count, weight, bits);
+      noteInPlace(count, isKept, bits);
+      Columns.toFloats(count, bits, weight);
+    }
+
+    private static void noteInPlace(int count, int[] quantum, int[] weight) {
+      Hoist.arrays(quantum, weight);
+      for (int i = 0; i < count; i++) {
+        int level = Math.max(1, Note.levelOfBits(weight[i]));
+        int raised = Math.max(level, Math.min(Note.levelOfBits(quantum[i]), HIGHEST_LEVEL));
+        weight[i] = Note.bits(raised, raised - level);
       }
     }
 

@@ -49,8 +49,9 @@ public final class SlowResistances {
             1.0 / (Magnitudes.value(local[v]) + Magnitudes.value(ofCuts[v]) + Float.MIN_VALUE));
     Parallel.forRange(
         toBulk.length,
-        GRAIN,
+        Tile.CHUNK,
         (from, to) -> {
+          cuts.touchWorst(from, to);
           for (int v = from; v < to; v++) {
             float slowness = cuts.slowness(v);
             char ofModes = Magnitudes.brief(slowness * modes.variance(v, centre));

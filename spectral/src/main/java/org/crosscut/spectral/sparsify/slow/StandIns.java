@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.slow;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Tile;
+import org.crosscut.spectral.sparsify.rows.Coins;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /**
@@ -38,9 +39,17 @@ final class StandIns {
     this.ofOwnSet = new float[ghosts];
     if (exist()) {
       double[] degree = new double[ghosts];
+      float[] soFar = new float[Tile.CHUNK];
+      int[] coin = new int[Tile.CHUNK];
+      Coins coins = new Coins();
       for (tile.rewind(); tile.next(); ) {
         Heaviest.keep(tile, heaviest);
-        draw(tile.size(), tile.near, tile.far, tile.weight, degree, seed);
+        sum(tile.size(), tile.near, tile.weight, degree, soFar);
+        for (int place = 0; place < DRAWN; place++) {
+          coins.toss(tile.size(), tile.near, tile.far, Hashing.mix(seed, place), coin);
+          decideInPlace(tile.size(), tile.far, tile.weight, soFar, coin);
+          take(tile.size(), tile.near, coin, place);
+        }
       }
       tile.rewind();
       weighSets(degree, local);
@@ -51,29 +60,44 @@ final class StandIns {
     return heaviest.length > 0;
   }
 
-  /** A payer takes each place with the probability that it has of the weight so far. */
-  private void draw(
-      int size, int[] ghost, int[] payer, float[] weight, double[] degree, long seed) {
-    Hoist.arrays(ghost, payer, weight, degree, drawn);
+  private void sum(int size, int[] ghost, float[] weight, double[] degree, float[] soFar) {
+    Hoist.arrays(ghost, weight, degree, soFar);
     for (int i = 0; i < size; i++) {
-      int row = ghost[i] - from;
-      degree[row] += weight[i];
-      int chance = (int) (weight[i] / degree[row] * (1 << 30));
-      long coins = Hashing.mix(seed, (long) ghost[i] << Integer.SIZE | payer[i]);
-      int at = DRAWN * row;
-      drawn[at] += payer[i] - drawn[at] & ((int) coins >>> 2) - chance >> 31;
-      drawn[at + 1] += payer[i] - drawn[at + 1] & (int) (coins >>> 34) - chance >> 31;
+      double sum = degree[ghost[i] - from] + weight[i];
+      degree[ghost[i] - from] = sum;
+      soFar[i] = (float) sum;
+    }
+  }
+
+  /** Leaves the payer with the probability that it has of the weight so far, and else zero. */
+  private static void decideInPlace(
+      int size, int[] payer, float[] weight, float[] soFar, int[] coin) {
+    Hoist.arrays(payer, weight, soFar, coin);
+    for (int i = 0; i < size; i++) {
+      coin[i] = payer[i] & ((coin[i] >>> 2) - (int) (weight[i] / soFar[i] * 0x1p30f)) >> 31;
+    }
+  }
+
+  /** A ghost's payers come in rising order, so the last to take a place is the largest. */
+  private void take(int size, int[] ghost, int[] payer, int place) {
+    Hoist.arrays(ghost, payer, drawn);
+    for (int i = 0; i < size; i++) {
+      int at = DRAWN * (ghost[i] - from) + place;
+      drawn[at] = Math.max(drawn[at], payer[i]);
     }
   }
 
   private void weighSets(double[] degree, char[] local) {
+    int[] ofPayer = new int[heaviest.length];
+    for (int row = 0; row < ofPayer.length; row++) {
+      ofPayer[row] = local[(int) heaviest[row]];
+    }
     for (int row = 0; row < heaviest.length; row++) {
       double tie = Heaviest.weight(heaviest[row]);
       // A set with a larger cut is not weak.
       if (degree[row] < 3 * tie) {
         double cut =
-            Magnitudes.max(
-                1 / Magnitudes.value(local[(int) heaviest[row]]), (float) (degree[row] - tie));
+            Magnitudes.max(1 / Magnitudes.value(ofPayer[row]), (float) (degree[row] - tie));
         ofOwnSet[row] = cut < 2 * tie ? WeakCuts.resistance(cut, cut + 2 * tie) : 0;
       }
     }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.slow;
 
+import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.pairs.Columns;
@@ -179,6 +180,11 @@ final class WeakCuts {
         sets[i] = figures[Level.FIGURES * sets[i]];
       }
     }
+  }
+
+  /** The same for the sets that {@link #slowness} reads first. */
+  void touchWorst(int from, int to) {
+    Touch.rows(to - from, Arrays.copyOfRange(firstSet, from, to), Level.FIGURES, worst.figures);
   }
 
   /** The slow resistance between two accounts, given their variance in the slow modes. */
