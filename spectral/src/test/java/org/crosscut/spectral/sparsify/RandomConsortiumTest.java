@@ -34,6 +34,12 @@ class RandomConsortiumTest {
     IntStream.of(169, 284, 425, 512).forEach(RandomConsortiumTest::check);
   }
 
+  /** These once got a bridge that was already kept: each rank left that pair to the other. */
+  @Test
+  void aKeptPairBetweenRanksJoinsItsComponents() {
+    IntStream.of(1183, 3075, 4221).forEach(RandomConsortiumTest::check);
+  }
+
   private static void check(int seed) {
     Random random = new Random(Hashing.mix(3, seed));
     Shape shape = Shape.draw(random);

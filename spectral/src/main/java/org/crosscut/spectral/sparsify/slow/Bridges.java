@@ -133,22 +133,15 @@ public final class Bridges {
    */
   private void readOutliers(
       Layers graph, int index, long[] home, int[] account, Consumer<Tile> chunk) {
-    Tiles tiles = graph.tiles();
-    byte[] marks =
-        home.length > 0
-            ? outliers
-            : Arrays.copyOfRange(outliers, tiles.from(index), tiles.to(index));
     int[] places = new int[Tile.CHUNK];
     graph.read(
         index,
+        home.length > 0 ? Tile.ALL : Tile.INSIDE | Tile.LATER,
         tile -> {
-          if (home.length > 0) {
-            moveHome(tile, home, account);
-            flagOutliers(tile.size(), account, tile.far, places);
-            tile.keepInPlace(Columns.listInPlace(tile.size(), places), places);
-          } else {
-            tile.keepMarkedInPlace(marks);
-          }
+          moveHome(tile, home, account);
+          // Both ends count, since another rank may take another component for the usual one.
+          flagOutliers(tile.size(), account, tile.far, places);
+          tile.keepInPlace(Columns.listInPlace(tile.size(), places), places);
           moveHome(tile, home, account);
           chunk.accept(tile);
         });
