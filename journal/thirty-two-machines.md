@@ -46,3 +46,8 @@ The hub idled for five minutes, and then merged for 25 to 34 s. It had resolved 
   [I had rejected waves](compact-hub.md#the-merge) because few ranks of a large team have work in each. That is so, and does not matter: one rank reverses a bank's edges faster than the link brings them.
 
 Only sorting and writing the rows is left for after the last page.
+
+## The question for the second run
+
+Each part has since been made two to three times cheaper on one machine. The first run showed that such figures miss the waits between banks, the page cache and the network.
+So: how long does the whole round take now, is its result right, what does the death of a computing voter cost at a bank and at the hub, and what does k = 2,500 cost?
