@@ -103,7 +103,7 @@ to share among threads. Blocks of 16,384 give 1,023 and 849. The figures above a
 | A streamed round | Numbers of accounts are permanent. A shard is a sorted stream, and `ShardCopy` tells which segments are new. | A reader still takes one shard whole, with all its days: 1/256 of the ledger for each thread |
 | Cheap loading | A segment is self-contained: sorted runs and their bins. A leader's finished run can be added as one. | The entry that carries it |
 | Members | Banks have permanent numbers to 255, and a stored roster. A newcomer's history is dated rows in new bins, and a total with a non-member moves to an edge as a correction. | Changing the roster. A round still takes only 64 banks. |
-| Ids that leave | A page can be written again with holes, and a merge of hashes can drop entries | All of it. Voters must agree on the dead ids without a scan: a bitmap for each epoch of the ids that it used would do. Names and label tables also hold ids. |
+| Ids that leave | A page can be written again with holes, and a merge of hashes can drop entries | [Built since](ids-that-leave.md) |
 
 **Tests.** `BooksModelTest` compares every snapshot with a plain list of rows, through merges, corrections, windows, folds and restores. Also `BookingDaysTest`, `DictionaryTest`, `DamageTest`,
 `LedgerTest`, `UnreadableFilesTest` and `SmallHeapTest`.

@@ -45,8 +45,8 @@ The link process dealt sites to continents by their numbers. With 256 the hub wo
 | Save them as before, and leave them out of rounds | Its ids would go on piling up, and the money would be in no total that rings are judged by. |
 | **Payments with a non-member, with no declaration** | Chosen. A row with an id that was saved as an edge counts as repeated when it comes again, where it would have been a conflict. |
 
-Earlier rows stay in their owner's `transfers` and `amount`, which count what a bank owns. Taking them out needs counts by bin and bank. Rounds drop their pairs, but **their ids stay in the dictionary**. The ledger knows
-which banks have left, for whoever erases ids. The comparison above reads those ids, and will need their tags kept.
+Earlier rows stay in their owner's `transfers` and `amount`, which count what a bank owns. Taking them out needs counts by bin and bank. Rounds drop their pairs, and [their ids become tags](ids-that-leave.md),
+which are enough for the comparison above.
 
 ## Evidence
 

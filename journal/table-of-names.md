@@ -28,6 +28,13 @@ older file, at the voters that had merged and not at the others. So a record tha
 
 Forgetting by log position needs no such mark, and was the first plan. But one row dated next week would then put next week before the horizon.
 
+## A trap: stranded files
+
+A test of a steady feed failed once under load with too many files. Merges that are behind end out of order, and leave small files between large ones. A merge needs three of like size among twelve neighbours,
+so with five small ones in each gap none was ever due again: a planted layout of 36 files stayed at 36. A file now counts as no smaller than any newer one, which bounds the number by a logarithm whatever the order.
+
+Nothing bounded the backlog either, although merges run in the idle class and can starve. Beyond 48 files the writer now merges for itself. The test of whether merges have ended also had a race, which could have failed that test by itself.
+
 ## Figures
 
 `crosscut bench names --names 500000000`, on four cores that other work shared, with a heap of 1 GiB and values of 13 bytes. Each name is sought and then put.
