@@ -5,6 +5,7 @@ import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.PairsBuilder;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.TileWriter;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.slow.SlowRates;
 
 /**
@@ -82,24 +83,35 @@ final class Decider {
    * Brings a sample to higher rates without dropping an edge. A kept edge gets its new quantum. A
    * dropped one whose rate has risen gets the chance that it now lacks, so the sample stays
    * unbiased.
+   *
+   * @param factors see {@link Caution#since}
    */
-  void repair(Caution before, Caution after, Union kept, Union bridges) {
+  void repair(int[] factors, Union kept, Union bridges) {
+    int[] atFar = new int[Tile.CHUNK];
     while (next()) {
-      for (int i = 0, size = keepDecidedInPlace(); i < size; i++) {
-        int near = tile.near[i];
-        int far = tile.far[i];
-        float raised = rate[i] * after.of(near, far);
-        if (bridges.has(near, far)) {
-          chance[i] = 0;
-        } else if (kept.has(near, far)) {
-          chance[i] = 1;
-        } else {
-          float missed = tile.weight[i] * (rate[i] * before.of(near, far));
-          chance[i] = (tile.weight[i] * raised - missed) / (1 - missed);
+      int size = keepDecidedInPlace();
+      Columns.lookUp(size, factors, tile.near, places);
+      Columns.lookUp(size, factors, tile.far, atFar);
+      raiseInPlace(size, places, atFar, tile.weight);
+      for (int i = 0; i < size; i++) {
+        if (kept.has(tile.near[i], tile.far[i])) {
+          chance[i] = bridges.has(tile.near[i], tile.far[i]) ? 0 : 1;
         }
-        rate[i] = raised;
       }
       keepPicked();
+    }
+  }
+
+  /** Leaves the new rates, and the chances that dropped edges lack. */
+  private void raiseInPlace(int size, int[] atNear, int[] atFar, float[] weight) {
+    Hoist.arrays(atNear, atFar, weight, rate, chance);
+    for (int i = 0; i < size; i++) {
+      float before = Magnitudes.value(Math.max((char) atNear[i], (char) atFar[i]));
+      float after =
+          Magnitudes.value(Math.max(atNear[i] >>> Character.SIZE, atFar[i] >>> Character.SIZE));
+      float missed = weight[i] * (rate[i] * before);
+      rate[i] *= after;
+      chance[i] = (weight[i] * rate[i] - missed) / (1 - missed);
     }
   }
 

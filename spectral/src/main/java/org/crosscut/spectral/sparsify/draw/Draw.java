@@ -72,10 +72,11 @@ public final class Draw implements AutoCloseable {
   public void repair(Pairs fitted, IntToDoubleFunction factor) {
     Caution before = caution;
     caution = before.and(factor);
+    int[] factors = caution.since(before, share.vertices());
     decide((tile, decider) -> {
       try (Union kept = new Union(List.of(fitted), tile);
           Union bridging = new Union(bridges, tile)) {
-        decider.repair(before, caution, kept, bridging);
+        decider.repair(factors, kept, bridging);
       }
     });
     topUp();
