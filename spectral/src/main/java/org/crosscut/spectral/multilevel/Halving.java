@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
 import org.crosscut.bsp.Collectives;
@@ -36,7 +37,9 @@ final class Halving {
   private static final float FIRST_BELIEF = 0.3f;
   private static final float ONE = Byte.MAX_VALUE;
 
-  /** Sums for each community. */
+  private static final int WORDS_A_TASK = 512;
+
+ /** Sums for each community. */
   private static final int FIELDS = 4;
 
   private final Graph couplings;
@@ -136,14 +139,24 @@ final class Halving {
       couplings.refresh(belief);
     }
     double[] sums = sums(this::believe);
-    Marks.forEach(
-        members,
-        v -> {
-          double centred = earlier[v] - sums[place(v) + 1] / sums[place(v)];
-          earlier[v] = belief[v];
-          belief[v] = (byte) Math.clamp(Math.round(centred), -Byte.MAX_VALUE, Byte.MAX_VALUE);
-          lasting[v] += lasts ? belief[v] : 0;
-        });
+    int[] shift = new int[sums.length];
+    for (int at = 0; at < sums.length; at += 2) {
+      shift[at] = (int) Math.round(-sums[at + 1] / sums[at]);
+    }
+    Parallel.forRange(members.length, WORDS_A_TASK, (from, to) -> centre(from, to, shift, lasts));
+  }
+
+  /** Makes the next beliefs of some words' members current, less their mean. */
+  private void centre(int from, int to, int[] shift, boolean lasts) {
+    for (int word = from; word < to; word++) {
+      for (long bits = members[word]; bits != 0; bits &= bits - 1) {
+        int v = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        int centred = earlier[v] + shift[place(v)];
+        earlier[v] = belief[v];
+        belief[v] = (byte) Math.min(Byte.MAX_VALUE, Math.max(-Byte.MAX_VALUE, centred));
+        lasting[v] += lasts ? belief[v] : 0;
+      }
+    }
   }
 
   /** Where an owned vertex adds its degree, and next to that its belief times its degree. */
