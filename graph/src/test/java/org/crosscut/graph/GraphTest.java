@@ -181,6 +181,10 @@ class GraphTest {
   void soHasOneInAFileUntilItIsDiscarded() {
     Graph packed = checkPacked(build(Team.SOLO, 100_000, 600_000));
     packed.reweighted((_, _, _) -> {}).close();
+    Graph nothing = packed.excerpt(packed.longerThan(1e6), (_, _, _, _) -> {});
+    assertEquals(0, nothing.degrees()[0]);
+    nothing.discard();
+    packed.derived((_, _, _, _) -> {}).close();
     assertTrue(packed.degrees()[0] > 0);
     packed.discard();
     assertThrows(IllegalStateException.class, packed::degrees);

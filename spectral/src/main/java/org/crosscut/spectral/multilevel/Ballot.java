@@ -52,10 +52,11 @@ final class Ballot {
   private boolean together;
 
   /**
+   * @param choice scratch space by owned vertex
    * @param closed labels below this get no votes
    * @param regions all labels are below this
    */
-  Ballot(Graph graph, int[] label, int closed, int regions, double firmShare) {
+  Ballot(Graph graph, int[] label, int[] choice, int closed, int regions, double firmShare) {
     this.firmShare = (float) firmShare;
     this.graph = graph;
     this.label = label;
@@ -66,7 +67,7 @@ final class Ballot {
     this.free = Marks.between(label, graph.owned(), Regions.FREE, Regions.FREE);
     this.unsettled = Marks.between(label, graph.owned(), closed, Integer.MAX_VALUE);
     this.moving = new long[free.length];
-    this.choice = new int[graph.owned()];
+    this.choice = choice;
   }
 
   /** Sets the factor on each open region's votes, which is 1 at first and never more. */

@@ -3,6 +3,7 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
@@ -36,6 +37,9 @@ final class Cover {
 
   /** By open region, its vertices on all ranks. */
   private long[] size;
+
+  /** For all ballots: one thread would zero a new one while the others wait. */
+  private int[] choice = new int[0];
 
   private boolean sparse;
   private int turn;
@@ -161,7 +165,8 @@ final class Cover {
 
   /** A ballot among the regions from {@code first} on. */
   Ballot ballot(int first) {
-    return new Ballot(graph, label, first, count(), tuning.firmShare());
+    choice = IntArrays.ensureCapacity(choice, graph.owned(), 0);
+    return new Ballot(graph, label, choice, first, count(), tuning.firmShare());
   }
 
   void vote(Ballot ballot, Series series) {

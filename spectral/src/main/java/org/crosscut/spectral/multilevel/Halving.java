@@ -1,8 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
@@ -39,7 +39,7 @@ final class Halving {
 
   private static final int WORDS_A_TASK = 512;
 
- /** Sums for each community. */
+  /** Sums for each community. */
   private static final int FIELDS = 4;
 
   private final Graph couplings;
