@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.close;
 
+import org.crosscut.graph.pairs.Columns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -119,7 +120,10 @@ final class OpenRows implements RowSource, AutoCloseable {
       Arrays.fill(next, 0, vertices, 0);
       Arrays.fill(margin, 0, vertices, 0);
       while (tile.next()) {
-        if (!tile.isOfGhosts()) weigh(tile.size(), tile.near, tile.far, tile.weight, label, pull);
+        if (!tile.isOfGhosts()) {
+ Columns.lookUp(tile.size(), label, tile.far, chosen);
+ weigh(tile.size(), tile.near, chosen, tile.weight, label, pull);
+}
         add(tile.size(), tile.near, tile.from());
         if (tile.isInside()) add(tile.size(), tile.far, tile.from());
       }
@@ -135,7 +139,7 @@ final class OpenRows implements RowSource, AutoCloseable {
         int size, int[] near, int[] far, float[] weight, int[] label, float[] into) {
       Hoist.arrays(near, far, weight, label, into);
       for (int i = 0; i < size; i++) {
-        float inside = ClusterTotals.ifSame(label[near[i]], label[far[i]], weight[i]);
+        float inside = ClusterTotals.ifSame(label[near[i]], far[i], weight[i]);
         into[i] = inside - (float) Refinement.FIRM_SHARE * weight[i];
       }
     }
