@@ -38,6 +38,7 @@ final class Filing {
   private final int[] state;
   private final Raiser raiser;
   private final boolean hasStrangers;
+  private final long[] hashes = new long[1 << 10];
   private final RowBatch rows = new RowBatch();
 
   /**
@@ -117,7 +118,9 @@ final class Filing {
     if (size == 0) return new int[0];
     int first = least(pairs.from(), size);
     long[] byLine = new long[toLinesInPlace(pairs.from(), size, first)];
-    count(size, pairs.from(), pairs.to(), pairs.weight(), first, byLine);
+    for (int from = 0; from < size; from += hashes.length) {
+      count(pairs, from, Math.min(hashes.length, size - from), first, byLine);
+    }
     int[] ends = layOut(payers(first, byLine), first, byLine);
     rows.reserve(0, size);
     deal(size, pairs.from(), pairs.to(), pairs.weight(), byLine);
@@ -145,14 +148,18 @@ final class Filing {
   }
 
   /** Leaves each line's checksum above its number of pairs. */
-  private void count(int size, int[] line, int[] payee, float[] weight, int first, long[] byLine) {
-    Residue sums = residue;
-    Hoist.arrays(line, payee, weight, byLine, sums);
-    for (int i = 0; i < size; i++) {
+  private void count(EdgeList pairs, int from, int size, int first, long[] byLine) {
+    int[] line = pairs.from();
+    int[] payee = pairs.to();
+    float[] weight = pairs.weight();
+    long[] ofPair = hashes;
+    Hoist.arrays(line, payee, weight, byLine, ofPair);
+    for (int i = from; i < from + size; i++) {
       long hash = Residue.hashOf(first + (line[i] << SHARD_BITS), payee[i], weight[i]);
       byLine[line[i]] += hash & -1L << Integer.SIZE | 1;
-      sums.addChecksum(payee[i], (int) (hash >>> Integer.SIZE + Short.SIZE));
+      ofPair[i - from] = hash & -1L << Integer.SIZE | Residue.keyOf(payee[i]) & Residue.BUCKETS - 1;
     }
+    residue.addChecksums(size, ofPair);
   }
 
   private static int[] payers(int first, long[] byLine) {

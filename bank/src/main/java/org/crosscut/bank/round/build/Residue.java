@@ -1,6 +1,7 @@
 package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import org.crosscut.base.Hoist;
 
 /**
  * What the end of a round needs to know of a rank's shards, and the share has lost: its weights are
@@ -35,6 +36,14 @@ public final class Residue {
   static long hashOf(int payer, int payee, float weight) {
     long hash = ((long) payee << Integer.SIZE | payer) * ODD;
     return (hash ^ hash >>> Integer.SIZE ^ Float.floatToRawIntBits(weight)) * ODD;
+  }
+
+  /** Each has a part in its top bits, and a bucket in its low half. The cache's misses overlap. */
+  void addChecksums(int size, long[] parts) {
+    short[] sums = checksums;
+    Hoist.arrays(parts, sums);
+    for (int i = 0; i < size; i++)
+      sums[(int) parts[i]] += (short) (parts[i] >>> Long.SIZE - Short.SIZE);
   }
 
   void addChecksum(int id, int part) {

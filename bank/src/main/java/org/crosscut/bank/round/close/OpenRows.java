@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.graph.pairs.Columns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
+import org.crosscut.graph.pairs.Columns;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.spectral.refine.ClusterTotals;
@@ -121,9 +121,9 @@ final class OpenRows implements RowSource, AutoCloseable {
       Arrays.fill(margin, 0, vertices, 0);
       while (tile.next()) {
         if (!tile.isOfGhosts()) {
- Columns.lookUp(tile.size(), label, tile.far, chosen);
- weigh(tile.size(), tile.near, chosen, tile.weight, label, pull);
-}
+          Columns.lookUp(tile.size(), label, tile.far, chosen);
+          weigh(tile.size(), tile.near, chosen, tile.weight, label, pull);
+        }
         add(tile.size(), tile.near, tile.from());
         if (tile.isInside()) add(tile.size(), tile.far, tile.from());
       }
