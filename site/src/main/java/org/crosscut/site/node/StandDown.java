@@ -24,8 +24,9 @@ final class StandDown {
   private static final long SECOND_MILLIS = 3000;
 
   /**
-   * Most often the whole site is cut off, and an election only holds up its clients. Or it has been
-   * restored, and the others take 30 s to believe a leader with so low a term.
+   * After one early try it is most likely the whole site that is cut off. And one that has never
+   * been heard may have been restored, and the others take 30 s to believe a leader with so low a
+   * term.
    */
   private static final long ISOLATED_MILLIS = 34_000;
 
@@ -36,6 +37,8 @@ final class StandDown {
   private final Map<Integer, Long> sinceMillis = new HashMap<>();
   private @Nullable Long leadingSinceMillis;
   private int tries;
+  private boolean wasHeard;
+  private boolean triedEarly;
 
   /** {@code goesFirst} says whether a site's leader gives way before this one. */
   StandDown(IntPredicate goesFirst) {
@@ -45,6 +48,8 @@ final class StandDown {
   /** Says that this site's leader, whichever it is, reaches all others. */
   void allReached() {
     tries = 0;
+    wasHeard = true;
+    triedEarly = false;
   }
 
   void tenureEnded() {
@@ -62,6 +67,10 @@ final class StandDown {
     List<Integer> suspects = reach.isolated() ? List.of(EVERY_SITE) : reach.parted();
     sinceMillis.keySet().retainAll(suspects);
     suspects.forEach(site -> sinceMillis.putIfAbsent(site, nowMillis));
+    if (reach.isolated() && (wasHeard || inRound) && !triedEarly) {
+      triedEarly = nowMillis - sinceMillis.getOrDefault(EVERY_SITE, nowMillis) >= SECOND_MILLIS;
+      return triedEarly;
+    }
     boolean due =
         sinceMillis.entrySet().stream()
             .anyMatch(since -> nowMillis - since.getValue() >= patience(since.getKey()) << tries);

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.crosscut.protocol.control.Reach;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,11 +63,16 @@ class StandDownTest {
   }
 
   @Test
-  @KnownBug("a round is refused if a leader loses all routes out of its site, and others keep them")
   void aLeaderThatHearsNobodyGivesWayInTimeForARound() {
     Reach isolated = new Reach(List.of(), true);
     assertFalse(standDown.isDue(isolated, true, 0));
     assertTrue(standDown.isDue(isolated, true, 3000));
+  }
+
+  @Test
+  void soItDoesOnceBeforeARoundIfItsSiteWasHeardBefore() {
+    standDown.allReached();
+    assertEquals(List.of(3L, 34L), secondsDue(new Reach(List.of(), true)));
   }
 
   private List<Long> secondsDue(Reach reach) {
