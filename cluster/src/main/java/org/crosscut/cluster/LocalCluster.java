@@ -127,8 +127,9 @@ public final class LocalCluster implements AutoCloseable {
     try {
       folder.locked(() -> {
         requireOpen();
-        new LocalSetup(this, folder, repeatable).prepare(spec, claim, reporter);
-        allNodes().stream().map(Node::name).filter(this::spawn).forEach(started::add);
+        LocalSetup setup = new LocalSetup(this, folder, repeatable);
+        setup.prepare(spec, claim, reporter);
+        setup.spawnAll(started, reporter);
       });
       closeClient();
       Readiness readiness = readiness(reporter);

@@ -2,10 +2,16 @@ package org.crosscut.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.net.socket.RawSocket;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 
@@ -15,6 +21,8 @@ import org.crosscut.site.NodeConfig.Member;
  * @param repeatable see {@link LocalCluster#repeatable}
  */
 record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable) {
+  private static final Duration START_LIMIT = Duration.ofSeconds(30);
+
   /** Writes the configuration, unless processes are running on it, and claims its ports. */
   void prepare(ClusterSpec spec, List<PortBlock> claims, Reporter reporter) {
 
@@ -47,6 +55,37 @@ record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable
     }
     folder.reconfigure(settings.topology(), settings.shared());
     settings.write(folder.path());
+  }
+
+  /**
+   * Starts what is not running, and adds it to {@code started}. A crowd starts a few nodes at a
+   * time, and those that are called before their callers. Otherwise failed calls take the cores
+   * that starts need.
+   */
+  void spawnAll(List<String> started, Reporter reporter) {
+    if (cluster.spawn(Link.NAME)) started.add(Link.NAME);
+    Topology topology = cluster.settings().topology();
+    boolean crowd = Membership.isCrowd(topology.banks().size());
+    List<String> nodes = crowd ? cluster.nodes().reversed() : cluster.nodes();
+    int atOnce = crowd ? Runtime.getRuntime().availableProcessors() : nodes.size();
+    for (int place = 0; place < nodes.size(); place++) {
+      if (place >= atOnce) {
+        reporter.progress("Starting nodes: %d of %d launched".formatted(place, nodes.size()));
+        Member earlier = topology.member(nodes.get(place - atOnce));
+        Tasks.await(START_LIMIT, () -> listens(earlier) || !cluster.isRunning(earlier.name()));
+      }
+      if (cluster.spawn(nodes.get(place))) started.add(nodes.get(place));
+    }
+  }
+
+  private static boolean listens(Member node) {
+    try (RawSocket socket = new RawSocket()) {
+      socket.dial(
+          new InetSocketAddress(node.host(), node.voter() ? node.httpPort() : node.rpcPort()));
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
   }
 
   private void fixSecrets(ClusterSpec spec) {

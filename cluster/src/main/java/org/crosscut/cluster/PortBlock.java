@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The ports lie below the ephemeral range, so no outgoing connection takes one while its node is
  * down. They come in aligned blocks, and the claim is a socket on a block's first port, which the
  * kernel grants to one process and takes back when it dies. The link process listens on the second,
- * so it keeps the block taken afterwards, however many nodes are stopped. A cluster too large for
- * one block runs on into the next, which is then kept only by its nodes.
+ * so it keeps the block taken afterwards, however many nodes are stopped. Large clusters have
+ * larger blocks, in a range of their own, since their last nodes start minutes after the claim.
  */
 final class PortBlock implements AutoCloseable {
   private static final int FIRST_PORT = 10_240;
   private static final int END_PORT = 32_768;
   private static final int BLOCK_PORTS = 128;
+  private static final int FIRST_LARGE_PORT = 24_576;
+  private static final int LARGE_BLOCK_PORTS = 1024;
   private static final int RESERVED_PORTS = 2;
   private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(2);
 
@@ -36,17 +38,20 @@ final class PortBlock implements AutoCloseable {
 
   /** Claims any free block. Beginning at random rarely takes that of a cluster that is down. */
   static PortBlock claimAny(int nodes) {
-    int blocks = (END_PORT - FIRST_PORT - size(nodes)) / BLOCK_PORTS + 1;
+    boolean large = size(nodes) > BLOCK_PORTS;
+    int first = large ? FIRST_LARGE_PORT : FIRST_PORT;
+    int end = large ? END_PORT : FIRST_LARGE_PORT;
+    int blockPorts = large ? LARGE_BLOCK_PORTS : BLOCK_PORTS;
+    int blocks = Math.floorDiv(end - first - size(nodes), blockPorts) + 1;
     int start = ThreadLocalRandom.current().nextInt(Math.max(1, blocks));
     for (int step = 0; step < blocks; step++) {
-      Optional<PortBlock> block = claim(FIRST_PORT + (start + step) % blocks * BLOCK_PORTS, nodes);
+      Optional<PortBlock> block = claim(first + (start + step) % blocks * blockPorts, nodes);
       if (block.isPresent()) {
         return block.get();
       }
     }
     throw new Failure(
-        "no %d consecutive ports are free from %d to %d."
-            .formatted(size(nodes), FIRST_PORT, END_PORT - 1));
+        "no %d consecutive ports are free from %d to %d.".formatted(size(nodes), first, end - 1));
   }
 
   /** Claims the same block again, or any other if some program has taken part of it. */

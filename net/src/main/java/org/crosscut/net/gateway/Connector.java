@@ -315,13 +315,14 @@ final class Connector implements AutoCloseable {
   /** Returns once the voter answers, which it does when it leads. */
   Connection dial(Route route, RawSocket socket, long session) throws IOException {
     if (!sites.containsKey(route.to())) throw new ConnectException("the site has left");
+    boolean light = isLight(route.to()) && !isHub(credentials.site());
     if (config.link() == null) {
       socket.dial(route.address());
     } else {
-      new LinkRequest.Dial(credentials.site(), route.to(), route.address().getPort())
+      new LinkRequest.Dial(credentials.site(), route.to(), route.address().getPort(), light)
           .open(socket, config.link());
     }
-    if (isLight(route.to()) && !isHub(credentials.site())) lighten(socket);
+    if (light) lighten(socket);
     meter.watch(socket, route.to(), session);
     Connection connection =
         Connection.patientClient(

@@ -17,8 +17,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.codec.FormatException;
@@ -39,6 +41,9 @@ public final class LinkProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkProcess.class);
   private static final int SAVE_EVERY_SECONDS = 5;
 
+  /** Calls beyond so many wait in the kernel, where they take none of this process's files. */
+  private static final int MOST_UNREAD = 64;
+
   private final LinkConfig config;
   private final Map<Integer, LinkConfig.Site> sites = new HashMap<>();
   private final Map<List<Integer>, Link> links = new HashMap<>();
@@ -46,6 +51,8 @@ public final class LinkProcess implements AutoCloseable {
   private final Timeline timeline;
   private final Listener listener;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore unread = new Semaphore(MOST_UNREAD);
+  private final Map<LinkRequest.Dial, Runnable> soleCalls = new ConcurrentHashMap<>();
   private final Periodic saver;
   private long rereadNanos = System.nanoTime();
 
@@ -58,7 +65,7 @@ public final class LinkProcess implements AutoCloseable {
 
   public static LinkProcess start(LinkConfig config) throws IOException {
     LinkProcess process = new LinkProcess(config);
-    process.listener.start(process.threads, process::serve);
+    process.listener.start(process::serveInTurn, process::serve);
     return process;
   }
 
@@ -75,16 +82,45 @@ public final class LinkProcess implements AutoCloseable {
     save();
   }
 
+  private void serveInTurn(Runnable service) {
+    unread.acquireUninterruptibly();
+    threads.execute(() -> {
+      unread.release();
+      service.run();
+    });
+  }
+
   private void serve(RawSocket socket) throws IOException, InterruptedException {
     LinkRequest.limitBuffers(socket);
     socket.probeRarely();
     switch (LinkRequest.read(new DataInputStream(socket.uncountedInput()))) {
-      case LinkRequest.Dial dial -> forward(socket, dial);
+      case LinkRequest.Dial dial -> connect(socket, dial);
       case LinkRequest.Command command -> answer(socket, command);
     }
   }
 
-  private void forward(RawSocket dialler, LinkRequest.Dial dial)
+  /**
+   * A busy process learns late that a call was given up, so the next one ends it. Its files so stay
+   * bounded.
+   */
+  private void connect(RawSocket dialler, LinkRequest.Dial dial)
+      throws IOException, InterruptedException {
+    RawSocket gateway = new RawSocket();
+    Runnable hangUp =
+        () -> {
+          dialler.close();
+          gateway.close();
+        };
+    Runnable earlier = dial.sole() ? soleCalls.put(dial, hangUp) : null;
+    try (gateway) {
+      if (earlier != null) earlier.run();
+      forward(dialler, gateway, dial);
+    } finally {
+      soleCalls.remove(dial, hangUp);
+    }
+  }
+
+  private void forward(RawSocket dialler, RawSocket gateway, LinkRequest.Dial dial)
       throws IOException, InterruptedException {
     Link there = link(dial.from(), dial.to());
     Link back = link(dial.to(), dial.from());
@@ -93,14 +129,12 @@ public final class LinkProcess implements AutoCloseable {
     if (!there.awaitWhole(TimeUnit.MILLISECONDS.toNanos(RawSocket.CONNECT_TIMEOUT_MILLIS))) return;
     // TCP's own handshake.
     Thread.sleep(there.delay().plus(back.delay()));
-    try (RawSocket gateway = new RawSocket()) {
-      LinkRequest.limitBuffers(gateway);
-      gateway.dial(voter);
-      gateway.probeRarely();
-      dialler.uncountedOutput().write(LinkRequest.CONNECTED);
-      threads.execute(new Pump(gateway, dialler, back, timeline)::run);
-      new Pump(dialler, gateway, there, timeline).run();
-    }
+    LinkRequest.limitBuffers(gateway);
+    gateway.dial(voter);
+    gateway.probeRarely();
+    dialler.uncountedOutput().write(LinkRequest.CONNECTED);
+    threads.execute(new Pump(gateway, dialler, back, timeline)::run);
+    new Pump(dialler, gateway, there, timeline).run();
   }
 
   private void answer(RawSocket socket, LinkRequest.Command command) throws IOException {

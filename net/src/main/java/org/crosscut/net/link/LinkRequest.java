@@ -15,7 +15,7 @@ import org.crosscut.net.socket.RawSocket;
  *
  * <pre>
  * Request = version:u8 (Dial | Command)
- * Dial    = 0:u8 from:u16 to:u16 port:u16
+ * Dial    = 0:u8 from:u16 to:u16 port:u16 sole:u8
  * Command = 1:u8 token:string verb:u8 first:i64 second:i64
  *
  * the answer to a Dial    = 1:u8, after which bytes flow both ways; or the connection closes
@@ -26,8 +26,12 @@ public sealed interface LinkRequest {
   int VERSION = 3;
   int CONNECTED = 1;
 
-  /** Asks to be connected to one voter of another site, by its gateway's port. */
-  record Dial(int from, int to, int port) implements LinkRequest {
+  /**
+   * Asks to be connected to one voter of another site, by its gateway's port.
+   *
+   * @param sole whether it takes the place of the last such call, which its caller has given up
+   */
+  record Dial(int from, int to, int port, boolean sole) implements LinkRequest {
     /** Connects the socket through the link process, failing as a direct connection would. */
     public void open(RawSocket socket, InetSocketAddress link) throws IOException {
       send(socket, link);
@@ -75,6 +79,7 @@ public sealed interface LinkRequest {
         out.writeShort(dial.from());
         out.writeShort(dial.to());
         out.writeShort(dial.port());
+        out.writeBoolean(dial.sole());
       }
       case Command command -> {
         out.writeByte(1);
@@ -97,7 +102,8 @@ public sealed interface LinkRequest {
       throw new ProtocolException("expected version " + VERSION + ", found " + version);
     }
     if (in.readUnsignedByte() == 0) {
-      return new Dial(in.readUnsignedShort(), in.readUnsignedShort(), in.readUnsignedShort());
+      return new Dial(
+          in.readUnsignedShort(), in.readUnsignedShort(), in.readUnsignedShort(), in.readBoolean());
     }
     String token = in.readUTF();
     int verb = in.readUnsignedByte();
