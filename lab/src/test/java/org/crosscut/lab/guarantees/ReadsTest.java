@@ -23,7 +23,6 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.site.http.NodeStatus;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,13 +162,18 @@ class ReadsTest {
   }
 
   @Test
-  @KnownBug(
-      "after a whole site restarts, reads get 503 until it has a leader and has replayed its log")
   void theFirstVoterBackFromAPowerCutServesItsLastClusteringAsStale() throws IOException {
+    Reply before = bank.ask(follower, LABELS).orFail();
     cluster.kill(leader, follower, third);
     cluster.launch(follower);
     assertTrue(Tasks.await(PATIENCE, () -> bank.status(follower).isPresent()));
     assertEquals(200, bank.ask(follower, CLUSTERS).status());
+    Reply after = bank.ask(follower, LABELS).orFail();
+    assertEquals(before.text(), after.text());
+    assertTrue(isStale(after));
+    assertEquals(
+        503,
+        bank.ask(follower, Request.get("/v1/clusterings/" + (clustering(after) + 1))).status());
   }
 
   @Test

@@ -19,6 +19,8 @@ final class Chores {
 
   private boolean closed;
   private long dueNanos;
+  private long keptIndex = Long.MIN_VALUE;
+  private long keptNanos;
   private Duration backoff;
 
   Chores(LogConfig config, Host host, Consumer<Throwable> onFailure) {
@@ -31,6 +33,17 @@ final class Chores {
 
   boolean isDue() {
     return !busy && host.nanos() - dueNanos >= 0;
+  }
+
+  /**
+   * A replica that is current, and has applied nothing since its last upkeep, seldom needs another.
+   */
+  boolean isUpkeepDue(Replica replica) {
+    boolean idle = replica.isCaughtUp() && replica.appliedIndex() == keptIndex;
+    if (idle && host.nanos() - keptNanos < config.contactTimeout().toNanos()) return false;
+    keptIndex = replica.appliedIndex();
+    keptNanos = host.nanos();
+    return true;
   }
 
   <T> void run(Callable<T> work, Consumer<T> onDone) {

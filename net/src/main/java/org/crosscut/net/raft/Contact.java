@@ -45,6 +45,11 @@ final class Contact {
     doubted = true;
   }
 
+  /** Whether no heartbeat seems to have been missed. */
+  boolean isRegular() {
+    return run.nanos() - heardNanos < 3 * config.heartbeat().toNanos();
+  }
+
   boolean leaderSeemsAlive() {
     return !doubted && !isSilent();
   }

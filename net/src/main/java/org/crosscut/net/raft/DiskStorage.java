@@ -24,6 +24,11 @@ final class DiskStorage implements Storage, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskStorage.class);
   private static final Duration INSPECT_EVERY = Duration.ofSeconds(1);
 
+  private static final Duration IDLE_AFTER = Duration.ofMinutes(1);
+
+  /** A checkpoint with more files is looked over that much less often. */
+  private static final int FILES_AN_INSPECTION = 200;
+
   private record Loaded(Found found, LogFiles files, boolean restored) {}
 
   private record Open(LogWriter log, Applier applier) {}
@@ -38,7 +43,7 @@ final class DiskStorage implements Storage, Closeable {
   private final DiskWatch watch;
   private @Nullable Loaded loaded;
   private volatile Lineage lineage = Lineage.NONE;
-  private long inspectedNanos = System.nanoTime();
+  private long inspectNanos = System.nanoTime();
   private boolean swapped;
   private long writes;
   private String copyFailure = "";
@@ -73,6 +78,18 @@ final class DiskStorage implements Storage, Closeable {
   /** Counts one {@link DiskWatch#LOOK_EVERY} against unfinished writes. Touches no disk. */
   void lookForHang() {
     watch.look(unfinishedWrite);
+  }
+
+  /**
+   * Until the next of the other folders is tried. They are tried less often while the log is idle.
+   */
+  Duration folderProbePause() {
+    Open current = open;
+    boolean idle =
+        current != null
+            && current.applier.idleNanos() > IDLE_AFTER.toNanos()
+            && watch.trouble().or(watch::optionalTrouble).isEmpty();
+    return FolderProbes.EVERY.multipliedBy(idle ? 5 : 1);
   }
 
   void renewLoan() {
@@ -213,10 +230,15 @@ final class DiskStorage implements Storage, Closeable {
   public void check() throws IOException {
     copy.stopRenewing();
     folder.checkInPlace();
-    if (System.nanoTime() - inspectedNanos < INSPECT_EVERY.toNanos()) return;
-    inspectedNanos = System.nanoTime();
+    long beganNanos = System.nanoTime();
+    if (beganNanos - inspectNanos < 0) return;
     current().log.check();
     if (checkpoints.isIncomplete()) compactor.replaceLatest();
+    Checkpoint latest = checkpoints.latest();
+    inspectNanos =
+        beganNanos
+            + INSPECT_EVERY.toNanos()
+                * (1 + (latest == null ? 0 : latest.parts().size() / FILES_AN_INSPECTION));
   }
 
   @Override

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskWatch {
   static final Duration PROBE_EVERY = Duration.ofMillis(1500);
-  static final Duration LOOK_EVERY = Duration.ofMillis(250);
+  static final Duration LOOK_EVERY = Duration.ofMillis(500);
 
   /** Five seconds. They are counted in looks, so that a pause of the process is not a hang. */
-  private static final int LOOKS_TO_HANG = 20;
+  private static final int LOOKS_TO_HANG = 10;
 
   /** Counts the looks at which one write was unfinished. */
   private static final class Wait {

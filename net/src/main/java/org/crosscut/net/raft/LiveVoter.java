@@ -58,14 +58,14 @@ final class LiveVoter implements Closeable {
     }
     DiskWatch disk = storage.watch();
     repeat("disk-probe", DiskWatch.PROBE_EVERY, disk::probe);
-    repeat("folder-probe", FolderProbes.EVERY, disk.folders()::probeNext);
+    repeat("folder-probe", storage::folderProbePause, disk.folders()::probeNext);
     repeat("optional-probe", DiskWatch.PROBE_EVERY, disk.optionalFolders()::probeNext);
     repeat("disk-watch", DiskWatch.LOOK_EVERY, storage::lookForHang);
     repeat("loan", CheckpointCopy.RENEW_EVERY, storage::renewLoan);
     Scrub scrub = storage.newScrub(this::failOnDamageTo);
     repeat("scrub", Scrub.STEP_EVERY, () -> scrubWhileServing(scrub));
     tell(own -> own.start(found));
-    repeat("log-ticks", () -> config.tick(ask(Voter::voters)), () -> tell(Voter::tick));
+    repeat("log-ticks", () -> ask(Voter::tickPause), () -> tell(Voter::tick));
   }
 
   DiskStorage storage() {

@@ -2,7 +2,6 @@ package org.crosscut.net.raft;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.crosscut.base.files.Disk;
@@ -107,11 +106,6 @@ public record LogConfig(
   /** How often a voter looks at its clock. */
   Duration tick() {
     return heartbeat().dividedBy(4);
-  }
-
-  /** The same among these. An only voter has no heartbeats to time. */
-  Duration tick(VoterSet among) {
-    return among.all().equals(List.of(self)) ? heartbeat() : tick();
   }
 
   /** How often a voter calls each other one, whoever leads. */

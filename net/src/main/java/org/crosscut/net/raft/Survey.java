@@ -102,7 +102,7 @@ record Survey(
     Lineage parent = lineage.upTo(own.floor());
     if (!lineage.continues(parent, own.floor()) || !own.floor().reaches(own.last())) return false;
     return !those(each ->
-            !each.isWaiting() && parent.equals(each.lineage()) && !own.floor().reaches(each.last()))
+            !each.isWaiting() && parent.equals(each.lineage()) && each.last().reaches(own.floor()))
             .isEmpty()
         || !begun(parent, own.floor(), each -> !each.isWaiting())
             .findFirst()

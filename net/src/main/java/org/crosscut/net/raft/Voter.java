@@ -103,7 +103,15 @@ final class Voter {
     chores.await(this::onLoaded).accept(found);
   }
 
-  /** Is called every {@link LogConfig#tick}. */
+  /**
+   * Until the next {@link #tick}. Only elections need a fine clock, and an only voter hardly any.
+   */
+  Duration tickPause() {
+    if (replica == null || !replica.isCaughtUp()) return config.tick();
+    if (voters.all().size() == 1) return config.electionTimeout();
+    return replica.contact().isRegular() ? config.heartbeat() : config.tick();
+  }
+
   void tick() {
     if (chores.isClosed()) return;
     neighbours.tick();
@@ -314,6 +322,7 @@ final class Voter {
     Replica current = replica;
     Loaded waiting = loaded;
     if (current != null) {
+      if (!chores.isUpkeepDue(current)) return;
       new Upkeep(current, storage, chores, surveyor, this::reload, this::askAgain).begin();
     } else if (waiting != null) {
       chores.run(storage::look, look -> awaitAdmission(waiting, look));

@@ -172,7 +172,7 @@ final class SimulatedVoter {
 
     private void tick() {
       voter.tick();
-      after(config.tick(), this::tick);
+      after(voter.tickPause(), this::tick);
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class Api {
 
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
 
+  private final Voter<?, ?, ?> voter;
   private final Node node;
   private final Access access;
   private final Metrics metrics = new Metrics();
@@ -60,6 +61,7 @@ public final class Api {
   private final List<Route> routes = new ArrayList<>();
 
   public Api(Voter<?, ?, ?> voter) throws IOException {
+    this.voter = voter;
     this.node = voter.node();
     this.relay = new ReadRelay(voter);
     this.downloads = new Downloads(Path.of(node.config().data()));
@@ -190,7 +192,15 @@ public final class Api {
         route.handler().handle(request);
       }
     } catch (CatchingUp e) {
-      if (!relay.answer(request)) throw e;
+      if (relay.answer(request)) return;
+      boolean reads =
+          route.method().equals(HandlerType.GET) && route.path().startsWith("/v1/clusterings");
+      if (!reads || voter.served().isPresent()) throw e;
+      ScopedValue.where(ServedClusterings.FALLBACK, voter.servedBefore().orElseThrow(() -> e))
+          .call(() -> {
+            read.handle(route.handler());
+            return true;
+          });
     }
   }
 

@@ -19,6 +19,9 @@ public final class ServedClusterings {
 
   static final String BEHIND_HEADER = "Crosscut-Behind";
 
+  /** Is bound while a read is tried for the last time, since no voter has caught up. */
+  static final ScopedValue<SiteState> FALLBACK = ScopedValue.newInstance();
+
   /** A clustering, and whether it was stale when it was picked. */
   public record Picked(Clustering clustering, boolean stale) {
     public Manifest manifest() {
@@ -73,12 +76,17 @@ public final class ServedClusterings {
             : state.clusterings().stream()
                 .filter(clustering -> Long.toString(clustering.manifest().id()).equals(id))
                 .findFirst();
-    return found.map(
-        c -> new Picked(c, voter.stale(state) || !c.attempt().equals(state.latestAttempt())));
+    return found.map(c ->
+        new Picked(
+            c,
+            FALLBACK.isBound()
+                || voter.stale(state)
+                || !c.attempt().equals(state.latestAttempt())));
   }
 
   /** Whether a peer may have the clustering that this voter lacks. */
   private boolean mayBeNewer(String id) {
+    if (FALLBACK.isBound()) return true;
     SiteState state = served();
     if (id.equals("latest")) {
       return voter.isOvertaken(state);
@@ -89,7 +97,7 @@ public final class ServedClusterings {
   }
 
   private SiteState served() {
-    return voter.served().orElseThrow(CatchingUp::new);
+    return FALLBACK.isBound() ? FALLBACK.get() : voter.served().orElseThrow(CatchingUp::new);
   }
 
   private static ApiError missing(String id) {
@@ -119,7 +127,7 @@ public final class ServedClusterings {
 
   /** By the log, which knows the banks of every clustering in it. */
   public Membership members() {
-    return voter.members();
+    return FALLBACK.isBound() ? FALLBACK.get().membersOr(voter.members()) : voter.members();
   }
 
   public Outcome outcome(Clustering clustering) {

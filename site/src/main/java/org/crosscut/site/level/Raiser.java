@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import org.crosscut.base.Levels;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.rpc.Rpc;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Node;
@@ -47,7 +48,11 @@ public final class Raiser {
 
   public static Raiser start(Node node, ReplicatedLog log, SiteLevel level) {
     Raiser raiser = new Raiser(node, log, level);
-    node.repeat("level", PAUSE, raiser::step);
+    node.own(
+        Threads.repeat(
+            "level",
+            () -> level.logged() < Levels.OFFERED.newest() ? PAUSE : PAUSE.multipliedBy(20),
+            raiser::step));
     node.troubles().watch("version", level::trouble);
     return raiser;
   }

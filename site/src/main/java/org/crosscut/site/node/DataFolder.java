@@ -24,7 +24,7 @@ final class DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final String BANKS = "banks";
 
-  static final Duration CLOSE_EVERY = Duration.ofMillis(250);
+  static final Duration CLOSE_EVERY = Duration.ofSeconds(1);
 
   private DataFolder() {}
 

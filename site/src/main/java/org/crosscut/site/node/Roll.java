@@ -119,7 +119,7 @@ final class Roll {
       if (!mate.waiting
           && ((news && mate.failures == 0)
               || mate.failures == 1
-              || now - mate.calledMillis >= pause)) {
+              || now - mate.calledMillis >= (rests(mate) ? LONGEST_PAUSE_MILLIS : pause))) {
         List<Member> list = told != null && told.members == members ? null : members;
         Plan changed = samePlan ? null : plan;
         call(
@@ -137,6 +137,15 @@ final class Roll {
                 changed));
       }
     }
+  }
+
+  /** Between rounds the leader's own worker has nothing to tell it. */
+  private boolean rests(Mate mate) {
+    return plan == null
+        && mate.answer != null
+        && !mate.answer.behind()
+        && mate.answer.seats().isEmpty()
+        && mate.member.name().equals(node.config().name());
   }
 
   private void call(Mate mate, Told wanted, Orders orders) {

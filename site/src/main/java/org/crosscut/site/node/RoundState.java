@@ -37,6 +37,10 @@ public final class RoundState<S extends SiteState> {
     return Json.readStored(Envelope.open(EVENT, VERSION, bytes), type);
   }
 
+  Class<S> type() {
+    return type;
+  }
+
   public S get() {
     return state;
   }

@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServedState<S extends SiteState> implements AutoCloseable {
   private static final long RETRY_MILLIS = 200;
+  private static final long REST_MILLIS = 1000;
 
   private final Supplier<S> logged;
   private final BooleanSupplier caughtUp;
   private final FileStore files;
   private final Holds holds;
-  private final Loop loop = new Loop("stock", RETRY_MILLIS);
+  private final Loop loop = new Loop("stock", this::pauseMillis);
   private @Nullable S served;
 
   /**
@@ -49,10 +50,19 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
             });
   }
 
-  void start(Troubles troubles) {
+  void start(Troubles troubles, Runnable afterEachStep) {
     troubles.watch("files", this::lackedFiles);
     troubles.watch("bug", loop::trouble);
-    loop.start(Thread.ofPlatform().daemon(), this::refill);
+    loop.start(
+        Thread.ofPlatform().daemon(),
+        () -> {
+          refill();
+          afterEachStep.run();
+        });
+  }
+
+  private long pauseMillis() {
+    return served().equals(Optional.of(logged.get())) ? REST_MILLIS : RETRY_MILLIS;
   }
 
   /** Says that the logged state has changed. */

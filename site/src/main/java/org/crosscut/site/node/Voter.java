@@ -16,6 +16,7 @@ import org.crosscut.base.NoRoom;
 import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.raft.FolderUse;
 import org.crosscut.net.raft.LogConfig;
@@ -64,6 +65,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Gateway gateway;
   private final ServedState<S> servedState;
   private final NewestServed newestServed;
+  private final LastServed<S> lastServed;
   private final Tally tally;
   private final Porterage porterage;
   private final Helm<S, E, R> helm;
@@ -87,6 +89,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     files = node.own(new FileStore(folder, this::voterSet, node.rpc(), FILE_GRACE, hasRoom));
     gateway = node.own(new Gateway(node.gatewayConfig(), node.credentials()));
     newestServed = new NewestServed(node.path("served"));
+    String authority = Sha256.hexOf(node.credentials().authority().getPublicKey().getEncoded());
+    lastServed = new LastServed<>(node.path("last-served"), authority, role.rounds().type());
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig =
         LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), config.voterSet());
@@ -117,8 +121,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
     voter.seating.start();
     worker.serveBeside(new VoterDuties(voter));
-    voter.servedState.start(node.troubles());
-    node.repeat("newest-served", Duration.ofMillis(TICK_MILLIS), voter::saveNewestServed);
+    voter.servedState.start(node.troubles(), voter::saveServed);
+
     Stager.start(voter, role);
     node.troubles().watch("bug", voter.loop::trouble);
     node.troubles().watch("round", voter::roundTrouble);
@@ -274,7 +278,16 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return newestServed;
   }
 
-  private void saveNewestServed() {
+  /**
+   * What an earlier process served, for reads that neither this one nor another voter can answer
+   * yet.
+   */
+  public Optional<S> servedBefore() {
+    return lastServed.from(newestServed.get());
+  }
+
+  private void saveServed() {
+    served().ifPresent(lastServed::save);
     served().ifPresent(state -> newestServed.set(state.latestAttempt().round()));
     newestServed.save();
   }

@@ -1,0 +1,109 @@
+package org.crosscut.net.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.net.raft.VoterChange.Kind;
+import org.junit.jupiter.api.Test;
+
+/** Scenes of a {@link Simulation} that a {@link Storm} seldom or never sets up. */
+class VoterChangeTest {
+  private static final Duration LIMIT = Duration.ofSeconds(30);
+
+  @Test
+  void anOnlyVoterThatHasForgottenEverythingDoesNotGoOnAlone() {
+    Simulation world = settled(1);
+    add(world);
+    add(world);
+    SimulatedVoter first = world.voter("v0");
+    first.crash(false);
+    first.disk = new SimulatedDisk();
+    world.promises.noteHarmToADisk(false);
+    world.run(Duration.ofSeconds(3));
+    first.start();
+    assertTrue(world.runUntil(world::allCaughtUp, LIMIT));
+    assertEquals(List.of("v0", "v1", "v2"), first.replica().orElseThrow().voters().voters());
+  }
+
+  @Test
+  void aDiskFromBeforeTheSettingsSetNeedsAnOverrule() {
+    Simulation world = settled(2);
+    SimulatedVoter last = world.voter("v0");
+    SimulatedDisk backup = last.disk.copy();
+    assertEquals("", pursue(world, Kind.REMOVE, "v1"));
+    world.voters.forEach(each -> each.crash(false));
+    last.config = world.configOf("v0");
+    last.disk = backup;
+    world.promises.restoreFrom(backup);
+    last.start();
+    assertFalse(world.acknowledgesWithin(LIMIT));
+    assertTrue(Survey.needsAnOperator(last.process().orElseThrow().voter.waitingFor()));
+
+    last.disk.overruled = true;
+    assertTrue(world.acknowledgesWithin(LIMIT));
+    assertEquals(world.settings.number(), last.disk.history().votersNumber());
+  }
+
+  @Test
+  void noChangeBeginsThatWouldStopTheSite() {
+    Simulation world = settled(3);
+    List<SimulatedVoter> followers = world.others(world.leader().orElseThrow());
+    followers.getFirst().crash(true);
+    SimulatedVoter absent = world.addMachine();
+    absent.crash(true);
+    world.run(Duration.ofSeconds(2));
+    assertEquals(
+        "waiting for %s to catch up".formatted(followers.getFirst().name()),
+        pursue(world, Kind.REMOVE, followers.getLast().name()));
+    assertEquals("", pursue(world, Kind.ENROL, "v3"));
+    assertEquals("", pursue(world, Kind.REMOVE, followers.getFirst().name()));
+    assertEquals("waiting for v3 to catch up", pursue(world, Kind.PROMOTE, "v3"));
+    assertTrue(world.acknowledgesWithin(Duration.ofSeconds(1)));
+  }
+
+  @Test
+  void theVotersSurviveAnEntrysAndACheckpointsFormat() {
+    VoterSet first = VoterSet.first(List.of("a", "b"));
+    VoterSet joint = first.enrolling("c").removing("a");
+    ByteWriter frame = new ByteWriter();
+    EntryFormat.frame(Entry.seating(2, 0, joint))
+        .forEach(piece -> frame.writeRaw(piece, 0, piece.length));
+    History history =
+        History.NONE.with(Objects.requireNonNull(EntryFormat.at(frame.toArray(), 0)).entry());
+    assertEquals(first, history.committedVoters(first));
+    byte[] saved = new Checkpoint(history.committed(), List.of()).encode();
+    assertEquals(joint, Checkpoint.decode(saved).history().committedVoters(first));
+  }
+
+  private static Simulation settled(int voters) {
+    Simulation world = new Simulation(0, voters);
+    assertTrue(world.runUntil(world::allCaughtUp, LIMIT));
+    world.run(Duration.ofSeconds(1));
+    return world;
+  }
+
+  private static void add(Simulation world) {
+    String name = world.addMachine().name();
+    assertEquals("", pursue(world, Kind.ENROL, name));
+    assertEquals("", pursue(world, Kind.PROMOTE, name));
+  }
+
+  /** Returns what the change still waits for after the limit, or nothing. */
+  private static String pursue(Simulation world, Kind kind, String name) {
+    Optional<String> awaited = Optional.of("a leader");
+    for (int step = 0; step < 300 && awaited.isPresent(); step++) {
+      world.run(LIMIT.dividedBy(300));
+      Leadership leader =
+          world.leader().flatMap(SimulatedVoter::replica).flatMap(Replica::leadership).orElse(null);
+      if (leader != null) awaited = leader.pursue(new VoterChange(kind, name));
+    }
+    world.settings = world.promises.committedVoters();
+    return awaited.orElse("");
+  }
+}
