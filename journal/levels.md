@@ -59,6 +59,12 @@ the rise protected it, and not of the entry. Three banks had three voters each a
 The new fields shifted the simulation's timing, and `anOfferThatEveryBankHasLostIsWithdrawn` failed. Without them it fails too, in 19 of 100 phases: a directive that was on its way reached a bank
 after its restore, which cut the round again. No real connection outlasts a restore. With the banks down for a second first, none of the 100 fails.
 
+## Thirty nights
+
+`ThirtyNightsTest` has 2,000 accounts and 30,000 transfers at five banks, two rings, and a steady feed of single transfers at one bank. Two banks join, one leaves, one goes from one voter to three, every site takes a made-up
+release, and the hub's site is destroyed. All thirty rounds were published, each with exactly the expected transfers and vertices, and both rings kept their ids. Its changes fall between rounds; the fault test has them within.
+It took 168 and 254 s on four busy cores, so only `-Dnights=true` runs it. Its first version compared the rings' ranks, and passed without looking at an id.
+
 ## What is left
 
 - Nothing checks that a change of format was given a level. Once 0.5 is released, the two-build run should be repeated against its archive for each release.

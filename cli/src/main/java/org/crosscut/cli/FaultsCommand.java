@@ -27,6 +27,7 @@ import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.nemesis.Guests;
 import org.crosscut.lab.faults.nemesis.Promotions;
+import org.crosscut.lab.faults.nemesis.Reseatings;
 import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.StageSweep;
 import org.crosscut.lab.faults.nemesis.Sweep;
@@ -82,6 +83,11 @@ final class FaultsCommand extends Action {
         names = "--upgrades",
         description = "Upgrade all sites, one voter at a time, with further faults in the middle.")
     private boolean upgrades;
+
+    @Option(
+        names = "--voters",
+        description = "Add and remove voters, with a further fault during each change.")
+    private boolean voters;
 
     @Option(
         names = "--against",
@@ -208,6 +214,9 @@ final class FaultsCommand extends Action {
       }
       if (source.upgrades) {
         return run.record(bed, new Upgrades(chosen, count)::run);
+      }
+      if (source.voters) {
+        return run.record(bed, new Reseatings(chosen, count)::run);
       }
       if (source.sweep) {
         return run.record(bed, new Sweep(cluster, chosen, count)::run);

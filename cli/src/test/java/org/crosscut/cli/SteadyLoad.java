@@ -13,8 +13,9 @@ import org.crosscut.client.http.Request;
 
 /** Sends a bank one new transfer after another, each until it is acknowledged. */
 final class SteadyLoad implements AutoCloseable {
-  private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount\n";
-  private static final int ACCOUNTS = 40;
+  private static final String HEADER =
+      "from_bank,from_account,to_bank,to_account,amount,transaction_id\n";
+  static final int ACCOUNTS = 40;
 
   private final Path cluster;
   private final String bank;
@@ -37,7 +38,8 @@ final class SteadyLoad implements AutoCloseable {
 
   Request batch(int number) {
     int payee = (number + 1 + number / ACCOUNTS % (ACCOUNTS - 1)) % ACCOUNTS;
-    String row = "%s,load%s,%s,load%s,1\n".formatted(bank, number % ACCOUNTS, bank, payee);
+    String row =
+        "%s,load%s,%s,load%s,1,load-%s\n".formatted(bank, number % ACCOUNTS, bank, payee, number);
     return Request.transfers("load-" + number, (HEADER + row).getBytes(UTF_8));
   }
 

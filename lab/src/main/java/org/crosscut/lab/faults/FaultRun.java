@@ -2,6 +2,7 @@ package org.crosscut.lab.faults;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.http.ClusterClient;
@@ -35,6 +36,6 @@ public record FaultRun(Plan plan, Path folder, Reporter reporter) {
     return record(
         cluster.client(),
         Wire.to(cluster.client()),
-        history -> blows.accept(new Nemesis(bed, history, reporter)));
+        history -> blows.accept(new Nemesis(bed, history, reporter, Set.of())));
   }
 }

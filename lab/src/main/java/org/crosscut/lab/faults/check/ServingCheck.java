@@ -101,6 +101,10 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
   }
 
   private void checkCurrentAtEnd(String node, List<Call> reads, long last) {
+    if (history.faults().stream()
+        .anyMatch(fault -> fault.kind() == Fault.Kind.REMOVE_VOTER && fault.hinders(node))) {
+      return;
+    }
     findings.expect(
         Promise.RECOVERY,
         reads.stream().anyMatch(read -> read.clustering() == last && !read.stale()),

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.lab.faults.history.Call;
@@ -25,19 +26,23 @@ final class Caller {
   private final Wire wire;
   private final HistoryWriter history;
   private final String site;
-  private final List<String> nodes;
+  private final Supplier<List<String>> nodes;
   private final SplittableRandom random;
   private int current;
   private volatile long newestUnmarked;
 
   Caller(
-      Wire wire, HistoryWriter history, String site, List<String> nodes, SplittableRandom random) {
+      Wire wire,
+      HistoryWriter history,
+      String site,
+      Supplier<List<String>> nodes,
+      SplittableRandom random) {
     this.wire = wire;
     this.history = history;
     this.site = site;
     this.nodes = nodes;
     this.random = random;
-    current = random.nextInt(nodes.size());
+    current = random.nextInt(nodes.get().size());
   }
 
   SplittableRandom random() {
@@ -51,7 +56,8 @@ final class Caller {
 
   /** Asks one node once, and returns its reply if that succeeded or was 404. */
   Optional<Reply> call(Call.Kind kind, int subject, Request request) {
-    String node = nodes.get(current);
+    List<String> listed = nodes.get();
+    String node = listed.get(current % listed.size());
     long sent = history.nowMillis();
     Reply reply;
     try {
@@ -86,7 +92,7 @@ final class Caller {
       newestUnmarked = Math.max(newestUnmarked, call.clustering());
     }
     if (call.undecided() || random.nextDouble() < WANDER_SHARE) {
-      current = (current + 1) % nodes.size();
+      current = (current + 1) % listed.size();
     }
     return Optional.of(reply).filter(answer -> answer.succeeded() || answer.status() == 404);
   }

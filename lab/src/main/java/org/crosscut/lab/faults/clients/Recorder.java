@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -38,11 +42,11 @@ public final class Recorder implements AutoCloseable {
   private final SplittableRandom random;
   private final List<Feed> feeds;
   private final RoundDriver rounds;
-  private final List<Reader> readers = new ArrayList<>();
+  private final Map<String, Reader> readers = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> sending = new ArrayList<>();
   private final List<Future<?>> publishing = new ArrayList<>();
-  private final List<Future<?>> background = new ArrayList<>();
+  private final List<Future<?>> background = new CopyOnWriteArrayList<>();
   private volatile boolean running = true;
 
   public Recorder(
@@ -61,18 +65,12 @@ public final class Recorder implements AutoCloseable {
   public void start() {
     requireUnused();
     List<String> banks = workload.plan().banks();
-    for (String site : cluster.file().sites().keySet()) {
+    List<String> sites = List.copyOf(cluster.file().sites().keySet());
+    for (String site : sites) {
       int bank = banks.indexOf(site);
-      List<String> nodes = cluster.site(site).nodes();
-      for (String node : nodes) {
-        Reader reader = new Reader(caller(site, List.of(node)), workload, bank, rounds);
-        readers.add(reader);
-        background.add(threads.submit(() -> reader.readWhile(() -> running)));
-        Caller monitor = caller(site, List.of(node));
-        background.add(threads.submit(() -> Reader.watchWhile(monitor, () -> running)));
-      }
+      readAtEachVoter(site);
       for (int sender = 0; bank >= 0 && sender < SENDERS_A_BANK; sender++) {
-        Caller caller = caller(site, nodes);
+        Caller caller = caller(site, cluster.site(site)::nodes);
         sending.add(threads.submit(() -> feeds.get(bank).send(caller)));
       }
     }
@@ -85,11 +83,12 @@ public final class Recorder implements AutoCloseable {
       }
     }
     Map<String, Caller> hubs = new HashMap<>();
-    cluster.file().hubs().forEach(hub -> hubs.put(hub, caller(hub, cluster.site(hub).nodes())));
+    cluster.file().hubs().forEach(hub -> hubs.put(hub, caller(hub, cluster.site(hub)::nodes)));
     publishing.add(
         threads.submit(() ->
             rounds.drive(() -> Objects.requireNonNull(hubs.get(cluster.hubs().publisher())))));
     publishing.add(threads.submit(rounds::export));
+    background.add(threads.submit(() -> followVoters(sites)));
     if (!Tasks.await(PATIENCE, () -> rounds.published() > 0)) {
       throw new Failure("no round is published even without faults; see " + history.folder() + ".");
     }
@@ -108,17 +107,45 @@ public final class Recorder implements AutoCloseable {
     Tasks.await(
         UNMARKING_PATIENCE,
         () ->
-            readers.stream().allMatch(each -> each.caller().newestUnmarked() == rounds.recent(0)));
+            readers.values().stream()
+                .allMatch(each -> each.caller().newestUnmarked() == rounds.recent(0)));
     close();
     Stream.of(sending, publishing, background).flatMap(List::stream).forEach(Tasks::result);
   }
 
   @Override
   public void close() {
-    running = false;
+    synchronized (this) {
+      running = false;
+    }
     feeds.forEach(Feed::abandon);
     rounds.abandon();
     threads.close();
+  }
+
+  private void followVoters(List<String> sites) {
+    while (running) {
+      sites.forEach(this::readAtEachVoter);
+      Tasks.sleep(Duration.ofMillis(500));
+    }
+  }
+
+  /** An analyst and a monitor stay with a voter for as long as it is listed. */
+  private synchronized void readAtEachVoter(String site) {
+    for (String node : cluster.site(site).nodes()) {
+      if (!running || readers.containsKey(node)) continue;
+      BooleanSupplier listed = () -> running && cluster.site(site).nodes().contains(node);
+      int bank = workload.plan().banks().indexOf(site);
+      Reader reader = new Reader(caller(site, () -> List.of(node)), workload, bank, rounds);
+      readers.put(node, reader);
+      background.add(
+          threads.submit(() -> {
+            reader.readWhile(listed);
+            readers.remove(node);
+          }));
+      Caller monitor = caller(site, () -> List.of(node));
+      background.add(threads.submit(() -> Reader.watchWhile(monitor, listed)));
+    }
   }
 
   /** Makes batches due at the plan's rate, however far behind a bank is. */
@@ -139,7 +166,7 @@ public final class Recorder implements AutoCloseable {
     return feeds.stream().mapToLong(Feed::acknowledgedBatches).sum() * workload.plan().batchRows();
   }
 
-  private Caller caller(String site, List<String> nodes) {
+  private Caller caller(String site, Supplier<List<String>> nodes) {
     return new Caller(wire, history, site, nodes, random.split());
   }
 

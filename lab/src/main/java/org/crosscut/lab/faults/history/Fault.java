@@ -86,7 +86,11 @@ public record Fault(
     /** The site's level is held: from the reply to that order, until the next is given. */
     HOLD,
     /** The hold ends. It lasts until the level has risen. */
-    RISE;
+    RISE,
+    /** A node becomes a voter. It lasts from the making of that node until it counts. */
+    ADD_VOTER,
+    /** It lasts from the order until the node is stopped. */
+    REMOVE_VOTER;
 
     /**
      * Whether a {@code Schedule} may draw it. The others come with a change that an operator makes.
@@ -98,7 +102,7 @@ public record Fault(
     /** Whether it is an operator's word, which stops no node. */
     public boolean isOrder() {
       return switch (this) {
-        case CANCEL, PROMOTION, ADMISSION, DEPARTURE, HOLD, RISE -> true;
+        case CANCEL, PROMOTION, ADMISSION, DEPARTURE, HOLD, RISE, ADD_VOTER -> true;
         default -> false;
       };
     }
@@ -159,7 +163,7 @@ public record Fault(
   }
 
   public boolean hinders(String voter) {
-    return kind.hindersVoters() && nodes.contains(voter);
+    return (kind.hindersVoters() || kind == Kind.ADD_VOTER) && nodes.contains(voter);
   }
 
   public boolean overlaps(long fromMillis, long untilMillis) {

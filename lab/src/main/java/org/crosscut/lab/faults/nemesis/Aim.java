@@ -68,7 +68,9 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
           ADMISSION,
           DEPARTURE,
           HOLD,
-          RISE ->
+          RISE,
+          ADD_VOTER,
+          REMOVE_VOTER ->
           List.of();
     };
   }

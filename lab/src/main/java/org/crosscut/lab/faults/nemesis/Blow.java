@@ -39,7 +39,17 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
           case BROKEN_ROUTE -> random.nextInt(50_000, 55_000);
           case STALL_FOLLOWERS -> random.nextInt(800, 1200);
           case SLOW_DISKS -> random.nextInt(10_000, 20_000);
-          case CANCEL, PROMOTION, ADMISSION, DEPARTURE, KILL_ENGINE, RESTART, HOLD, RISE -> 0;
+          case CANCEL,
+              PROMOTION,
+              ADMISSION,
+              DEPARTURE,
+              KILL_ENGINE,
+              RESTART,
+              HOLD,
+              RISE,
+              ADD_VOTER,
+              REMOVE_VOTER ->
+              0;
         };
     return new Blow(kind, site, Duration.ofMillis(millis), random.nextLong());
   }

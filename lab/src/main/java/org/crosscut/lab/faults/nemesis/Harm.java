@@ -76,7 +76,8 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
       case KILL_ENGINE ->
           nodes.forEach(node -> bed.engineOf(node).ifPresent(ProcessHandle::destroyForcibly));
       case RESTART -> nodes.forEach(cluster::stop);
-      case ADMISSION, DEPARTURE, HOLD, RISE -> throw new Failure(blow.kind() + " is no blow.");
+      case ADMISSION, DEPARTURE, HOLD, RISE, ADD_VOTER, REMOVE_VOTER ->
+          throw new Failure(blow.kind() + " is no blow.");
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosscut.base.Troubles;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -23,8 +24,12 @@ import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.HistoryWriter;
 import org.crosscut.site.http.NodeStatus;
 
-/** Causes faults in a local cluster, and logs them. Different sites may be struck at once. */
-public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
+/**
+ * Causes faults in a local cluster, and logs them. Different sites may be struck at once.
+ *
+ * @param leaving the voters that are being removed, which may end and need not recover
+ */
+public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter, Set<String> leaving) {
   private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(2);
 
   /** How long a node runs on after its disk was copied, or has stopped failing. */
@@ -32,6 +37,10 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
 
   private interface Chore {
     void run(String node) throws IOException;
+  }
+
+  Nemesis without(String voter) {
+    return new Nemesis(bed, history, reporter, Set.of(voter));
   }
 
   /** Returns whether the site recovered with no more help than having its nodes started. */
@@ -64,6 +73,11 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
 
   /** Logs an operator's order as lasting until it is carried out. Returns whether it was. */
   boolean order(Fault.Kind kind, String site, Runnable order) {
+    return order(kind, site, order, List::of);
+  }
+
+  /** The same for an order about nodes, whose names may be known only afterwards. */
+  boolean order(Fault.Kind kind, String site, Runnable order, Supplier<List<String>> nodes) {
     long began = history.nowMillis();
     String problem = null;
     try {
@@ -72,7 +86,7 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
       problem = e.getMessage();
     }
     long ended = history.nowMillis();
-    return log(new Fault(kind, site, List.of(), began, ended, ended, null, problem));
+    return log(new Fault(kind, site, nodes.get(), began, ended, ended, null, problem));
   }
 
   /** Keeps the fault in force while {@code meanwhile} runs. */
@@ -98,7 +112,7 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
     String stage = null;
     String problem = null;
     try {
-      NodeStatus leader = awaitWhole(blow.site());
+      NodeStatus leader = awaitWhole(blow.site(), Set.of());
       nodes = choice.apply(leader);
       Harm harm = new Harm(bed, blow, nodes);
       if (blow.kind() == Fault.Kind.OLD_DISK) {
@@ -177,23 +191,28 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
   }
 
   /** Waits until every voter of the site is ready, and returns its leader's status. */
-  NodeStatus awaitWhole(String name) {
+  private NodeStatus awaitWhole(String name) {
+    return awaitWhole(name, leaving);
+  }
+
+  private NodeStatus awaitWhole(String name, Set<String> excused) {
     SiteClient site = cluster().client().site(name);
     long deadline = System.nanoTime() + RECOVERY_PATIENCE.toNanos();
     while (true) {
+      List<String> voters = site.nodes().stream().filter(node -> !excused.contains(node)).toList();
       List<NodeStatus> ready =
-          site.nodes().stream()
+          voters.stream()
               .flatMap(node -> site.status(node).stream())
               .filter(status ->
                   status.ready() && status.troubles().stream().allMatch(Nemesis::isOfAnotherSite))
               .toList();
       Optional<NodeStatus> leader =
           ready.stream().filter(status -> status.leads() && status.down().isEmpty()).findFirst();
-      if (ready.size() == site.nodes().size() && leader.isPresent()) {
+      if (ready.size() == voters.size() && leader.isPresent()) {
         return leader.get();
       }
       for (String node : bed.nodes(name)) {
-        if (!cluster().isRunning(node)) {
+        if (!excused.contains(node) && !cluster().isRunning(node)) {
           throw new Failure(node + " ended by itself; see " + cluster().log(node));
         }
       }
