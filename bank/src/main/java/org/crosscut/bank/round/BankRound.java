@@ -30,6 +30,7 @@ public record BankRound(RoundSpec spec, int bank) {
     if (brief.flows() != null) {
       progress.expect(ShareMemory.withFlowsBytes(brief.accounts()));
     }
+    SpareMemory.OF_PROCESS.reclaimHeap();
     Voters voters = new MarkedVoters(given);
     try (Opening opening = new Opening(this, team, courier, brief, voters, progress);
         BuiltShare built = opening.build()) {

@@ -113,13 +113,12 @@ public final class SpareMemory {
   }
 
   /**
-   * For a moment when much of the heap has just died. If a loan has been denied, this collects the
+   * For a moment when much of the heap has just died. If a loan was ever denied, this collects the
    * heap and shrinks it, which an engine's otherwise never does.
    */
   public void reclaimHeap() {
     synchronized (this) {
       if (!wasShort || lendings == 0) return;
-      wasShort = false;
       var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
       String usual = jvm.getVMOption(MOST_FREE).getValue();
       jvm.setVMOption(MOST_FREE, jvm.getVMOption("MinHeapFreeRatio").getValue());
