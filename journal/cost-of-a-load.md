@@ -22,7 +22,7 @@ All three voters did the same look-ups, on the one thread that applies the log.
 
 The first row already had the slow ciphers, which 0.4 did not.
 
-A number never changes within one history. But a node may not have heard of an overrule, and its numbers would then put payments on other accounts without a sign. The watermark cannot rule that out, since a feed
+A number changes only at a [sweep](ids-that-leave.md). But a node may not have heard of an overrule, and its numbers would then put payments on other accounts without a sign. The watermark cannot rule that out, since a feed
 may give the same key the same position in both histories. So the dictionary keeps a running digest, and a batch names the prefix that numbered it. A ledger with another prefix refuses it, and the node logs it again spelled out.
 Prefixes end at powers of two below a page, so that small tests take this path too.
 
@@ -37,4 +37,38 @@ What is left at a follower is merging segments (28%), applying (42%) and the log
   The nodes' CPU for the stand-in's load fell from about 300 s to 160; the first figure had a profiler on, and the usual compiler thresholds.
 - The cluster starts as soon as the input is known to be large, while the rest is checked.
 
-**Tests.** `KnownAccountsTest`, `OnlyLoadTest`, and every model test of the ledger, whose batches are now numbered.
+## A second pass
+
+The full size took 12 to 18 minutes to load on machines of four cores: 3.3 µs a transfer at the leader, 1.45 at each follower and 2.2 in `feed`. **The aims of 2 µs and five minutes are still missed.**
+
+**The roofline.** Random reads that overlap cost 9 ns each in 100 MB on this machine, and 23 ns in a mapped gigabyte. A transfer needs six at the leader and two at each voter: 0.1 to 0.3 µs.
+With a bare loop's 0.25 µs at each voter that is about 1 µs, before ciphers, checksums and the log.
+
+Each row is that part's own time, from one run. The first four are of one thread that loads 30 million transfers of one bank in nine.
+
+| Change | Part | Before, ns a transfer | After |
+|---|---|--:|--:|
+| `feed` draws no amount and looks up no bank for a transfer that it drops. It finds a community by a table, and writes eight digits at once. | Making rows | 1,495 | 725 |
+| Accounts are numbered 128 rows behind the parser, probes do not branch, and ids are checked by words | The request's thread | 1,192 | 768 |
+| Blocks of 512 rows, where 16,384 left the cache | Applying | 447 | 320 |
+| A key's only row is written straight from a few fields | Sorting and merging | 234 | 196 |
+| A row's name is one block of SHA-256, with no `BigDecimal`. Plain files skip the rules for other columns. | Parsing a file with no ids | 2,830 | 1,270 |
+| Names go into the table 128 at a time, with their cache misses overlapped | Applying that file | 1,450 | 1,190 |
+
+Less of it shows with three voters and `feed` on the same four cores, where threads evict each other's data. For 51 million transfers of one bank in two, the voters went from 260 CPU seconds to 237, and `feed` from 55 to 50: **from 6.2 µs to 5.6**.
+
+One bank's file of the stand-in took 37 CPU seconds at its only voter, and now 26. In 0.4, which kept no name for a row, it takes 23 to 24. The client needs 16 against 12, and the whole 17 s against 14. So the regression is smaller, and not gone.
+
+| What did not help | Result |
+|---|---|
+| Writing files of hashes in pieces of 2 MB, which Linux then maps as huge pages | Look-ups took 9.4 s against 9.7, among five million ids. It was not tried among 100 million. |
+| Telling followers of a commit only with the next batch or heartbeat, which halves the calls of a steady feed | 7% less CPU at 60 batches a second, in cold JVMs. That is within the noise, so the log was left alone. |
+
+**What is left** is flat. At the leader, look-ups are a quarter: about 200 ns each, over three or four files. A follower spends 40% on applying, 20% on sorting and merging, and the rest on the log, checkpoints and the compiler.
+
+**Small batches** cost by the call. At 60 batches a second of 111 rows, on machines of their own, the leader needs 4.5 ms a batch and each follower 1.7. The ledger is under a quarter of that, and waking threads 15%.
+Code that runs once a batch reaches the optimizing compiler only after half an hour, by the nodes' thresholds, so a short run may overstate it.
+
+**A restart** after a kill took 6.8 and 6.7 s with 5 million transfers, and 5.2 and 4.5 s with 56 million, by `crosscut start`. A full-size bank with 740 million had a leader after 6 s.
+
+**Tests.** `BatchesTest`, `KnownAccountsTest`, `OnlyLoadTest`, and every model test of the ledger, whose batches are now numbered.

@@ -1,6 +1,6 @@
 # Ids that leave
 
-**Problem.** A bank's dictionary kept every id that it had ever seen. With 5% of accounts replaced each night, its files and a round's arrays doubled within a month, while the graph stayed as large as it was.
+**Problem.** A bank's dictionary kept every id that it had ever seen. With 5% of accounts replaced each night, its files and a round's arrays would double within a month, while the graph stayed as large as it was.
 A window erased transfers but not who had made them, and the ids of a bank that had left stayed too.
 
 ## Which ids are unused
@@ -50,9 +50,12 @@ The sweep is the first entry of level 2. It could have been part of a cut, but a
 | Its disk, MB | 128 | 235 | 241 | 285 | 226 | 291 | 220 |
 | Its open files | 142 | 141 | 143 | 142 | 143 | 143 | 143 |
 
-Until the window was full the ids grew by 11,000 a night.
+Until the window was full the ids grew by 11,000 a night. The disk rises for longer, because a night here takes seconds, and the files of dropped clusterings wait for minutes of real time.
+After that it follows the log between checkpoints. Sixty nights among 40,000 accounts stayed level from the thirtieth on.
 
-**What it costs.** Marking was 8 of a follower's 60 CPU seconds in a bulk load, as one cache miss after another. In a loop of its own it is 3. A sweep was not timed at 100 million ids.
+The memory of all processes together rose from 4.2 to 4.9 GiB, and had not stopped. It is not live data: after 42 nights among 20,000 accounts, a voter had 42 MB of that and an engine 10. Heaps that slowly touch their pages are the likely cause.
+
+**What it costs.** Marking is 3 of a follower's 55 CPU seconds in a bulk load. A sweep was not timed at 100 million ids.
 
 **What is left.** The numbers never shrink after a spike: a hole takes 8 bytes on disk, and its place in a round's arrays. Without a window nothing is erased, so only a leaver's ids go.
 
