@@ -1,91 +1,98 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.store.DayTotals;
 import org.crosscut.ledger.store.Decimal;
-import org.crosscut.ledger.store.KeySums;
 import org.crosscut.ledger.store.Run;
 import org.crosscut.ledger.store.Sums;
 import org.crosscut.ledger.store.Tally;
 
 /**
- * A cursor over a shard's directed pairs, with each one's sums by booking day, in order. Before
- * them, under {@link Bins#UNDATED}, comes the sum of its rows that have no day or are folded. An
- * amount may be of any sign.
+ * Reads shards' directed pairs in batches, with each one's sums by booking day, all in order.
+ * Before those, under {@link Bins#UNDATED}, comes the sum of its rows that have no day or are
+ * folded. An amount may be of any sign. One thread uses it, and its arrays are only lent.
  */
 public final class DaySums {
-  private final int kind;
-  private final Shard shard;
-  private final Sums sums;
-  private final KeySums days = new KeySums();
+  private final DayTotals totals = new DayTotals();
+  private int kind;
+  private int shard;
+  private int pairs;
 
-  private DaySums(int kind, Shard shard) {
-    this.kind = kind;
-    this.shard = shard;
-    this.sums = shard.sums();
+  /** Runs the visitor for each batch of what {@link Snapshot#shard} gave. */
+  public void readOwned(Shard owned, Runnable visitor) {
+    read(Shards.OWNED, owned, visitor);
   }
 
-  /** Of what {@link Snapshot#shard} gave. */
-  public static DaySums ofOwned(Shard shard) {
-    return new DaySums(Shards.OWNED, shard);
+  /** The same for {@link Snapshot#mirrors}. */
+  public void readMirrors(Shard mirrors, Runnable visitor) {
+    read(Shards.MIRRORS, mirrors, visitor);
   }
 
-  /** Of what {@link Snapshot#mirrors} gave. */
-  public static DaySums ofMirrors(Shard shard) {
-    return new DaySums(Shards.MIRRORS, shard);
+  /** The same for {@link Snapshot#outside}. All non-members are one there. */
+  public void readOutside(Shard outside, Runnable visitor) {
+    read(Shards.OUTSIDE, outside, visitor);
   }
 
-  /** Of what {@link Snapshot#outside} gave. All non-members are one there. */
-  public static DaySums ofOutside(Shard shard) {
-    return new DaySums(Shards.OUTSIDE, shard);
+  private void read(int itsKind, Shard partition, Runnable visitor) {
+    kind = itsKind;
+    shard = partition.number();
+    for (Sums sums = partition.sums(); (pairs = totals.next(sums)) > 0; ) visitor.run();
   }
 
-  /** Moves to the next pair that has any sum. */
-  public boolean next() {
-    while (sums.next(days)) {
-      if (days.size() > 0) return true;
-    }
-    return false;
+  public int pairs() {
+    return pairs;
   }
 
   /** The pair's end in this shard. */
-  public int account() {
-    long key = sums.key();
-    return shard.account(
-        switch (kind) {
-          case Shards.OWNED -> Run.major(key);
-          case Shards.MIRRORS -> Mirrors.line(key);
-          default -> (int) (key / 2);
-        });
+  public int account(int pair) {
+    long key = totals.keys()[pair];
+    int line =
+        kind == Shards.OWNED
+            ? Run.major(key)
+            : kind == Shards.MIRRORS ? Mirrors.line(key) : (int) (key / 2);
+    return line * Snapshot.SHARDS + shard;
   }
 
   /** Whether {@link #account} is the payee. */
-  public boolean isIncoming() {
-    return kind == Shards.MIRRORS || (kind == Shards.OUTSIDE && sums.key() % 2 == 1);
+  public boolean isIncoming(int pair) {
+    return kind == Shards.MIRRORS || (kind == Shards.OUTSIDE && totals.keys()[pair] % 2 == 1);
   }
 
   /** Of an owned pair, the payee's number. Of a mirror, its {@link Books#payerTag}. */
-  public int other() {
-    return kind == Shards.OWNED ? Run.minor(sums.key()) : Mirrors.payerTag(sums.key());
+  public int other(int pair) {
+    long key = totals.keys()[pair];
+    return kind == Shards.OWNED ? Run.minor(key) : Mirrors.payerTag(key);
   }
 
   /** Of a mirror, the paying bank's permanent number. */
-  public int payerBank() {
-    return Mirrors.bank(sums.key());
+  public int payerBank(int pair) {
+    return Mirrors.bank(totals.keys()[pair]);
   }
 
-  public int days() {
-    return days.size();
+  /** A pair's sums are those from this up to the next pair's, which the last one has too. */
+  public int firstSum(int pair) {
+    return totals.starts()[pair];
   }
 
-  public int day(int place) {
-    return Bins.dayOf(days.bin(place));
+  /** By sum. */
+  public int[] pairOf() {
+    return totals.keyOf();
   }
 
-  /** Only lent. */
-  public Decimal amount(int place) {
-    return days.amount(place);
+  public int day(int sum) {
+    return Bins.dayOf(totals.numbers()[sum]);
   }
 
-  public long payments(int place) {
-    return Tally.payments(days.tally(place));
+  /** Gives each sum's amount, as the nearest double. */
+  public void copyAmounts(double[] into) {
+    totals.copyAmounts(firstSum(pairs), into);
+  }
+
+  /** Overwritten by the next call. */
+  public Decimal amount(int sum) {
+    return totals.amount(sum);
+  }
+
+  public long payments(int sum) {
+    return Tally.payments(totals.tally(sum));
   }
 }

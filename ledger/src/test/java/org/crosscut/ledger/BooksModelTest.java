@@ -255,16 +255,21 @@ class BooksModelTest {
   }
 
   private static void readDays(Shard owned, Shard mirrors, Map<OnDay, Ring.Sum> into) {
-    for (DaySums sums : List.of(DaySums.ofOwned(owned), DaySums.ofMirrors(mirrors))) {
-      while (sums.next()) {
-        if (sums.isIncoming()) assertEquals(sums.other() & 0xff, sums.payerBank());
-        Pair pair =
-            new Pair(sums.isIncoming() ? Kind.MIRROR : Kind.OWNED, sums.account(), sums.other());
-        for (int i = 0; i < sums.days(); i++) {
-          into.put(
-              new OnDay(pair, sums.day(i)),
-              new Ring.Sum(sums.amount(i).toBigDecimal(), sums.payments(i)));
-        }
+    DaySums sums = new DaySums();
+    sums.readOwned(owned, () -> readDays(sums, into));
+    sums.readMirrors(mirrors, () -> readDays(sums, into));
+  }
+
+  private static void readDays(DaySums sums, Map<OnDay, Ring.Sum> into) {
+    for (int at = 0; at < sums.pairs(); at++) {
+      if (sums.isIncoming(at)) assertEquals(sums.other(at) & 0xff, sums.payerBank(at));
+      Pair pair =
+          new Pair(
+              sums.isIncoming(at) ? Kind.MIRROR : Kind.OWNED, sums.account(at), sums.other(at));
+      for (int i = sums.firstSum(at); i < sums.firstSum(at + 1); i++) {
+        into.put(
+            new OnDay(pair, sums.day(i)),
+            new Ring.Sum(sums.amount(i).toBigDecimal(), sums.payments(i)));
       }
     }
   }

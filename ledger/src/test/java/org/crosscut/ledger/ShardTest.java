@@ -18,8 +18,8 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Weighting;
 import org.crosscut.ledger.Shards.Wanted;
 import org.crosscut.ledger.store.BinMap;
+import org.crosscut.ledger.store.DayTotals;
 import org.crosscut.ledger.store.Decimal;
-import org.crosscut.ledger.store.KeySums;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Scratch;
 import org.crosscut.ledger.store.Sums;
@@ -95,10 +95,16 @@ class ShardTest {
 
   private static List<String> days(Shard shard) {
     List<String> read = new ArrayList<>();
-    KeySums days = new KeySums();
-    for (Sums sums = shard.sums(); sums.next(days); ) {
-      for (int i = 0; i < days.size(); i++) {
-        read.add(sums.key() + " " + days.bin(i) + " " + days.amount(i).doubleValue());
+    DayTotals days = new DayTotals();
+    Sums sums = shard.sums();
+    for (int keys = days.next(sums); keys > 0; keys = days.next(sums)) {
+      for (int i = 0; i < days.starts()[keys]; i++) {
+        read.add(
+            days.keys()[days.keyOf()[i]]
+                + " "
+                + days.numbers()[i]
+                + " "
+                + days.amount(i).doubleValue());
       }
     }
     return read;

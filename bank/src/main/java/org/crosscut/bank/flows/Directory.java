@@ -14,6 +14,7 @@ import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Books;
 import org.crosscut.ledger.NamePage;
+import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
 
 /** Each account of the ledger's dictionary, by its number there: its bank, and a tag of its id. */
@@ -22,31 +23,60 @@ final class Directory {
 
   private final Voters voters;
   private final int bank;
-  private final short[] holders;
+  private final int size;
+  private final int lines;
+  private final byte[] bankNumbers;
   private final int[] places;
   private final int[] tags;
   private final IntSet watched = new IntOpenHashSet();
   private final int own;
 
+  /**
+   * For 32 cells, a bit for each that is this bank's, and above those the count of all earlier
+   * ones.
+   */
+  private final long[] ownBits;
+
   Directory(RoundSpec spec, int bank, FlowBrief brief, Voters voters) {
     this.voters = voters;
     this.bank = bank;
-    this.holders = new short[brief.accounts()];
-    Arrays.fill(holders, (short) -1);
-    this.tags = new int[brief.accounts()];
+    this.size = brief.accounts();
+    this.lines = size / Snapshot.SHARDS + 1;
+    this.bankNumbers = new byte[lines * Snapshot.SHARDS];
+    this.tags = new int[bankNumbers.length];
+    this.ownBits = new long[bankNumbers.length / Integer.SIZE];
     this.places = IntStream.range(0, BANK_NUMBERS).map(spec::placeOf).toArray();
-    Parallel.forEach(NamePage.count(size()), this::read);
-    this.own = (int) IntStream.range(0, size()).filter(this::isOwn).count();
+    byte ownNumber = (byte) spec.numberOf(bank);
+    Arrays.fill(bankNumbers, (byte) ~ownNumber);
+    Parallel.forEach(NamePage.count(size), this::read);
+    int count = 0;
+    for (int word = 0; word < ownBits.length; word++) {
+      int bits = 0;
+      for (int bit = 0; bit < Integer.SIZE; bit++) {
+        bits |=
+            (1 - Math.min(1, (bankNumbers[word * Integer.SIZE + bit] ^ ownNumber) & 0xff)) << bit;
+      }
+      ownBits[word] = (long) count << Integer.SIZE | Integer.toUnsignedLong(bits);
+      count += Integer.bitCount(bits);
+    }
+    this.own = count;
     if (!brief.watched().isEmpty()) find(Set.copyOf(brief.watched()));
   }
 
-  private void read(int page) {
-    int first = page * NamePage.ACCOUNTS;
-    new NamePage(voters.namePage(page))
-        .forEach((place, number, name, from, to) -> {
-          holders[first + place] = (short) placeOf(number);
-          tags[first + place] = Books.payerTag(name, from, to);
-        });
+  /** Its place in the tables. They go by shard, as the pairs and the links do. */
+  private int cell(int account) {
+    return (account & Snapshot.SHARDS - 1) * lines + account / Snapshot.SHARDS;
+  }
+
+  private void read(int number) {
+    NamePage page = new NamePage(voters.namePage(number));
+    for (int place = 0; place < page.size(); place++) {
+      int end = page.read(place);
+      if (end == 0) continue;
+      int cell = cell(number * NamePage.ACCOUNTS + place);
+      bankNumbers[cell] = (byte) page.bank();
+      tags[cell] = Books.payerTag(page.bytes(), NamePage.NAME_FROM, end);
+    }
   }
 
   private void find(Set<String> ids) {
@@ -55,17 +85,13 @@ final class Directory {
         .map(id -> id.getBytes(UTF_8))
         .forEach(id -> wanted.add(Books.payerTag(id, 0, id.length)));
     BitSet likely = new BitSet();
-    IntStream.range(0, size())
-        .filter(a -> wanted.contains(tags[a]) && isOwn(a))
+    IntStream.range(0, size)
+        .filter(a -> wanted.contains(tag(a)) && slot(a) < own)
         .forEach(likely::set);
     ids(likely)
         .forEach((account, id) -> {
           if (ids.contains(id)) watched.add((int) account);
         });
-  }
-
-  int size() {
-    return tags.length;
   }
 
   /** This bank's place in the round. */
@@ -80,24 +106,32 @@ final class Directory {
 
   /** Its bank's place in the round, or -1 if it has none. */
   int bankOf(int account) {
-    return holders[account];
+    return placeOf(Byte.toUnsignedInt(bankNumbers[cell(account)]));
   }
 
   int placeOf(int bankNumber) {
     return places[bankNumber];
   }
 
-  boolean isOwn(int account) {
-    return bankOf(account) == bank;
+  /** Its place among this bank's own accounts. All others share the place after those. */
+  int slot(int account) {
+    int cell = cell(account);
+    long word = ownBits[cell / Integer.SIZE];
+    int slot = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ~(-1 << cell));
+    return own + (slot - own & -((int) word >>> cell & 1));
   }
 
   /** The same at every bank that knows the account, and all that a mirror keeps of its payer. */
   int tag(int account) {
-    return tags[account];
+    return tags[cell(account)];
+  }
+
+  boolean watchesAny() {
+    return !watched.isEmpty();
   }
 
   boolean isWatched(int account) {
-    return !watched.isEmpty() && watched.contains(account);
+    return watchesAny() && watched.contains(account);
   }
 
   /** Reads the ids of some accounts. */
@@ -107,13 +141,14 @@ final class Directory {
         accounts.stream().map(account -> account / NamePage.ACCOUNTS).distinct().toArray();
     Parallel.forEach(
         pages.length,
-        i ->
-            new NamePage(voters.namePage(pages[i]))
-                .forEach((place, _, name, from, to) -> {
-                  int account = pages[i] * NamePage.ACCOUNTS + place;
-                  if (accounts.get(account))
-                    ids.put(account, new String(name, from, to - from, UTF_8));
-                }));
+        i -> {
+          NamePage page = new NamePage(voters.namePage(pages[i]));
+          int first = pages[i] * NamePage.ACCOUNTS;
+          for (int place : accounts.get(first, first + page.size()).stream().toArray()) {
+            int length = page.read(place) - NamePage.NAME_FROM;
+            ids.put(first + place, new String(page.bytes(), NamePage.NAME_FROM, length, UTF_8));
+          }
+        });
     return ids;
   }
 }

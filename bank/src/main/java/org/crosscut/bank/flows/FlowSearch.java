@@ -79,13 +79,13 @@ public final class FlowSearch implements AutoCloseable {
 
     private int[] submit(Directory directory, Pool pool) {
       int banks = spec.banks().size();
-      Rarity rarity = new Scan(brief, voters, directory, pool).run();
-      Quotas quotas = Quotas.of(spec, rarity.active());
+      Halves halves = new Scan(brief, voters, directory, pool).run();
+      Quotas quotas = Quotas.of(spec, halves.active());
       BitSet seeds = Watch.seeds(pool, directory, quotas.watched());
       List<BitSet> picked =
-          Parallel.map(Scoring.LISTS.size(), list -> Picks.of(list, pool, rarity, quotas));
+          Parallel.map(Scoring.LISTS.size(), list -> Picks.of(list, pool, halves, quotas));
       picked.getFirst().or(seeds);
-      Swap swap = new Swap(banks, pool, directory, rarity, picked);
+      Swap swap = new Swap(banks, pool, directory, halves, picked);
       Peers peers = Peers.meet(courier, spec.hub(), swap.wanted(quotas.peers(), seeds));
       picked.getFirst().or(Watch.sequels(pool, swap.withSeedsOf(peers, seeds), quotas.sequels()));
       List<Relay> relays = Relay.run(swap.run(peers), seeds, directory, peers);

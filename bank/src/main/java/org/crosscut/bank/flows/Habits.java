@@ -1,10 +1,9 @@
 package org.crosscut.bank.flows;
 
-import java.util.BitSet;
-
 /**
- * What each account did before the window: with how many pairs, and how much it paid and received.
- * The sums are whole numbers that stop at a limit, so the order of adding them does not matter.
+ * What each of the bank's accounts, by its {@linkplain Directory#slot slot}, did before the window:
+ * with how many pairs, and how much it paid and received. The sums are whole numbers that stop at a
+ * limit, so the order of adding them does not matter.
  *
  * <pre>
  * Habit = isActive:1 pairs:11 received:25 paid:25       bits; each count's highest stays clear
@@ -32,41 +31,40 @@ final class Habits {
   private final double unitsAnAmount;
 
   Habits(int accounts, double usualSum) {
-    habits = new long[accounts];
+    habits = new long[accounts + 1];
     unitsAnAmount = UNITS_A_USUAL_SUM / usualSum;
   }
 
   /** One thread's additions. They are made in batches, so that their cache misses overlap. */
-  final class Adder implements AutoCloseable {
+  final class Adder {
     private final int[] accounts = new int[1 << 10];
     private final long[] additions = new long[accounts.length];
     private int size;
 
-    /** Notes a pair that has a positive sum, of which it paid so much before the window. */
-    void add(int account, boolean isPayee, double before) {
-      add(account, isPayee, before, ACTIVE);
+    /**
+     * What a pair adds at its payer, if it paid so much before the window. Payments with
+     * non-members alone make no account active.
+     */
+    long of(double before, boolean isWithMember) {
+      long sum = Math.min((long) (before * unitsAnAmount), MOST_SUM - 1) + 1;
+      long ifAny = -Double.doubleToRawLongBits(before) >> (Long.SIZE - 1);
+      return (isWithMember ? ACTIVE : 0) | (1L << PAIRS_AT | sum) & ifAny;
     }
 
-    /** The same for its payments with non-members, which alone make it no vertex. */
-    void addOutside(int account, boolean isPayee, double before) {
-      add(account, isPayee, before, 0);
-    }
-
-    private void add(int account, boolean isPayee, double before, long mark) {
-      long sum = Math.min((long) (before * unitsAnAmount) + 1, MOST_SUM);
+    void add(int account, long atPayer, boolean isPayee) {
       accounts[size] = account;
       additions[size++] =
-          mark | (before > 0 ? 1L << PAIRS_AT | sum << (isPayee ? SUM_BITS : 0) : 0);
-      if (size == accounts.length) close();
+          isPayee ? atPayer & ~MOST_SUM | (atPayer & MOST_SUM) << SUM_BITS : atPayer;
+      if (size == accounts.length) flush();
     }
 
-    @Override
-    public void close() {
+    void flush() {
       synchronized (habits) {
         for (int i = 0; i < size; i++) {
           long habit = habits[accounts[i]] + (additions[i] & ~ACTIVE) | additions[i] & ACTIVE;
           habits[accounts[i]] = (habit & CARRIES) == 0 ? habit : limited(habit);
         }
+        habits[habits.length - 1] = 0;
       }
       size = 0;
     }
@@ -99,17 +97,25 @@ final class Habits {
     return Long.SIZE - 1 - Long.numberOfLeadingZeros(count + 1);
   }
 
-  /** Those of the accounts that have most turnover. */
-  BitSet busiest(BitSet accounts) {
-    Bar bar = new Bar(0, 1 << Sizes.BITS);
-    accounts.stream().forEach(account -> bar.count(turnover(account)));
-    bar.set(accounts.cardinality() / BUSY_ONE_IN);
-    BitSet busy = new BitSet();
-    accounts.stream().filter(account -> turnover(account) > bar.height()).forEach(busy::set);
-    return busy;
+  /** Of a kind's pairs. */
+  static int doublingsOfPairs(int kind) {
+    return kind / KINDS_OF_SUM;
   }
 
-  private int turnover(int account) {
+  /** An account is busy if its {@link #turnover} is above this. */
+  int mostOrdinaryTurnover() {
+    Bar bar = new Bar(0, 1 << Sizes.BITS);
+    int active = 0;
+    for (int account = 0; account < habits.length; account++) {
+      if (!isActive(account)) continue;
+      bar.count(turnover(account));
+      active++;
+    }
+    bar.set(active / BUSY_ONE_IN);
+    return bar.height();
+  }
+
+  int turnover(int account) {
     return Sizes.of(
         1.0 + field(habits[account], 0, MOST_SUM) + field(habits[account], SUM_BITS, MOST_SUM));
   }

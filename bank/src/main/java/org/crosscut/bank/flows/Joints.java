@@ -10,8 +10,8 @@ import org.crosscut.base.Parallel;
 
 /**
  * This bank's ends of some live links, by account and then by day, with what comes in first. Two
- * ends at one account make a joint if they are near in that order, lead to different accounts, and
- * are not a payment out before one in. Joints are found anew whenever they are needed.
+ * ends at one account make a joint if they are near in that order, and lead to different accounts.
+ * Joints are found anew whenever they are needed.
  */
 final class Joints {
   static final int PARTS = 256;
@@ -30,6 +30,7 @@ final class Joints {
   private final LiveLinks live;
   private final Directory directory;
   private final Scoring scoring;
+  private final byte[] scores = new byte[cell(2, 0, 0)];
 
   /** By account modulo the parts, sorted keys: the rest of the account, day:6 isPayer:1 end:32. */
   private final long[][] parts = new long[PARTS][];
@@ -38,6 +39,13 @@ final class Joints {
     this.live = live;
     this.directory = directory;
     this.scoring = scoring;
+    for (int turn = -1; turn <= 1; turn++) {
+      for (int apart = 0; apart <= Scoring.MOST_SIZES_APART; apart++) {
+        for (int days = 0; days <= Scoring.MOST_DAYS_APART; days++) {
+          scores[cell(turn, apart, days)] = (byte) scoring.joint(turn, apart, days);
+        }
+      }
+    }
     List<LongArrayList> keys = Stream.generate(LongArrayList::new).limit(PARTS).toList();
     for (int link = 0; link < live.size(); link++) {
       if (!included.test(link)) continue;
@@ -50,6 +58,12 @@ final class Joints {
           parts[part] = keys.get(part).toLongArray();
           Arrays.sort(parts[part]);
         });
+  }
+
+  private static int cell(int turn, int sizesApart, int days) {
+    return ((turn + 1) * (Scoring.MOST_SIZES_APART + 1) + sizesApart)
+            * (Scoring.MOST_DAYS_APART + 1)
+        + days;
   }
 
   /** The joints of only some of the live links. */
@@ -84,10 +98,10 @@ final class Joints {
         // Days take five of their six bits, so the next account is over 32 days on.
         long days = (keys[j] >>> DAY_AT) - (keys[i] >>> DAY_AT);
         if (days > Scoring.MOST_DAYS_APART) break;
-        long turn = (keys[j] & 1) - (keys[i] & 1);
-        if (turn < 0 || farAccounts[i] == farAccounts[j]) continue;
+        int turn = ((int) keys[j] & 1) - ((int) keys[i] & 1);
+        if (farAccounts[i] == farAccounts[j]) continue;
         int apart = Math.abs(sizes[i] - sizes[j]);
-        int score = scoring.joint(turn > 0, apart, (int) days);
+        int score = scores[cell(turn, Math.min(apart, Scoring.MOST_SIZES_APART), (int) days)];
         visitor.visit((int) keys[i], (int) keys[j], score, turn > 0 && Scoring.areAlike(apart));
       }
     }

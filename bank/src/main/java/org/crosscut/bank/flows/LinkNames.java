@@ -1,10 +1,7 @@
 package org.crosscut.bank.flows;
 
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -100,18 +97,31 @@ final class LinkNames {
     int[] found = new int[in.getCount(COUNT)];
     if (found.length == 0) return found;
     Arrays.fill(found, NO_LINK);
-    Long2IntMap places = new Long2IntOpenHashMap(found.length, Hash.VERY_FAST_LOAD_FACTOR);
-    places.defaultReturnValue(-1);
+    // The names ascend and are spread evenly, so their first bits lead to within one or two.
+    long[] names = new long[found.length + 1];
+    names[found.length] = Long.MAX_VALUE;
+    int shift =
+        TAIL_BITS
+            + Math.max(
+                0,
+                Integer.numberOfLeadingZeros(found.length)
+                    - Integer.numberOfLeadingZeros(range)
+                    - 1);
+    int[] firstOf = new int[(int) ((long) range << TAIL_BITS >>> shift) + 2];
     long head = 0;
     for (int place = 0; place < found.length; place++) {
-      head += in.get(GAP);
-      places.put(head << TAIL_BITS | in.get(TAIL), place);
+      head += in.getBelow(GAP, range - head);
+      names[place] = head << TAIL_BITS | in.getBelow(TAIL, TAIL_MASK + 1);
+      firstOf[(int) (names[place] >>> shift) + 1]++;
     }
+    for (int i = 1; i < firstOf.length; i++) firstOf[i] += firstOf[i - 1];
     long[] own = new long[links.size()];
     for (int i = 0; i < own.length; i++) own[i] = nameOf(links.getInt(i), range);
     for (int i = 0; i < own.length; i++) {
-      int place = places.get(own[i]);
-      if (place >= 0) found[place] = found[place] == NO_LINK ? links.getInt(i) : TWO_LINKS;
+      int place = firstOf[(int) (own[i] >>> shift)];
+      while (names[place] < own[i]) place++;
+      if (names[place] == own[i])
+        found[place] = found[place] == NO_LINK ? links.getInt(i) : TWO_LINKS;
     }
     return found;
   }

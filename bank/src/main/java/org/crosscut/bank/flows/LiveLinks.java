@@ -12,6 +12,7 @@ final class LiveLinks {
   private final Pool pool;
   private final int[] links;
   private final byte[] weights;
+  private final byte[] nearSides;
   private final int[][] byPeer;
 
   /**
@@ -29,6 +30,9 @@ final class LiveLinks {
     }
     this.links = BitSet.valueOf(isLive).stream().toArray();
     this.weights = new byte[links.length];
+    this.nearSides = new byte[links.length];
+    for (int live = 0; live < links.length; live++)
+      nearSides[live] = (byte) (1 - pool.way(links[live]) / 2);
     this.byPeer = new int[agreed.size()][];
     for (int peer = 0; peer < byPeer.length; peer++) {
       long[] entries = agreed.get(peer);
@@ -70,7 +74,7 @@ final class LiveLinks {
 
   /** The end at {@link Pool#account}. The other is this bank's only if the link is inner. */
   int nearEnd(int live) {
-    return 2 * live + (pool.isIncoming(links[live]) ? 0 : 1);
+    return 2 * live + nearSides[live];
   }
 
   /** The account at one of this bank's ends. */

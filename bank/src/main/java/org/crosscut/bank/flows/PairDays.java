@@ -3,6 +3,7 @@ package org.crosscut.bank.flows;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Bins;
@@ -10,9 +11,10 @@ import org.crosscut.ledger.DaySums;
 import org.crosscut.ledger.store.Decimal;
 
 /**
- * Finds the links of one pair at a time. Its days are taken in <em>spells</em> of three, so that a
- * payment in parts counts once. A spell in the window is a link if it is several times any earlier
- * one, so a few small payments ahead do not hide it. Both banks of a pair find the same links.
+ * Finds the links in batches of pairs. A pair's days are taken in <em>spells</em> of three, so that
+ * a payment in parts counts once. A spell in the window is a link if it is several times any
+ * earlier one, so a few small payments ahead do not hide it. Both banks of a pair find the same
+ * links.
  */
 final class PairDays {
   /** The window ends so many days after it begins. Days are counted from its first. */
@@ -28,11 +30,18 @@ final class PairDays {
   private static final double DUST = 1e-9;
 
   private final int firstDay;
-  private final int[] linkDays = new int[WINDOW_DAYS];
-  private final int[] linkSizes = new int[WINDOW_DAYS];
-  private double[] amounts = new double[1];
-  private double before;
-  private double total;
+  private double[] amounts = {};
+
+  // By spell. Their amounts take the place of the sums'.
+  private int[] spellPairs = {};
+  private int[] spellDays = {};
+
+  /** The spells that are links. */
+  private int[] links = {};
+
+  // By pair.
+  private double[] befores = {};
+  private double[] totals = {};
 
   PairDays(int newestDay) {
     firstDay = newestDay - DAYS_BACK + 1;
@@ -42,48 +51,32 @@ final class PairDays {
     return firstDay;
   }
 
-  /** Reads the cursor's pair, and returns how many links it has. */
-  int read(DaySums pair) {
-    int days = pair.days();
-    net(pair);
-    int links = 0;
-    double largest = 0;
-    before = 0;
-    total = 0;
-    int at = 0;
-    if (pair.day(0) == Bins.UNDATED) {
-      before = amounts[0];
-      total = before;
-      // Its largest spell is lost. That was between its mean payment and its sum.
-      largest = before / Math.sqrt((double) Math.max(1, pair.payments(at++)));
+  /** Reads a batch, and returns how many links it has. */
+  int read(DaySums batch) {
+    int sums = batch.firstSum(batch.pairs());
+    if (amounts.length < sums) {
+      amounts = new double[sums + sums / 2];
+      spellPairs = new int[amounts.length];
+      spellDays = new int[amounts.length];
+      links = new int[amounts.length];
+      befores = new double[amounts.length];
+      totals = new double[amounts.length];
     }
-    while (at < days) {
-      int day = pair.day(at);
-      double spell = 0;
-      do {
-        spell += amounts[at++];
-      } while (at < days && pair.day(at) < day + SPELL_DAYS);
-      if (day < firstDay) {
-        before += spell;
-      } else if (spell > JUMP * largest && day - firstDay < WINDOW_DAYS) {
-        linkDays[links] = day - firstDay;
-        linkSizes[links++] = Sizes.of(spell);
-      }
-      if (spell > largest) largest = spell;
-      total += spell;
+    batch.copyAmounts(amounts);
+    for (int sum = 0; sum < sums; sum++) {
+      if (amounts[sum] < 0)
+        net(batch.firstSum(batch.pairOf()[sum]), batch.firstSum(batch.pairOf()[sum] + 1));
     }
-    return links;
+    return findLinks(batch, addSpells(batch, sums));
   }
 
   /** A reversal undoes the latest payments before it, and then the next. */
-  private void net(DaySums pair) {
-    if (amounts.length < pair.days()) amounts = new double[2 * pair.days()];
+  private void net(int from, int to) {
     double owed = 0;
-    for (int at = 0; at < pair.days(); at++) {
-      double amount = pair.amount(at).doubleValue();
-      amounts[at] = amount < 0 ? 0 : amount;
-      if (amount < 0) owed -= amount;
-      for (int back = at; owed > 0 && back >= 0; back--) {
+    for (int at = from; at < to; at++) {
+      owed += Math.max(0, -amounts[at]);
+      amounts[at] = Math.max(0, amounts[at]);
+      for (int back = at; owed > 0 && back >= from; back--) {
         double left = amounts[back] - owed;
         owed = Math.max(0, -left);
         amounts[back] = left > DUST * amounts[back] ? left : 0;
@@ -91,29 +84,88 @@ final class PairDays {
     }
   }
 
+  /** Where a pair or a spell ends is a coin toss, so here and below that is arithmetic. */
+  private int addSpells(DaySums batch, int sums) {
+    int[] pairOf = batch.pairOf();
+    double[] amount = amounts;
+    Hoist.arrays(pairOf, amount);
+    int spell = -1;
+    int pair = -1;
+    long start = 0;
+    double sum = 0;
+    for (int i = 0; i < sums; i++) {
+      int day = batch.day(i);
+      int isNew = isBelow(pair, pairOf[i]) | isBelow(start + SPELL_DAYS - 1, day);
+      spell += isNew;
+      pair = pairOf[i];
+      start += (day - start) * isNew;
+      sum = sum * (1 - isNew) + amount[i];
+      amount[spell] = sum;
+      spellPairs[spell] = pair;
+      spellDays[spell] = (int) start;
+    }
+    return spell + 1;
+  }
+
+  private int findLinks(DaySums batch, int spells) {
+    int found = 0;
+    int pair = -1;
+    double largest = 0;
+    double before = 0;
+    double total = 0;
+    for (int spell = 0; spell < spells; spell++) {
+      double goesOn = 1 - isBelow(pair, spellPairs[spell]);
+      double amount = amounts[spell];
+      int day = spellDays[spell];
+      int isPast = isBelow(day, firstDay);
+      pair = spellPairs[spell];
+      before = before * goesOn + amount * isPast;
+      total = total * goesOn + amount;
+      befores[pair] = before;
+      totals[pair] = total;
+      largest *= goesOn;
+      int isJump = isBelow(Double.doubleToRawLongBits(JUMP * largest - amount), 0);
+      links[found] = spell;
+      found += isJump & ~isPast & isBelow(day, (long) firstDay + WINDOW_DAYS);
+      // The largest spell of an undated sum is lost. That was between its mean payment and itself.
+      if (day == Bins.UNDATED)
+        amount /= Math.sqrt((double) Math.max(1, batch.payments(batch.firstSum(pair))));
+      largest = Math.max(largest, amount);
+    }
+    return found;
+  }
+
+  private static int isBelow(long one, long other) {
+    return (int) (one - other >>> (Long.SIZE - 1));
+  }
+
+  int pair(int link) {
+    return spellPairs[links[link]];
+  }
+
   int day(int link) {
-    return linkDays[link];
+    return spellDays[links[link]] - firstDay;
   }
 
   int size(int link) {
-    return linkSizes[link];
+    return Sizes.of(amounts[links[link]]);
   }
 
   /** What the pair paid before the window. */
-  double before() {
-    return before;
+  double before(int pair) {
+    return befores[pair];
   }
 
-  double total() {
-    return total;
+  double total(int pair) {
+    return totals[pair];
   }
 
   /** Writes the pair's exact sums from the window's first day on, for {@link #readPayments}. */
-  void writePayments(DaySums pair, ByteWriter out) {
-    for (int at = 0; at < pair.days(); at++) {
-      if (pair.day(at) < firstDay) continue;
-      out.writeVarInt(pair.day(at) - firstDay).writeSignedVarLong(pair.payments(at));
-      pair.amount(at).write(out, at + 1 < pair.days());
+  void writePayments(DaySums batch, int pair, ByteWriter out) {
+    for (int at = batch.firstSum(pair), end = batch.firstSum(pair + 1); at < end; at++) {
+      if (batch.day(at) < firstDay) continue;
+      out.writeVarInt(batch.day(at) - firstDay).writeSignedVarLong(batch.payments(at));
+      batch.amount(at).write(out, at + 1 < end);
     }
   }
 

@@ -8,16 +8,16 @@ import org.crosscut.base.files.Spill;
 import org.crosscut.ledger.Snapshot;
 
 /**
- * The bank's largest links, those of watched accounts first. Each shard has an equal part of the
- * room, which one thread fills. A link's number is its place here, and follows from the cut alone.
- * Its pair's exact payments wait on disk, in case it is listed.
+ * The bank's largest links, one for each account, and those of watched accounts first. Each shard
+ * has an equal part of the room, which one thread fills. A link's number is its place here, and
+ * follows from the cut alone. Its pair's exact payments wait on disk, in case it is listed.
  *
  * <pre>
  * Facts = peer:8 isIncoming:1 day:5 isWatched:1 size:13       bits
  * </pre>
  */
 final class Pool implements AutoCloseable {
-  static final int LINKS_AN_ACCOUNT = 2;
+  static final int WAYS = 3;
 
   /** Few accounts are spread unevenly over the shards. */
   private static final int SPARE_LINKS_A_SHARD = 64;
@@ -47,14 +47,15 @@ final class Pool implements AutoCloseable {
   Pool(int bank, int ownAccounts, int firstDay) {
     this.firstDay = firstDay;
     this.bank = bank;
-    long links = Math.min((long) LINKS_AN_ACCOUNT * ownAccounts, 1 << 30);
-    this.room = (int) (links / Snapshot.SHARDS) + SPARE_LINKS_A_SHARD;
+    this.room = Math.min(ownAccounts, 1 << 30) / Snapshot.SHARDS + SPARE_LINKS_A_SHARD;
     this.accounts = new int[room * Snapshot.SHARDS];
     this.others = new int[accounts.length];
     this.facts = new int[accounts.length];
   }
 
-  /** Takes one shard's links, and drops the smaller half whenever it has twice its room. */
+  /**
+   * Takes one shard's links at a time, and drops the smaller half whenever it has twice its room.
+   */
   final class Filler {
     private final int[] accountOf = new int[2 * room];
     private final int[] otherOf = new int[2 * room];
@@ -134,7 +135,11 @@ final class Pool implements AutoCloseable {
       starts.add(written.size());
       counts[shard] = link - shard * room;
       long offset = payments.append(ByteBuffer.wrap(written.toArray()));
-      blocks[shard] = starts.longStream().map(start -> offset + start).toArray();
+      blocks[shard] = starts.toLongArray();
+      for (int block = 0; block < starts.size(); block++) blocks[shard][block] += offset;
+      written = new ByteWriter(old.length);
+      size = 0;
+      leastClaim = 0;
     }
   }
 
@@ -174,6 +179,11 @@ final class Pool implements AutoCloseable {
 
   boolean isInner(int link) {
     return peer(link) == bank;
+  }
+
+  /** 0 if it is inner, 1 if it goes to another bank, and 2 if it comes from one. */
+  int way(int link) {
+    return Math.min(1, peer(link) ^ bank) + (facts[link] & INCOMING) / INCOMING;
   }
 
   /** Whether an account of this bank at either end is. */

@@ -1,6 +1,7 @@
 package org.crosscut.bank.flows;
 
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.flows.FlowList;
 
 /**
  * How many links a bank keeps at each step. These bound its heap and its bytes by its accounts,
@@ -22,8 +23,9 @@ record Quotas(int accounts) {
   }
 
   /** To peers, for each list and direction. One costs about five bytes in all. */
-  int named() {
-    return Math.max(accounts / 16, Math.min(accounts / 8, AFFORDABLE_LINKS));
+  int named(int list) {
+    if (list == FlowList.BUSY.ordinal()) return accounts / 16;
+    return Math.max(accounts / 16, Math.min(accounts / 10, AFFORDABLE_LINKS));
   }
 
   /** The peers that it names links to. One costs about a kilobyte, however few those are. */
@@ -33,7 +35,7 @@ record Quotas(int accounts) {
 
   /** The live links between its own accounts, for each list. */
   int inner() {
-    return accounts / 8;
+    return accounts / 16;
   }
 
   /** The links that its accounts pay and the hub gets, for all lists together. This is promised. */
@@ -43,7 +45,7 @@ record Quotas(int accounts) {
 
   /** The main list's part of those. */
   int main() {
-    return accounts / 100;
+    return accounts / 80;
   }
 
   /** The part that watched accounts may take from the busy list. */

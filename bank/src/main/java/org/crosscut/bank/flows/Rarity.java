@@ -1,6 +1,7 @@
 package org.crosscut.bank.flows;
 
-import java.util.BitSet;
+import java.util.Arrays;
+import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.flows.FlowList;
 
@@ -19,17 +20,19 @@ final class Rarity {
   /** A kind's rates are taken as if it had so many more accounts, which are average. */
   private static final int AVERAGE_ACCOUNTS = 20;
 
-  private static final int MOST_LINKS = 255;
+  private static final int MOST_LINKS = 127;
+  private static final int LINKS_AT = Byte.SIZE + 1;
+  private static final int BUSY = Habits.KINDS;
 
+  private final Directory directory;
   private final Pool pool;
   private final int lowestSize;
-  private final int active;
-  private final BitSet busy;
 
-  /**
-   * For payers and for payees, by account: its links, up to a limit, and in the low byte its kind.
-   */
-  private final char[][] traits;
+  /** For each account as a payer and then as a payee: links:7 isBusy:1 kind:8. */
+  private final char[] traits;
+
+  /** By side and kind, the active accounts. */
+  private final int[][] accounts = new int[2][Habits.KINDS];
 
   /** By list and then by {@link #cell}, in units. */
   private final float[][] scores = new float[Scoring.LISTS.size()][2 * Habits.KINDS * BANDS];
@@ -37,48 +40,66 @@ final class Rarity {
   /** By list and then by an account's links, in units. */
   private final float[][] crowding = new float[Scoring.LISTS.size()][MOST_LINKS + 1];
 
-  private long inner;
-  private long paid;
+  /** By {@link Pool#way}, the links. */
+  private final long[] ways = new long[Pool.WAYS];
+
+  private int active;
 
   Rarity(Directory directory, Habits habits, Pool pool, int usualSize) {
+    this.directory = directory;
     this.pool = pool;
     this.lowestSize = usualSize - BANDS_BELOW_USUAL * STEPS_A_BAND;
-    this.traits = new char[2][directory.size()];
-    int[][] accounts = new int[2][Habits.KINDS];
-    BitSet own = new BitSet(directory.size());
-    for (int account = 0; account < directory.size(); account++) {
-      if (!directory.isOwn(account) || !habits.isActive(account)) continue;
-      own.set(account);
-      for (int side = 0; side < 2; side++) {
-        traits[side][account] = (char) habits.kind(account, side == 1);
-        accounts[side][traits[side][account]]++;
+    this.traits = new char[2 * directory.own() + 2];
+    int ordinary = habits.mostOrdinaryTurnover();
+    for (int account = 0; account < directory.own(); account++) {
+      if (habits.isActive(account)) note(account, habits, habits.turnover(account) > ordinary);
+    }
+    for (int list = 0; list < crowding.length; list++) {
+      for (int count = 1; count <= MOST_LINKS; count++) {
+        crowding[list][count] = (float) Scoring.LISTS.get(list).crowding(count);
       }
     }
-    this.active = own.cardinality();
-    this.busy = habits.busiest(own);
+  }
+
+  private void note(int account, Habits habits, boolean isBusy) {
+    active++;
+    for (int side = 0; side < 2; side++) {
+      int kind = habits.kind(account, side == 1);
+      traits[2 * account + side] = (char) (kind | (isBusy ? BUSY : 0));
+      accounts[side][kind]++;
+    }
+  }
+
+  Halves halves() {
     int[] links = new int[2 * Habits.KINDS * BANDS];
     for (int shard = 0; shard < Snapshot.SHARDS; shard++) count(shard, links);
     for (int side = 0; side < 2; side++) score(side, links, accounts[side]);
-    for (int list = 0; list < crowding.length; list++) {
-      for (int count = 1; count <= MOST_LINKS; count++) {
-        crowding[list][count] = (float) (Scoring.LISTS.get(list).byCrowd() * StrictMath.log(count));
-      }
+    byte[][] points = new byte[scores.length][pool.limit()];
+    for (byte[] ofList : points) Arrays.fill(ofList, Halves.LEFT_OUT);
+    Parallel.forEach(Snapshot.SHARDS, shard -> give(shard, points));
+    return new Halves(active, points);
+  }
+
+  /** For each link of a shard, the places of its near and its far end among the traits. */
+  private int[] ends(int shard) {
+    int[] ends = new int[2 * (pool.end(shard) - pool.first(shard))];
+    for (int i = 0, link = pool.first(shard); i < ends.length; i += 2, link++) {
+      ends[i] = 2 * directory.slot(pool.account(link)) + pool.way(link) / 2;
+      ends[i + 1] = pool.isInner(link) ? 2 * directory.slot(pool.other(link)) + 1 : -1;
     }
+    return ends;
   }
 
   private void count(int shard, int[] links) {
-    for (int link = pool.first(shard); link < pool.end(shard); link++) {
-      count(pool.isIncoming(link) ? 1 : 0, pool.account(link), link, links);
-      if (pool.isInner(link)) count(1, pool.other(link), link, links);
-      inner += pool.isInner(link) ? 1 : 0;
-      paid += pool.isIncoming(link) ? 0 : 1;
+    int[] ends = ends(shard);
+    for (int i = 0; i < ends.length; i++) {
+      if (ends[i] < 0) continue;
+      int link = pool.first(shard) + i / 2;
+      int trait = traits[ends[i]];
+      links[cell(ends[i] & 1, trait % Habits.KINDS, band(link))]++;
+      if (trait >> LINKS_AT < MOST_LINKS) traits[ends[i]] = (char) (trait + (1 << LINKS_AT));
+      ways[pool.way(link)] += ~i & 1;
     }
-  }
-
-  private void count(int side, int account, int link, int[] links) {
-    int trait = traits[side][account];
-    links[cell(side, trait % Habits.KINDS, band(link))]++;
-    if (trait / Habits.KINDS < MOST_LINKS) traits[side][account] = (char) (trait + Habits.KINDS);
   }
 
   /** From the largest links down, since a band's rate counts all that are at least as large. */
@@ -99,7 +120,7 @@ final class Rarity {
                 / (accounts[kind] + AVERAGE_ACCOUNTS);
         for (int list = 0; list < scores.length; list++) {
           scores[list][cell(side, kind, band)] =
-              (float) Scoring.LISTS.get(list).rarity(rate, ofKind, kind == 0);
+              (float) Scoring.LISTS.get(list).rarity(rate, ofKind, kind);
         }
       }
     }
@@ -113,30 +134,26 @@ final class Rarity {
     return (side * Habits.KINDS + kind) * BANDS + band;
   }
 
-  /** How many of the bank's accounts have a pair. */
-  int active() {
-    return active;
+  private void give(int shard, byte[][] points) {
+    int[] ends = ends(shard);
+    for (int list = 0; list < points.length; list++) {
+      int needed = list == FlowList.BUSY.ordinal() ? BUSY : 0;
+      int inside = Scoring.points(Scoring.LISTS.get(list).inside() * ways[0] / (ways[0] + ways[1]));
+      for (int i = 0, link = pool.first(shard); i < ends.length; i += 2, link++) {
+        int far = ends[i + 1];
+        if ((traits[ends[i]] & needed) != needed || (far >= 0 && (traits[far] & needed) != needed))
+          continue;
+        int band = band(link);
+        int sum = half(list, ends[i], band) + (far < 0 ? 0 : half(list, far, band) - inside);
+        points[list][link] = (byte) Math.clamp(sum, Halves.LEFT_OUT + 1, Byte.MAX_VALUE);
+      }
+    }
   }
 
-  /** Whether this bank's ends of the link belong on the list. */
-  boolean admits(int list, int link) {
-    return list == FlowList.MAIN.ordinal()
-        || (busy.get(pool.account(link)) && (!pool.isInner(link) || busy.get(pool.other(link))));
-  }
-
-  /** In points, all that this bank has for the link: its half, or the two of an inner link. */
-  int points(int list, int link) {
-    int half = half(list, pool.isIncoming(link) ? 1 : 0, pool.account(link), link);
-    if (!pool.isInner(link)) return half;
-    return half
-        + half(list, 1, pool.other(link), link)
-        - Scoring.points(Scoring.LISTS.get(list).inside() * inner / paid);
-  }
-
-  private int half(int list, int side, int account, int link) {
-    int trait = traits[side][account];
+  private int half(int list, int end, int band) {
+    int trait = traits[end];
     return Scoring.points(
-        scores[list][cell(side, trait % Habits.KINDS, band(link))]
-            - crowding[list][trait / Habits.KINDS]);
+        scores[list][cell(end & 1, trait % Habits.KINDS, band)]
+            - crowding[list][trait >> LINKS_AT]);
   }
 }

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
+import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * end has it only through one joint from a link that has.
  *
  * <pre>
- * Pass = Envelope("flow-pass-N", 1, Symbols(points*))      for each list, each link with the peer
+ * Pass = Envelope("flow-pass-N", 1, Symbols(List*))
+ * List = hasAny [points*]      one for each link with the peer
  * </pre>
  */
 final class Relay {
@@ -27,6 +29,7 @@ final class Relay {
   private static final int PASSES = 2;
 
   private static final int MOST_POINTS = 255;
+  private static final int HAS_ANY = FlowList.values().length;
 
   /** The pull at a watched account. The links and joints of a path from it may cost this much. */
   private static final int PULL = Scoring.points(20);
@@ -39,6 +42,9 @@ final class Relay {
 
   /** By end, unsigned. */
   private byte[] points;
+
+  /** Whether the last pass began with no pull, as it does unless accounts are watched. */
+  private boolean isSilent;
 
   private Relay(LiveLinks live, Joints joints, @Nullable BitSet sources) {
     this.live = live;
@@ -85,7 +91,8 @@ final class Relay {
 
   private void pass() {
     byte[] best = new byte[points.length];
-    if (sources != null && Arrays.equals(points, best)) return;
+    isSilent = sources != null && Arrays.equals(points, best);
+    if (isSilent) return;
     byte[] second = new byte[points.length];
     Joints.Visitor visitor =
         (one, other, score, _) -> {
@@ -112,10 +119,16 @@ final class Relay {
   }
 
   private void write(SymbolWriter out, int context, int peer) {
-    for (int link : live.with(peer)) out.put(context, at(live.nearEnd(link)));
+    int[] links = live.with(peer);
+    int first = isSilent ? links.length : 0;
+    while (first < links.length && at(live.nearEnd(links[first])) == 0) first++;
+    out.put(HAS_ANY, first < links.length ? 1 : 0);
+    if (first == links.length) return;
+    for (int link : links) out.put(context, at(live.nearEnd(link)));
   }
 
   private void read(SymbolReader in, int context, int peer) {
+    if (in.get(HAS_ANY) == 0) return;
     for (int link : live.with(peer)) points[live.nearEnd(link) ^ 1] = (byte) in.get(context);
   }
 

@@ -1,7 +1,7 @@
 package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.DaySums;
@@ -12,68 +12,118 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) {
   private static final int SAMPLED_PAIRS = 4096;
   private static final int SAMPLED_PAIRS_A_SHARD = 1024;
 
-  /** Fills the pool, and returns what scores its links. */
-  Rarity run() {
+  /** So many share one thread's scratch space. */
+  private static final int SHARDS_A_TASK = 8;
+
+  /** Fills the pool, and scores its links. */
+  Halves run() {
     double usualSum = usualSum();
-    Habits habits = new Habits(directory.size(), usualSum);
-    Parallel.forEach(
+    return new Rarity(directory, read(usualSum), pool, Sizes.of(usualSum)).halves();
+  }
+
+  private Habits read(double usualSum) {
+    Habits habits = new Habits(directory.own(), usualSum);
+    Parallel.forRange(
         Snapshot.SHARDS,
-        shard -> {
-          Pool.Filler links = pool.new Filler();
-          try (Habits.Adder adder = habits.new Adder()) {
-            read(DaySums.ofOwned(voters.shard(shard)), adder, links);
-            read(DaySums.ofMirrors(voters.mirrors(shard)), adder, links);
-            readOutside(DaySums.ofOutside(voters.outside(shard)), adder);
-          }
-          links.finish(shard, directory);
+        SHARDS_A_TASK,
+        (from, to) -> {
+          Reader reader = new Reader(this, habits.new Adder());
+          for (int shard = from; shard < to; shard++) reader.read(shard);
         });
-    return new Rarity(directory, habits, pool, Sizes.of(usualSum));
+    return habits;
   }
 
   /** The median of a few pairs' sums. */
   private double usualSum() {
-    DoubleArrayList sums = new DoubleArrayList();
+    DoubleArrayList sample = new DoubleArrayList();
+    DaySums sums = new DaySums();
     PairDays days = new PairDays(brief.newestDay());
-    for (int shard = 0; shard < Snapshot.SHARDS && sums.size() < SAMPLED_PAIRS; shard++) {
-      for (DaySums pair :
-          List.of(DaySums.ofOwned(voters.shard(shard)), DaySums.ofMirrors(voters.mirrors(shard)))) {
-        for (int left = SAMPLED_PAIRS_A_SHARD; left > 0 && pair.next(); left--) {
-          days.read(pair);
-          if (days.total() > 0) sums.add(days.total());
-        }
+    for (int shard = 0; shard < Snapshot.SHARDS && sample.size() < SAMPLED_PAIRS; shard++) {
+      sums.readOwned(voters.shard(shard), sampler(sums, days, sample));
+      sums.readMirrors(voters.mirrors(shard), sampler(sums, days, sample));
+    }
+    double[] sorted = sample.toDoubleArray();
+    Arrays.sort(sorted);
+    return sorted.length == 0 ? 1 : sorted[sorted.length / 2];
+  }
+
+  private static Runnable sampler(DaySums sums, PairDays days, DoubleArrayList sample) {
+    int most = sample.size() + SAMPLED_PAIRS_A_SHARD;
+    return () -> {
+      if (sample.size() < most) days.read(sums);
+      for (int pair = 0; pair < sums.pairs() && sample.size() < most; pair++) {
+        if (days.total(pair) > 0) sample.add(days.total(pair));
+      }
+    };
+  }
+
+  private static final class Reader {
+    private final Scan scan;
+    private final Directory directory;
+    private final Habits.Adder habits;
+    private final DaySums sums = new DaySums();
+    private final PairDays days;
+    private final Pool.Filler links;
+
+    Reader(Scan scan, Habits.Adder habits) {
+      this.scan = scan;
+      this.directory = scan.directory;
+      this.habits = habits;
+      this.days = new PairDays(scan.brief.newestDay());
+      this.links = scan.pool.new Filler();
+    }
+
+    void read(int shard) {
+      sums.readOwned(scan.voters.shard(shard), this::owned);
+      sums.readMirrors(scan.voters.mirrors(shard), this::mirrors);
+      sums.readOutside(scan.voters.outside(shard), this::outside);
+      habits.flush();
+      links.finish(shard, directory);
+    }
+
+    private void owned() {
+      int found = days.read(sums);
+      for (int pair = 0; pair < sums.pairs(); pair++) {
+        if (days.total(pair) <= 0) continue;
+        long habit = habits.of(days.before(pair), true);
+        habits.add(directory.slot(sums.account(pair)), habit, false);
+        habits.add(directory.slot(sums.other(pair)), habit, true);
+      }
+      for (int link = 0; link < found; link++) offer(link, -1);
+    }
+
+    private void mirrors() {
+      int found = days.read(sums);
+      for (int pair = 0; pair < sums.pairs(); pair++) {
+        if (days.total(pair) <= 0 || directory.placeOf(sums.payerBank(pair)) < 0) continue;
+        habits.add(directory.slot(sums.account(pair)), habits.of(days.before(pair), true), true);
+      }
+      for (int link = 0; link < found; link++) {
+        int payerBank = directory.placeOf(sums.payerBank(days.pair(link)));
+        if (payerBank >= 0) offer(link, payerBank);
       }
     }
-    return sums.doubleStream().sorted().skip(sums.size() / 2).findFirst().orElse(1);
-  }
 
-  private void read(DaySums pair, Habits.Adder habits, Pool.Filler links) {
-    PairDays days = new PairDays(brief.newestDay());
-    while (pair.next()) readPair(pair, days, habits, links);
-  }
+    private void outside() {
+      days.read(sums);
+      for (int pair = 0; pair < sums.pairs(); pair++) {
+        long habit = habits.of(days.before(pair), false);
+        habits.add(directory.slot(sums.account(pair)), habit, sums.isIncoming(pair));
+      }
+    }
 
-  private void readPair(DaySums pair, PairDays days, Habits.Adder habits, Pool.Filler links) {
-    int found = days.read(pair);
-    boolean isMirror = pair.isIncoming();
-    int payerBank = isMirror ? directory.placeOf(pair.payerBank()) : -1;
-    if (days.total() <= 0 || (isMirror && payerBank < 0)) return;
-    int account = pair.account();
-    int other = pair.other();
-    habits.add(account, isMirror, days.before());
-    if (!isMirror) habits.add(other, true, days.before());
-    for (int link = 0; link < found; link++) {
-      boolean isWatched = directory.isWatched(account) || (!isMirror && directory.isWatched(other));
-      if (links.wants(days.size(link), isWatched)) {
+    /** {@code payerBank} is the place of a mirror's, and else -1. */
+    private void offer(int link, int payerBank) {
+      int pair = days.pair(link);
+      int account = sums.account(pair);
+      int other = sums.other(pair);
+      int size = days.size(link);
+      boolean isWatched =
+          directory.isWatched(account) || (payerBank < 0 && directory.isWatched(other));
+      if (links.wants(size, isWatched)) {
         days.writePayments(
-            pair, links.add(account, other, payerBank, days.day(link), days.size(link), isWatched));
+            sums, pair, links.add(account, other, payerBank, days.day(link), size, isWatched));
       }
-    }
-  }
-
-  private void readOutside(DaySums pair, Habits.Adder habits) {
-    PairDays days = new PairDays(brief.newestDay());
-    while (pair.next()) {
-      days.read(pair);
-      habits.addOutside(pair.account(), pair.isIncoming(), days.before());
     }
   }
 }

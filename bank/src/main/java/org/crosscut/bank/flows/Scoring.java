@@ -10,13 +10,17 @@ import org.crosscut.protocol.flows.FlowList;
  * @param bySize for each unit of an amount's rarity at the bank, up to {@code mostSize}
  * @param byKind for each further unit of its rarity among accounts of one kind, up to {@code
  *     mostKind}. Both limits are low, so that a shape outweighs any one payment.
+ * @param byUsual against each unit by which it is more usual among those
  * @param newcomer the least such rarity for an account with no past, all of whose payments are new
  * @param byCrowd against the logarithm of the account's links in that direction
+ * @param byThrong more of the same, from twelve links on, as on a payday
+ * @param byPairs against each doubling of its earlier pairs, from 15 on
  * @param cost against every link
  * @param inside against a link inside one bank, if all links are such. Where most cross banks,
  *     crossing says nothing.
  * @param onward for a joint of a payment in and a later one out, by {@link #LIKE_SIZES}
  * @param beside the same for two in one direction
+ * @param ahead against a joint of a payment out and a later one in
  * @param apart against a joint, by {@link #NEAR_DAYS}
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -25,26 +29,34 @@ record Scoring(
     double mostSize,
     double byKind,
     double mostKind,
+    double byUsual,
     double newcomer,
     double byCrowd,
+    double byThrong,
+    double byPairs,
     double cost,
     double inside,
     double[] onward,
     double[] beside,
+    double ahead,
     double[] apart) {
   static final Scoring MAIN =
       new Scoring(
-          0.75,
-          2,
-          1,
-          1.2,
-          0,
+          0.7,
+          3.1,
           0.55,
+          1.8,
+          1.2,
+          0.8,
+          0.5,
+          2,
+          0.4,
           1,
-          3.75,
-          new double[] {3, 1, -1.5},
-          new double[] {2, 1.75, -1},
-          new double[] {0, 1.5, 3.75});
+          5.25,
+          new double[] {3.75, 2.25, 0.25, -1.25},
+          new double[] {3.25, 3, -0.5, -2.5},
+          1.25,
+          new double[] {0, 2.5, 4.25});
 
   static final Scoring BUSY =
       new Scoring(
@@ -52,12 +64,16 @@ record Scoring(
           4.5,
           0.5,
           0.3,
+          0.5,
           0,
           0.4,
+          0,
+          0,
           0.75,
           2.5,
-          new double[] {3, 1.25, -3},
-          new double[] {3, 1.5, -1.25},
+          new double[] {3, 1.25, -2, -4},
+          new double[] {3, 1.5, -1.25, -3},
+          3,
           new double[] {0, 1.5, 4.75});
 
   /** By {@link org.crosscut.protocol.flows.FlowList}. Watched links are among the main list's. */
@@ -66,8 +82,14 @@ record Scoring(
   /** Links further apart than this make no joint. */
   static final int MOST_DAYS_APART = 10;
 
-  /** Classes of likeness end at these differences of {@link Sizes}: 1.12 and 3 times. */
-  private static final int[] LIKE_SIZES = {5, 51};
+  /** Sizes that are further apart score no worse. */
+  static final int MOST_SIZES_APART = 107;
+
+  private static final int FREE_DOUBLINGS = 3;
+  private static final double THRONG = 12;
+
+  /** Classes of likeness end at these differences of {@link Sizes}: 1.12, 3 and 10 times. */
+  private static final int[] LIKE_SIZES = {5, 51, MOST_SIZES_APART - 1};
 
   private static final int[] NEAR_DAYS = {2, 5};
 
@@ -80,17 +102,28 @@ record Scoring(
   }
 
   /** For a link of which an account has so many at the bank, and so many if of its kind. */
-  double rarity(double rate, double rateOfKind, boolean isNewcomer) {
+  double rarity(double rate, double rateOfKind, int kind) {
     double rarer = Math.min(StrictMath.log(rate / rateOfKind), mostKind);
+    if (kind == 0) rarer = Math.max(rarer, newcomer);
     return bySize * Math.min(-StrictMath.log(rate), mostSize)
-        + byKind * (isNewcomer ? Math.max(rarer, newcomer) : rarer);
+        + (rarer > 0 ? byKind : byUsual) * rarer
+        - byPairs * Math.max(0, Habits.doublingsOfPairs(kind) - FREE_DOUBLINGS);
   }
 
-  /** In points. */
-  int joint(boolean isOnward, int sizesApart, int daysApart) {
-    double[] byLikeness = isOnward ? onward : beside;
+  /** Against each link of an account that has so many in one direction. */
+  double crowding(int links) {
+    return byCrowd * StrictMath.log(links) + byThrong * Math.max(0, StrictMath.log(links / THRONG));
+  }
+
+  /**
+   * In points. {@code turn} is 1 for a payment in and then one out, -1 for the reverse, and else 0.
+   */
+  int joint(int turn, int sizesApart, int daysApart) {
+    double[] byLikeness = turn == 0 ? beside : onward;
     return points(
-        byLikeness[classOf(sizesApart, LIKE_SIZES)] - apart[classOf(daysApart, NEAR_DAYS)]);
+        byLikeness[classOf(sizesApart, LIKE_SIZES)]
+            - apart[classOf(daysApart, NEAR_DAYS)]
+            - (turn < 0 ? ahead : 0));
   }
 
   private static int classOf(int value, int[] limits) {

@@ -159,7 +159,7 @@ final class Submission {
   }
 
   /**
-   * At each account, the strongest joints that connect its ends. They do not say which came first.
+   * At each account, the strongest joints that connect its ends. Their ends' order says nothing.
    */
   private List<FlowLinks.Joint> forest(Relay relay, Int2IntMap placeOfLive, int links) {
     record Ranked(int strength, int oneEnd, int otherEnd, int score, boolean isPassedOn) {}

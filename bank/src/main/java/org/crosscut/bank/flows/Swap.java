@@ -31,15 +31,15 @@ final class Swap {
 
   private final Pool pool;
   private final Directory directory;
-  private final Rarity rarity;
+  private final Halves halves;
   private final List<BitSet> picked;
   private final List<Talk> talks;
 
   /** {@code picked} is by list. */
-  Swap(int banks, Pool pool, Directory directory, Rarity rarity, List<BitSet> picked) {
+  Swap(int banks, Pool pool, Directory directory, Halves halves, List<BitSet> picked) {
     this.pool = pool;
     this.directory = directory;
-    this.rarity = rarity;
+    this.halves = halves;
     this.picked = picked;
     this.talks = IntStream.range(0, banks).mapToObj(Talk::new).toList();
     for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
@@ -59,7 +59,7 @@ final class Swap {
         worth[pool.peer(link)] +=
             most >= talks.size() - 1 || seeds.get(link)
                 ? Double.POSITIVE_INFINITY
-                : Math.scalb(1.0, rarity.points(list, link) / 2);
+                : Math.scalb(1.0, halves.points(list, link) / 2);
       }
     }
     BitSet wanted = new BitSet();
@@ -144,7 +144,7 @@ final class Swap {
       for (int i = 0; i < named.size(); i++) {
         int link = named.getInt(i);
         for (int list = 0; list < picked.size(); list++) {
-          putHalf(out, list, picked.get(list).get(link) ? rarity.points(list, link) : NO_HALF);
+          putHalf(out, list, picked.get(list).get(link) ? halves.points(list, link) : NO_HALF);
         }
       }
     }
@@ -157,7 +157,7 @@ final class Swap {
           // If both have named a link, only the lower bank's name is answered.
           boolean isTaken =
               link >= 0
-                  && rarity.admits(list, link)
+                  && halves.admits(list, link)
                   && !(directory.bank() < peer && picked.get(list).get(link));
           answers.add(list);
           answers.add(isTaken ? accept(askedThere, list, link, half) : NO_HALF);
@@ -183,7 +183,7 @@ final class Swap {
 
     /** Makes the link live, and returns this bank's points for it. */
     int accept(List<LongArrayList> into, int list, int link, int otherHalf) {
-      int points = rarity.points(list, link);
+      int points = halves.points(list, link);
       int weight = points + otherHalf - Scoring.points(Scoring.LISTS.get(list).cost());
       into.get(list).add(LiveLinks.entry(link, weight));
       return points;

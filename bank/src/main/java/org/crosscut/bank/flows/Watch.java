@@ -28,7 +28,7 @@ final class Watch {
 
   static BitSet seeds(Pool pool, Directory directory, int quota) {
     List<Claim> claims = new ArrayList<>();
-    for (int link : Indices.where(pool.limit(), pool::isWatched)) {
+    for (int link : Indices.where(directory.watchesAny() ? pool.limit() : 0, pool::isWatched)) {
       int account = directory.isWatched(pool.account(link)) ? pool.account(link) : pool.other(link);
       claims.add(new Claim(account, link, pool.size(link)));
     }

@@ -270,21 +270,26 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public Needs needs(long accounts) {
-    long pairs = pairs(accounts);
+    long bytes = heapBytes(accounts);
     return new Needs(
-        Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
-        Snapshot.SHARDS,
-        _ -> ShareMemory.guess(accounts, pairs).peakBytes());
+        Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)), Snapshot.SHARDS, _ -> bytes);
   }
 
-  private long pairs(long accounts) {
+  private long heapBytes(long accounts) {
     BankState state = rounds.get();
     try {
-      if (state.open()) return ledger.snapshot(state.attempt().round()).pairs();
+      if (state.open()) {
+        Snapshot cut = ledger.snapshot(state.attempt().round());
+        ShareMemory memory = ShareMemory.guess(accounts, cut.pairs());
+        boolean searches =
+            cut.newestDay() != Bins.UNDATED && Boolean.TRUE.equals(config.policy().flows());
+        return Math.max(memory.peakBytes(), searches ? memory.withFlowsBytes() : 0);
+      }
     } catch (Aborted | Unavailable e) {
       // The round has just ended, or a damaged file is being mended.
     }
-    return Math.min(ledger.ownedRows(), ShareMemory.USUAL_PAIRS_AN_ID * accounts);
+    long pairs = Math.min(ledger.ownedRows(), ShareMemory.USUAL_PAIRS_AN_ID * accounts);
+    return ShareMemory.guess(accounts, pairs).peakBytes();
   }
 
   @Override

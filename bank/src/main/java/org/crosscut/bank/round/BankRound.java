@@ -28,7 +28,7 @@ public record BankRound(RoundSpec spec, int bank) {
       Team team, Courier courier, Brief brief, Voters given, Progress progress) {
     spec.checkRunnable();
     if (brief.flows() != null) {
-      progress.expect(ShareMemory.withFlowsBytes(brief.accounts()));
+      progress.expect(ShareMemory.guess(brief.accounts(), brief.accounts()).withFlowsBytes());
     }
     SpareMemory.OF_PROCESS.reclaimHeap();
     Voters voters = new MarkedVoters(given);

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FlowHub implements AutoCloseable {
   /** A list has a place for so many of the main list's links, which is for 2,000 accounts. */
-  private static final int LINKS_A_PLACE = 20;
+  private static final int LINKS_A_PLACE = 25;
 
   private static final int FEWEST_PLACES = 200;
   private static final int MOST_PLACES = 1 << 15;

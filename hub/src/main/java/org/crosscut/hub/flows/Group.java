@@ -18,9 +18,9 @@ final class Group {
   static final int MOST_ACCOUNTS = 256;
 
   // What a group's score adds to its links' and joints', in points (journal/flows.md).
-  private static final int POINTS_A_LOOP = 16;
+  private static final int POINTS_A_LOOP = 24;
   private static final int MOST_LOOPS = 3;
-  private static final int POINTS_A_BANK = 6;
+  private static final int POINTS_A_BANK = 8;
   private static final int MOST_BANKS = 4;
 
   /** A directed pair, by its ends' places among the accounts. */

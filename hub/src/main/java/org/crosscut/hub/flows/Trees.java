@@ -21,13 +21,17 @@ import org.crosscut.spectral.components.DisjointSets;
 
 /**
  * Cuts a list's links into groups. It takes a maximum spanning forest of the joints, hangs each
- * tree from its heaviest link, and cuts off every branch that adds nothing to what it hangs from.
+ * tree from its heaviest link, and cuts off every branch that adds nothing to what it hangs from,
+ * or is better off alone.
  */
 final class Trees {
   /**
    * Lent to each link around a watched account, where less is reason enough, and twice to its own.
    */
   private static final int WATCHED_POINTS = 6;
+
+  /** Two groups that stand by themselves part at a joint that costs more, unless one is watched. */
+  private static final int POINTS_A_GROUP = 16;
 
   private static final int NONE = -1;
 
@@ -68,7 +72,7 @@ final class Trees {
     Arrays.fill(firstHalf, NONE);
     Arrays.fill(upward, NONE);
     span();
-    prune(hang());
+    prune(hang(), list == FlowList.WATCHED ? Integer.MAX_VALUE / 2 : POINTS_A_GROUP);
   }
 
   private int lentTo(int link) {
@@ -120,13 +124,21 @@ final class Trees {
     return order;
   }
 
-  private void prune(IntArrayList order) {
+  /** Finds the cuts that leave the highest sum over all groups, each less its cost. */
+  private void prune(IntArrayList order, int groupCost) {
+    // By link, the best sum below it if it is in a group that is paid for, and if it is in none.
+    int[] within = points.clone();
+    int[] without = new int[points.length];
     while (!order.isEmpty()) {
       int link = order.popInt();
       if (upward[link] == NONE) continue;
-      int gain = points[link] + graph.scores.getInt(upward[link] / 2);
-      if (gain > 0) {
-        points[linkAt(upward[link] ^ 1)] += gain;
+      int parent = linkAt(upward[link] ^ 1);
+      int joint = graph.scores.getInt(upward[link] / 2);
+      int alone = Math.max(without[link], within[link] - groupCost);
+      within[parent] += Math.max(alone, within[link] + joint);
+      without[parent] += alone;
+      if (within[link] + joint > alone) {
+        points[parent] += points[link] + joint;
       } else {
         upward[link] = NONE;
       }

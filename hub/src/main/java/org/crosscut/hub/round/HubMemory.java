@@ -17,6 +17,9 @@ public final class HubMemory {
   private static final double SOLVING_A_SLOT = 14;
   private static final double SOLVING_A_VERTEX = 14;
 
+  /** At the first rank, which may join flows meanwhile: 100 bytes a link, by arithmetic. */
+  private static final double FLOWS_ANY_VERTEX = 2;
+
   /** For the sets that have a bit for each vertex of the whole graph. */
   private static final double BYTES_ANY_VERTEX = 0.4;
 
@@ -76,7 +79,8 @@ public final class HubMemory {
     double ghostTables = Integer.BYTES * Math.min(ghosts, ghosts / workers + ghosts / banks);
     double merging =
         MERGING_AN_EDGE * edges / workers + Math.max(ghostTables, MERGING_A_VERTEX * owned);
-    double solving = SOLVING_A_SLOT * (owned + halo) + SOLVING_A_VERTEX * owned;
+    double solving =
+        SOLVING_A_SLOT * (owned + halo) + SOLVING_A_VERTEX * owned + FLOWS_ANY_VERTEX * vertices;
     double scratch = Math.min(SCRATCH_ANY_VERTEX * vertices, MOST_SCRATCH);
     return (long) (Math.max(merging + scratch, solving) + BYTES_ANY_VERTEX * vertices);
   }

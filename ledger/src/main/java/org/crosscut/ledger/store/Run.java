@@ -149,6 +149,7 @@ public final class Run {
     private ByteReader in;
     private int bin;
     private final long[] ignored = new long[1];
+    private final int[] ignoredNumber = new int[1];
 
     /** The place in the run of the first byte that is held. */
     private int base;
@@ -182,7 +183,7 @@ public final class Run {
       if (pieces != null) jump(pieces, pieces.marks().before(least));
       while (next()) {
         if (key >= least) return true;
-        var _ = readShortSums(least, ignored, ignored, ignored, 0, 0);
+        var _ = readShortSums(least, ignored, ignored, ignored, ignoredNumber, 0, 1, 0);
       }
       return false;
     }
@@ -226,19 +227,35 @@ public final class Run {
      * fit a word each, and there is room. That costs a third of what {@link #next} does, which must
      * be called afterwards.
      */
-    void giveShortSums(long end, Totals into) {
-      into.size = readShortSums(end, into.keys, into.units, into.notes, into.size, 1);
+    void giveShortSums(long end, int room, Totals into) {
+      into.size =
+          readShortSums(
+              end,
+              into.keys,
+              into.units,
+              into.notes,
+              into.numbers,
+              into.size,
+              Math.min(room, into.keys.length),
+              1);
     }
 
     /** Each sum moves the place in the arrays on by {@code stride}, and the last is returned. */
     private int readShortSums(
-        long end, long[] keys, long[] units, long[] notes, int size, int stride) {
+        long end,
+        long[] keys,
+        long[] units,
+        long[] notes,
+        int[] numbers,
+        int size,
+        int room,
+        int stride) {
       byte[] bytes = held;
-      Hoist.arrays(bytes, keys, units, notes);
+      Hoist.arrays(bytes, keys, units, notes, numbers);
       int done = in.position();
       long lastKey = key;
       for (int stop = Math.min(limit, bytes.length - LONGEST_SHORT_SUM_BYTES);
-          done < stop && size < keys.length; ) {
+          done < stop && size < room; ) {
         long word = (long) Packed.LONGS.get(bytes, done);
         long nextKey = lastKey + (ByteReader.varValue(word) >>> 1);
         int at = done + ByteReader.varLength(word);
@@ -267,6 +284,7 @@ public final class Run {
         }
         keys[size] = nextKey;
         units[size] = value;
+        numbers[size] = number;
         notes[size] = Totals.note(itsTally, Decimal.scaleOf(head));
         size += number == BinMap.LEFT_OUT ? 0 : stride;
         lastKey = nextKey;

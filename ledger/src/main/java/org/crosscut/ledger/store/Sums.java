@@ -96,7 +96,7 @@ public final class Sums {
     try {
       for (int run = 0; run < readers.length; run++) {
         if (tournament[leaves + run] < end)
-          tournament[leaves + run] = drain(readers[run], end, into);
+          tournament[leaves + run] = drain(readers[run], end, Integer.MAX_VALUE, into);
       }
       playAll();
     } catch (RunPieces.Gone e) {
@@ -106,13 +106,36 @@ public final class Sums {
     }
   }
 
+  /**
+   * Adds at most about so many sums of each run. The totals then have all keys below {@link
+   * #nextKey}, and may have a part of some others, as they may before.
+   */
+  void drainSome(int sums, Totals into) {
+    long first = nextKey();
+    int leaves = tournament.length / 2;
+    try {
+      // The run that is furthest behind is the densest, and so the best one to set the end.
+      long end = FINISHED;
+      for (int turn = 0; turn < readers.length; turn++) {
+        int run = (places[1] + turn) % readers.length;
+        if (tournament[leaves + run] >= end) continue;
+        tournament[leaves + run] = drain(readers[run], end, into.size + sums, into);
+        end = Math.min(end, tournament[leaves + run]);
+      }
+      playAll();
+    } catch (RunPieces.Gone e) {
+      openAt(first);
+      into.clear();
+    }
+  }
+
   /** Returns the run's next key. */
-  private static long drain(Run.Reader reader, long end, Totals into) {
+  private static long drain(Run.Reader reader, long end, int room, Totals into) {
     do {
-      into.add(reader.key, reader.amount, reader.tally);
-      reader.giveShortSums(end, into);
+      into.add(reader.key, reader.number, reader.amount, reader.tally);
+      reader.giveShortSums(end, room, into);
       if (!reader.next()) return FINISHED;
-    } while (reader.key < end);
+    } while (reader.key < end && into.size < room);
     return reader.key;
   }
 
@@ -169,25 +192,6 @@ public final class Sums {
 
   long tally() {
     return tally;
-  }
-
-  /** Instead of {@link #next}: moves to the next key, and gives its sums by the map's numbers. */
-  public boolean next(KeySums into) {
-    key = tournament[1];
-    into.clear();
-    if (key == FINISHED) {
-      return false;
-    }
-    try {
-      do {
-        Run.Reader reader = readers[places[1]];
-        into.add(reader.number, reader.amount, reader.tally);
-      } while (advance(places[1]) == key);
-      return true;
-    } catch (RunPieces.Gone e) {
-      openAt(key);
-      return next(into);
-    }
   }
 
   /** All that is left, as one run whose bins are the map's numbers. */

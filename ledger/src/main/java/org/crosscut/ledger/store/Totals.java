@@ -20,7 +20,7 @@ public final class Totals {
   private static final int MOST_MAJORS = 1 << 13;
 
   /** In place of a scale, for an amount whose units outgrow a long. */
-  private static final byte WIDE = Byte.MIN_VALUE;
+  static final byte WIDE = Byte.MIN_VALUE;
 
   private final long keyMask;
   private final Decimal amount = new Decimal();
@@ -31,6 +31,7 @@ public final class Totals {
   long[] keys = {};
   long[] units = {};
   long[] notes = {};
+  int[] numbers = {};
   int size;
 
   /** Open addressing. A slot has a place plus one, or zero. */
@@ -122,7 +123,11 @@ public final class Totals {
 
   /** Payments less reversals. */
   public long count(int place) {
-    return Tally.net(notes[place] >> Byte.SIZE);
+    return Tally.net(tally(place));
+  }
+
+  long tally(int place) {
+    return notes[place] >> Byte.SIZE;
   }
 
   void clear() {
@@ -130,13 +135,15 @@ public final class Totals {
     wide.clear();
   }
 
-  void add(long key, Decimal value, long tally) {
+  void add(long key, int number, Decimal value, long tally) {
     if (size == keys.length) {
       keys = Arrays.copyOf(keys, Math.max(USUAL_SUMS, 2 * size));
       units = Arrays.copyOf(units, keys.length);
       notes = Arrays.copyOf(notes, keys.length);
+      numbers = Arrays.copyOf(numbers, keys.length);
     }
     keys[size] = key;
+    numbers[size] = number;
     store(size++, value, tally);
   }
 
@@ -185,7 +192,7 @@ public final class Totals {
     repeats.push(repeat);
   }
 
-  private void store(int place, Decimal value, long tally) {
+  void store(int place, Decimal value, long tally) {
     units[place] = value.units();
     notes[place] = note(tally, value.scale());
     if (value.isWide()) {

@@ -39,8 +39,9 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
 
   private static final long WAITING_AN_ID = 30;
 
-  /** By arithmetic, and not measured. */
-  private static final long FLOWS_AN_ID = 30;
+  // journal/flows.md has the measurements.
+  private static final long FLOWS_AN_ID = 6;
+  private static final long FLOWS_AN_OWN_ACCOUNT = 36;
 
   /** For an entry of a peer's list of ghosts here. */
   private static final double A_PAID_ENTRY = 4;
@@ -55,8 +56,8 @@ public record ShareMemory(long ids, long own, long ghosts, long pairs) {
   }
 
   /** What a rank holds while the hub solves, if it searches for flows meanwhile. */
-  public static long withFlowsBytes(long ids) {
-    return (WAITING_AN_ID + FLOWS_AN_ID) * ids;
+  public long withFlowsBytes() {
+    return (WAITING_AN_ID + FLOWS_AN_ID) * ids + FLOWS_AN_OWN_ACCOUNT * own;
   }
 
   /** Before the peers have been heard. */

@@ -42,6 +42,7 @@ public final class FaultAgent implements ClassFileTransformer {
   private static final String FILE = "java.io.File";
   private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
   private static final String STAGES = "org.crosscut.site.engine.StageLog";
+  private static final String PARCELS = "org.crosscut.protocol.flows.Parcels";
   private static final String LINK = "org.crosscut.net.link.Link";
   private static final String LEDGER = "org.crosscut.ledger.Ledger";
   private static final String PUMP = "org.crosscut.net.link.Pump";
@@ -94,7 +95,10 @@ public final class FaultAgent implements ClassFileTransformer {
       return rewrite(bytes, "start", FaultAgent::hookThreadStart);
     }
     if (name.equals(STAGES)) {
-      return rewrite(bytes, "stage", first(FaultAgent::hookStage));
+      return rewrite(bytes, "stage", first(code -> hookStage(code, 1)));
+    }
+    if (name.equals(PARCELS)) {
+      return rewrite(bytes, "send", first(code -> hookStage(code, 2)));
     }
     if (name.equals(LINK)) {
       return rewrite(bytes, "<init>", FaultAgent::hookNewLink);
@@ -141,8 +145,9 @@ public final class FaultAgent implements ClassFileTransformer {
     code.with(next);
   }
 
-  private static void hookStage(CodeBuilder code) {
-    code.aload(1).invokestatic(HOOKS, "beforeStage", MethodTypeDesc.of(CD_void, CD_String));
+  private static void hookStage(CodeBuilder code, int slotOfName) {
+    code.aload(slotOfName)
+        .invokestatic(HOOKS, "beforeStage", MethodTypeDesc.of(CD_void, CD_String));
   }
 
   private static void hookNewLink(CodeBuilder code, CodeElement next) {

@@ -97,7 +97,10 @@ public final class HostFaults {
     switches(Link.NAME).put(Hooks.stallAt(from, to), (byte) (stalled ? 1 : 0));
   }
 
-  /** Has the node's ranks wait as they begin a stage of a round, until another is named, or "". */
+  /**
+   * Has the node's ranks wait as they begin a stage of a round, or send on a topic of the search
+   * for flows, until another is named, or "".
+   */
   public void holdAtStage(String node, String stage) {
     set(node, Hooks.STAGE_AT, stage.hashCode());
     set(node, Hooks.HELD_AT, 0);

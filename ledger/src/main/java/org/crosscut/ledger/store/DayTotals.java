@@ -1,0 +1,228 @@
+package org.crosscut.ledger.store;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.crosscut.base.Hoist;
+
+/**
+ * The totals of {@link Sums} by key and then by the map's numbers, in that order, some thousands at
+ * a time. Each run is read straight on and the pieces are merged in flat loops, with no branch on
+ * which run or key comes next.
+ */
+public final class DayTotals {
+  private static final int SUMS_A_RUN = 1 << 11;
+
+  private final Decimal part = new Decimal();
+  private Totals read = new Totals(0);
+  private Totals spare = new Totals(0);
+
+  // The keys and places of what was read, by key. Those from "done" on wait for the other runs.
+  private long[] sorted = {};
+  private int[] order = {};
+  private int done;
+  private boolean hasVoids;
+
+  // By key, and then by total. While the runs are merged, these are scratch space.
+  private long[] keys = {};
+  private int[] starts = {0};
+  private int[] places = {};
+  private int[] keyOf = {};
+  private int[] numbers = {};
+
+  /** Takes the cursor's next keys, and returns how many they are; 0 at its end. */
+  public int next(Sums sums) {
+    int size = 0;
+    while (size == 0 && !sums.isFinished()) {
+      keepWaiting();
+      sums.drainSome(SUMS_A_RUN, read);
+      sort();
+      done = read.size;
+      while (done > 0 && sorted[done - 1] >= sums.nextKey()) done--;
+      size = index();
+    }
+    return size;
+  }
+
+  private void keepWaiting() {
+    Totals old = read;
+    read = spare;
+    spare = old;
+    read.clear();
+    for (int i = done; i < old.size; i++) {
+      int place = order[i];
+      read.add(sorted[i], old.numbers[place], old.amount(place), old.tally(place));
+    }
+  }
+
+  private void sort() {
+    int size = read.size;
+    if (sorted.length <= size) grow(size + size / 2 + 1);
+    long[] key = read.keys;
+    int[] place = order;
+    System.arraycopy(key, 0, sorted, 0, size);
+    IntArrayList bounds = IntArrayList.of(0);
+    place[0] = 0;
+    for (int i = 1; i < size; i++) {
+      place[i] = i;
+      if (key[i] < key[i - 1]) bounds.add(i);
+    }
+    bounds.add(size);
+    // Runs differ widely in length, so the shortest neighbours go first.
+    while (bounds.size() > 2) {
+      int[] at = bounds.elements();
+      int best = 1;
+      for (int i = 2; i < bounds.size() - 1; i++) {
+        if (at[i + 1] - at[i - 1] < at[best + 1] - at[best - 1]) best = i;
+      }
+      merge(at[best - 1], at[best], at[best + 1]);
+      bounds.removeInt(best);
+    }
+  }
+
+  private void grow(int room) {
+    sorted = new long[room];
+    order = new int[room];
+    keys = new long[room];
+    starts = new int[room];
+    places = new int[room];
+    keyOf = new int[room];
+    numbers = new int[room];
+  }
+
+  private void merge(int from, int middle, int to) {
+    long[] key = sorted;
+    int[] place = order;
+    long[] mergedKeys = keys;
+    int[] mergedPlaces = places;
+    Hoist.arrays(key, place, mergedKeys, mergedPlaces);
+    int left = from;
+    int size = 0;
+    for (int right = middle; left < middle && right < to; size++) {
+      int isRight = (int) (key[right] - key[left] >>> (Long.SIZE - 1));
+      int taken = left + (right - left & -isRight);
+      mergedKeys[size] = key[taken];
+      mergedPlaces[size] = place[taken];
+      right += isRight;
+      left += 1 - isRight;
+    }
+    System.arraycopy(key, left, key, from + size, middle - left);
+    System.arraycopy(place, left, place, from + size, middle - left);
+    System.arraycopy(mergedKeys, 0, key, from, size);
+    System.arraycopy(mergedPlaces, 0, place, from, size);
+  }
+
+  /** Lists the totals that are done, and returns the number of their keys. */
+  private int index() {
+    long[] key = sorted;
+    int[] place = order;
+    int[] numberOf = read.numbers;
+    Hoist.arrays(key, place, numberOf);
+    hasVoids = false;
+    int size = 0;
+    int totals = 0;
+    long lastKey = -1;
+    int lastNumber = 0;
+    for (int i = 0, end = done; i < end; i++) {
+      int number = numberOf[place[i]];
+      int isNew = (int) (lastKey - key[i] >>> (Long.SIZE - 1));
+      if ((isNew | lastNumber - number >>> (Integer.SIZE - 1)) == 0) {
+        totals = insert(place[i], size - 1, totals);
+        continue;
+      }
+      lastKey = key[i];
+      lastNumber = number;
+      keys[size] = lastKey;
+      starts[size] = totals;
+      size += isNew;
+      keyOf[totals] = size - 1;
+      numbers[totals] = number;
+      places[totals++] = place[i];
+    }
+    starts[size] = totals;
+    return hasVoids ? withoutVoids(size) : size;
+  }
+
+  /** Gives the last key a sum that is not its latest. Returns the number of totals. */
+  private int insert(int place, int key, int totals) {
+    int at = Arrays.binarySearch(numbers, starts[key], totals, read.numbers[place]);
+    if (at >= 0) {
+      part.set(read.amount(place));
+      part.add(amount(at));
+      read.store(places[at], part, read.tally(place) + tally(at));
+      hasVoids |= tally(at) == 0;
+      return totals;
+    }
+    for (int i = totals; i > ~at; i--) {
+      numbers[i] = numbers[i - 1];
+      places[i] = places[i - 1];
+    }
+    numbers[~at] = read.numbers[place];
+    places[~at] = place;
+    keyOf[totals] = key;
+    return totals + 1;
+  }
+
+  /** Drops the totals that a merge of the runs would, since voters merge at different moments. */
+  private int withoutVoids(int size) {
+    int kept = 0;
+    int totals = 0;
+    for (int key = 0, total = 0; key < size; key++) {
+      int first = totals;
+      for (; total < starts[key + 1]; total++) {
+        if (tally(total) == 0 && read.units[places[total]] == 0) continue;
+        keyOf[totals] = kept;
+        numbers[totals] = numbers[total];
+        places[totals++] = places[total];
+      }
+      keys[kept] = keys[key];
+      starts[kept] = first;
+      if (totals > first) kept++;
+    }
+    starts[kept] = totals;
+    return kept;
+  }
+
+  /** Like the other arrays, it is only lent. */
+  public long[] keys() {
+    return keys;
+  }
+
+  /** By key, its first total; and then the end of the last. */
+  public int[] starts() {
+    return starts;
+  }
+
+  /** By total, its key's place. */
+  public int[] keyOf() {
+    return keyOf;
+  }
+
+  /** By total. */
+  public int[] numbers() {
+    return numbers;
+  }
+
+  /** Gives so many totals' {@linkplain Decimal#doubleValue amounts}. */
+  public void copyAmounts(int totals, double[] into) {
+    int[] place = places;
+    long[] units = read.units;
+    long[] notes = read.notes;
+    Hoist.arrays(place, units, notes, into);
+    for (int i = 0; i < totals; i++) {
+      byte scale = (byte) notes[place[i]];
+      into[i] =
+          scale == Totals.WIDE
+              ? amount(i).doubleValue()
+              : Decimal.doubleValue(units[place[i]], scale);
+    }
+  }
+
+  /** Overwritten by the next call. */
+  public Decimal amount(int total) {
+    return read.amount(places[total]);
+  }
+
+  public long tally(int total) {
+    return read.tally(places[total]);
+  }
+}
