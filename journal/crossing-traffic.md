@@ -75,6 +75,8 @@ One node a site, with shaped links, on eight cores of a machine under a load of 
 | The hub codes labels against the kept edges, with no further trip | A ghost with none still costs 7.4 bits, and all lists would pass through the hub. |
 | The payer sends a hash of each guess | At least 2 bits a ghost and more trips, and it shows the payers' clusters. |
 | Code an edge's target ghost by ghost, within a block | By entropy it saves 0.3 bytes an account, 1.2 on the dense graph and 0.6 with 48 banks. With the true clusters for blocks, 2.1, 4.4 and 1.4. |
+| Last night's clusters as a bank's blocks | Tried with made files of kept blocks. Own and earlier labels then cost little, and the upload the same: 32.2 → 30.9 bytes in a later round, and 49.0 → 48.1 with 48 banks. |
+| Shorter topics and envelopes for the six messages of each pair of banks | About 105 of their 500 bytes, or 1.2 an account with 48 banks. With 255 peers a bank would still be over its 128 KiB. |
 | Finer contexts in the roster | About 0.4 bytes with 48 banks, by a rough model of its entropy. Most of it is which banks pay each account, and that shortens the edges' targets in turn. |
 | Relay the other short messages through the hub, encrypted | Each crosses two links with a tag, which costs about what its frame does now. |
 | Order the lists by last night's clusters | A target costs 15 bits because the payer cannot say "in my own cluster". This would save about 6 bits an edge at k = 200 and 8 at 2,000, or 6 to 9 bytes an account, and so come close to 25. But it does nothing in a first round, puts the label table before the upload, and tells a payer the last cluster of a new payee. It is the next thing to try. |
