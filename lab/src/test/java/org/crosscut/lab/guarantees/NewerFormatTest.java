@@ -137,10 +137,11 @@ class NewerFormatTest {
     scene.cluster().launch(node);
     assertTrue(Tasks.await(PATIENCE, () -> !scene.cluster().isRunning(node)), file + " was taken");
     String said = scene.log(node).substring(logged).lines().toList().getLast();
+    // Batches keep the version of level 1. Only a sweep has the next.
+    int newest = envelope.version() + (envelope.format().equals("crosscut.transfers") ? 1 : 0);
     String versions =
         "%s is in a newer format: \"%s\" has version %d, and this release reads up to version %d"
-            .formatted(
-                file.getFileName(), envelope.format(), NewerFormats.VERSION, envelope.version());
+            .formatted(file.getFileName(), envelope.format(), NewerFormats.VERSION, newest);
     assertTrue(said.contains(versions), said);
     assertEquals(before, stored(scene.cluster().data(node)), file.toString());
     for (var original : originals.entrySet()) Files.write(original.getKey(), original.getValue());
