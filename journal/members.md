@@ -48,6 +48,14 @@ The link process dealt sites to continents by their numbers. With 256 the hub wo
 Earlier rows stay in their owner's `transfers` and `amount`, which count what a bank owns. Taking them out needs counts by bin and bank. Rounds drop their pairs, and [their ids become tags](ids-that-leave.md),
 which are enough for the comparison above.
 
+## A batch that is read by old members
+
+A voter that had just started read batches by its configured list, before it had replayed an admission. Under `Outsiders: true`, payments to the newcomer were acknowledged as payments with a non-member, and were in no graph.
+Without that header they got 400. A record of clients' replies across restarts showed the first.
+
+Waiting until the voter is current would cost every batch a round trip, and still leave a race. So a batch says how many banks had joined and left, as it says by which profile it was read. The ledger refuses it if the log has other numbers,
+and its voter catches up and reads it again. A configured list is never compared, since voters' files may differ. The test is `StaleMembersTest`.
+
 ## Evidence
 
 `MembersTest` adds random admissions, departures and second thoughts to the round's simulation, in two thirds of the seeds with two hubs, takeovers and emptied hubs. Each log's first sight of a change is checked against the words that were given.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Batch  = keyDigest:u8{12} bodyDigest:u64 currency:string Sender way:string part:string
- *          file:string banks:varint count:varint known:Prefix rows:bytes
+ *          file:string members:varint count:varint known:Prefix rows:bytes
  * Prefix = cursor:varint digest:u64
  * Sender = source:string profileAt:varint disjointFrom:Sources changedOver:u8 correct:u8
  *          unchecked:u8                                         0 refuses, 1 adds, 2 skips
@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Both digests are from SHA-256. The part and the file are written as their text, or as "".
+ * {@code members} is {@code banks} plus 512 times {@code departures}.
  *
- * @param banks how many were members when it was read
+ * @param banks how many had ever been members when it was read
+ * @param departures how many of those had left
  * @param known the accounts that its rows may give by number
  */
 record Batch(
@@ -34,11 +36,13 @@ record Batch(
     Load.@Nullable Part part,
     @Nullable FileLoad file,
     int banks,
+    int departures,
     int count,
     Prefix known,
     byte[] rows)
     implements Entry.Change {
   static final int KEY_DIGEST_BYTES = 12;
+  private static final int A_DEPARTURE = 2 * Members.MAX_BANKS;
 
   /**
    * Who sent a batch, and what it has declared.
@@ -88,6 +92,7 @@ record Batch(
     Way way = new Way(in.readString());
     String part = in.readString();
     String file = in.readString();
+    int members = in.readVarInt();
     return new Batch(
         keyDigest,
         bodyDigest,
@@ -96,15 +101,11 @@ record Batch(
         way,
         part.isEmpty() ? null : Load.Part.parse(part),
         file.isEmpty() ? null : FileLoad.parse(file),
-        in.readVarInt(),
+        members % A_DEPARTURE,
+        members / A_DEPARTURE,
         in.readVarInt(),
         new Prefix(in.readVarInt(), in.readLong()),
         in.readBytes());
-  }
-
-  Batch withRows(byte[] numbered, Prefix by) {
-    return new Batch(
-        keyDigest, bodyDigest, currency, sender, way, part, file, banks, count, by, numbered);
   }
 
   @Override
@@ -115,7 +116,7 @@ record Batch(
     out.writeString(way.name());
     out.writeString(part == null ? "" : part.toString());
     out.writeString(file == null ? "" : file.toString());
-    out.writeVarInt(banks).writeVarInt(count);
+    out.writeVarInt(banks + A_DEPARTURE * departures).writeVarInt(count);
     return out.writeVarInt(known.cursor()).writeLong(known.digest()).writeBytes(rows).toArray();
   }
 }

@@ -217,6 +217,7 @@ final class BatchParser {
             part,
             terms.file(),
             members.names().size(),
+            members.left().size(),
             lines.size(),
             known == null ? Prefix.EMPTY : known.prefix(),
             encoded.toArray());

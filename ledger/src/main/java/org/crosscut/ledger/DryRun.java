@@ -38,7 +38,7 @@ final class DryRun {
           days,
           unmatched.mapToObj(row -> (long) parsed.lines().getInt(row)).toList());
     } catch (Refused refused) {
-      if (refused.refusal().cause().equals(Refusal.STALE_PROFILE)) {
+      if (refused.refusal().cause().equals(Refusal.STALE_RULES)) {
         throw new Unavailable(refused.refusal().detail() + "; ask again");
       }
       throw parsed.locate(refused.refusal());

@@ -147,9 +147,9 @@ public final class Intake {
     }
   }
 
-  /** The ledger may be behind, so a batch is not refused by a profile that may be old. */
+  /** The ledger may be behind, so a batch is not judged by a profile or members that may be old. */
   private Receipt save(String key, byte[] csv, Terms terms) {
-    Sources.Stored source = ledger.source(terms.source());
+    Rules rules = rulesFor(terms);
     try {
       return commit(key, csv, terms);
     } catch (BadBatch bad) {
@@ -159,15 +159,21 @@ public final class Intake {
       if (earlier != null && earlier.bodyDigest() == RowNames.ofBody(csv)) {
         return earlier.receipt();
       }
-      if (ledger.source(terms.source()).position() == source.position()) throw bad;
+      if (rulesFor(terms).equals(rules)) throw bad;
     } catch (Refused refused) {
-      if (!refused.refusal().cause().equals(Refusal.STALE_PROFILE)) throw refused;
+      if (!refused.refusal().cause().equals(Refusal.STALE_RULES)) throw refused;
       catchUp.run();
-      if (ledger.source(terms.source()).position() == source.position()) {
-        throw new Unavailable("this node has not heard of the source's new profile yet");
+      if (rulesFor(terms).equals(rules)) {
+        throw new Unavailable(refused.refusal().detail() + ", and this node has yet to hear how");
       }
     }
     return save(key, csv, terms);
+  }
+
+  private record Rules(long profileAt, Members members) {}
+
+  private Rules rulesFor(Terms terms) {
+    return new Rules(ledger.source(terms.source()).position(), ledger.members());
   }
 
   private Parsed parse(String key, byte[] csv, Terms terms, @Nullable KnownAccounts known) {

@@ -7,6 +7,7 @@ import java.time.InstantSource;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,7 +34,7 @@ public final class Ledger implements AutoCloseable {
   private final Members configured;
   private final int memtableRows;
   private final Stamper stamper;
-  private volatile Members members;
+
   private volatile LedgerState state;
   private volatile Consumer<Throwable> onDamage = _ -> {};
 
@@ -51,7 +52,7 @@ public final class Ledger implements AutoCloseable {
     this.stamper = stamper;
     this.scratchFolder = folder.resolve("ledger-scratch");
     this.configured = new Members(banks, bank);
-    this.members = configured;
+
     this.memtableRows = memtableRows;
     this.state = new LedgerState(configured, newScratch(), memtableRows);
   }
@@ -96,13 +97,14 @@ public final class Ledger implements AutoCloseable {
   }
 
   /**
-   * Has batches read by these members from now on. Applying one never depends on this.
+   * Has batches read by these members, until the next restore. One that was read by others is not
+   * applied, so they must come from the log.
    *
    * @param banks all that ever were members, by number
    * @param left the numbers of those that count as non-members again
    */
   public void seat(List<String> banks, Set<Integer> left) {
-    members = new Members(banks, configured.self(), left);
+    state.seated = new Members(banks, configured.self(), left);
   }
 
   /**
@@ -111,7 +113,7 @@ public final class Ledger implements AutoCloseable {
    */
   public Optional<byte[]> sweepEntry() {
     BitSet left = new BitSet();
-    members.left().forEach(left::set);
+    members().left().forEach(left::set);
     left.clear(configured.self());
     return state.books.wantsSweep(left)
         ? Optional.of(Entry.encode(stamp(), List.of(new Entry.Sweep(left).encode())))
@@ -119,7 +121,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   Members members() {
-    return members;
+    return Objects.requireNonNullElse(state.seated, configured);
   }
 
   /** For one batch. It never waits. */
@@ -221,7 +223,7 @@ public final class Ledger implements AutoCloseable {
   /** The totals as of the last applied batch: one for each bank, in order. */
   public List<PeerTotals> totals() {
     List<PeerTotals> known = state.peers.totals();
-    return IntStream.range(0, members.names().size())
+    return IntStream.range(0, members().names().size())
         .mapToObj(bank -> bank < known.size() ? known.get(bank) : PeerTotals.zero(bank))
         .toList();
   }

@@ -8,6 +8,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.store.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
@@ -38,6 +39,9 @@ final class LedgerState implements AutoCloseable {
   final Postings.Block block = new Postings.Block();
   volatile Watermark watermark = Watermark.ofRowsAlone(0);
   private volatile String currency = "";
+
+  /** Null until the log names the members. Its state for rounds keeps them across a restore. */
+  volatile @Nullable Members seated;
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
     books = new Books(members.names(), members.self(), scratch, memtableRows);
@@ -133,6 +137,10 @@ final class LedgerState implements AutoCloseable {
     if (!books.has(batch.known())) {
       throw new Refused(Refusal.of(Refusal.OTHER_NUMBERS, "the accounts have other numbers here"));
     }
+    Members members = seated;
+    if (members != null && !members.areThoseOf(batch)) {
+      throw new Refused(Refusal.of(Refusal.STALE_RULES, "the members have just changed"));
+    }
     FileLoad file = batch.file();
     if (file != null && !loads.admits(file, dryRun)) {
       throw new Refused(
@@ -142,7 +150,7 @@ final class LedgerState implements AutoCloseable {
     }
     if (file == null
         && sources.get(batch.sender().source()).position() != batch.sender().profileAt()) {
-      throw new Refused(Refusal.of(Refusal.STALE_PROFILE, "the source's profile has just changed"));
+      throw new Refused(Refusal.of(Refusal.STALE_RULES, "the source's profile has just changed"));
     }
     if (batch.part() != null) loads.requireNext(batch.part());
     if (batch.part() != null && !loads.hasRoomFor(batch.part())) {

@@ -44,6 +44,11 @@ record Members(List<String> names, int self, Set<Integer> left) {
     return self == other.self && names.subList(0, common).equals(other.names.subList(0, common));
   }
 
+  /** In one log both numbers only rise, so they tell. */
+  boolean areThoseOf(Batch batch) {
+    return names.size() == batch.banks() && left.size() == batch.departures();
+  }
+
   List<String> present() {
     return IntStream.range(0, names.size())
         .filter(bank -> !left.contains(bank))

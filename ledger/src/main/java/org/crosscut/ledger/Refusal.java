@@ -28,8 +28,8 @@ public record Refusal(
   public static final String BEGUN = "begun";
   public static final String STALE_BASIS = "stale_basis";
 
-  /** The batch was read by a profile that has since been replaced. No sender hears of this. */
-  static final String STALE_PROFILE = "stale_profile";
+  /** The batch was read by an outdated profile, or list of members. No sender hears of this. */
+  static final String STALE_RULES = "stale_rules";
 
   /**
    * Its accounts were numbered before a sweep, or in another history. Nor does one hear of this.

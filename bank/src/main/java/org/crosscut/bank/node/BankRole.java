@@ -128,7 +128,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     if (after.open() && clocks != null && !ledger.heldRounds().contains(round)) {
       ledger.cut(round, index, logged.stamp(), logged.windowDays(), clocks);
     }
-    if (logged.event() instanceof BankEvent.Seated) seat(after);
+    seat(after);
     rounds.set(after);
     if (after.latestAttempt().isAfter(before.latestAttempt())) {
       ledger.published(round);
@@ -182,7 +182,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   }
 
   private void seat(BankState state) {
-    Membership members = state.membersOr(Membership.configured(config.banks()));
+    Membership members = state.register().members();
+    if (members == null) return;
     ledger.seat(
         members.everyName(),
         IntStream.range(0, members.banks().size())
