@@ -21,8 +21,13 @@ final class Drawn {
   private static final int HALVINGS_SHIFT = 11;
   private static final int COUNTS_SHIFT = 14;
 
-  /** Stands for an edge so far above its quantum that the fit leaves it alone. */
-  private static final int IMMOBILE = 7;
+  private static final int HALVINGS_MASK = 7;
+
+  /**
+   * Stands for an edge so far above its quantum that the fit leaves it alone. If a slight move
+   * changed its step between two uploads, that would tell its weight to within the move.
+   */
+  private static final int IMMOBILE = 4;
 
   private static final int WEIGHT_MASK = Magnitudes.bitsOf(Character.MAX_VALUE);
 
@@ -77,7 +82,7 @@ final class Drawn {
   static void mobilities(int size, int[] drawn, int[] bits, float[] into) {
     Hoist.arrays(drawn, bits);
     for (int i = 0; i < size; i++) {
-      int halvings = drawn[i] >>> HALVINGS_SHIFT & IMMOBILE;
+      int halvings = drawn[i] >>> HALVINGS_SHIFT & HALVINGS_MASK;
       bits[i] =
           Math.max(0, (drawn[i] & WEIGHT_MASK) - (halvings << EXPONENT_SHIFT))
               & (halvings - IMMOBILE) >> 31;

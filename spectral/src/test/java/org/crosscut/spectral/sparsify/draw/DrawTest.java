@@ -66,6 +66,17 @@ class DrawTest {
     assertEquals(1.015, sampled / draws / light.values().doubleStream().sum(), 0.015);
   }
 
+  /** The hub may see a sample before and after its repair. */
+  @Test
+  void anEdgeMovesByMuchOrNotAtAll() {
+    for (float weight = 0.5f; weight < 1000; weight *= 1.1f) {
+      float[] mobility = new float[1];
+      Drawn.mobilities(
+          1, new int[] {Float.floatToRawIntBits(Drawn.of(weight, 1))}, new int[1], mobility);
+      assertTrue(mobility[0] > 0.12 * weight || (weight > 8 && mobility[0] == 0), "at " + weight);
+    }
+  }
+
   private Ends ends() {
     char[] local = LocalResistances.of(share);
     SlowResistances slow = SlowResistances.estimate(share, local, 1);
