@@ -20,7 +20,7 @@ That pays only if a block fits a tile. At full size a block has 220,000 accounts
 its tile, and a thread sorts about 17 million entries at most, or one account's. With no locality every pair is stored twice, and nothing else changes.
 
 Entries are sorted by their far end, not by row. The far end is then a short step, outside numbers are read in rising order, and no loop has a row's end to mispredict. What needs a row's state, such as the walk,
-keeps it in an array.
+keeps it in an array. That order now holds [within each strip](sampler-in-columns.md#strips) of near ends.
 
 ## Weights
 

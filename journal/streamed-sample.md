@@ -53,4 +53,4 @@ The pages' format is unchanged. Coding and decoding each cost about 45 ns a kept
 
 [They](growing-sample.md) kept the link busy while 77 workers computed for seconds. On a bank's voters the link needs 35 s of a round of 180. By arithmetic, early pairs would save 20 s at most, for a second walk, two more codings and 2% more bytes.
 Sending before the measurement would save its time, 7 to 22 s at full size, but the hub would have to hold its pages coded and go again after a repair. Both are gone, and the hub no longer learns which pairs came early.
-Pages leave two million rows at a time, so coding overlaps with sending. Stored audits may have layers, so their reader stays.
+Pages leave two million rows at a time, so coding overlaps with sending. Stored audits may have layers, so their reader stays. Sending before the measurement [came back](sampler-in-columns.md#sending-while-measuring) for large banks.

@@ -22,7 +22,7 @@ public final class Tile implements AutoCloseable {
 
   /**
    * A <em>strip</em> is the near ends from one multiple of this to the next. A few numbers for each
-   * fit a core's own cache, where those of a whole tile do not. See journal/pairs-on-disk.md.
+   * fit a core's own cache, where those of a whole tile do not. See journal/sampler-in-columns.md.
    */
   public static final int STRIP = 1 << STRIP_BITS;
 
