@@ -77,6 +77,22 @@ Each goes to the stretch of chain where it leaves the longest pieces. Breaks of 
 It stays, but it is no cure. In most of the rest that we read, all spare labels were on chains already, and the textbook run wins by fusing the towns.
 Our first version also did it among faint towns, where two runs differ in how many labels are spare. That took breaks against `central` from 4 to 13 in 120. It is left out there, which gives 5.
 
+## Pieces are searched by money too
+
+With the streamed sampler's draws, three towns of 60 at k = 5 came to 2.00 times `central`: the hub's worst piece had a conductance of 0.31, where 0.16 was to be had in its own sample.
+Pieces were cut mostly by votes, which can leave one none of its town's large payments. And on a small graph the search starts from single accounts and has no randomness, which is why a second seed had changed nothing.
+
+| On 200 or 400 seeds of those towns | Over 1.5 times `central` | Over 2 | Breaks in 1,000 small hard graphs |
+|---|--:|--:|--:|
+| Before | 22 of 400 | 2 | 33 |
+| Money alone | 12 of 200 | 3 | |
+| Retention to the power 0.75 | 18 of 200 | 4 | |
+| Sizes weighted by money, and money counting 60% | 9 of 200 | 0 | 34 |
+| **A second search by money alone, kept if the first's worst piece loses a quarter more** | 17 of 400 | 2 | 33 |
+
+The second search reads no edges. It must also fill as many labels, or a graph of shops broke. That town is now at 0.96, and near misses are fewer, but **the rate of breaks has not fallen**:
+a sample hides some of a small piece's cut. The five other breaks against `central` that we read differed in which rings, chains or towns got labels, and not in how a town was cut.
+
 ## Quality on other seeds
 
 The same saved samples, refined on the whole graph in place of the banks:
