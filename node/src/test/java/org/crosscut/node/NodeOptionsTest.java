@@ -17,7 +17,7 @@ class NodeOptionsTest {
   @Test
   void everyPackageNamedExists() throws IOException {
     List<String> packages =
-        Pattern.compile("org/crosscut(/\\w+)+")
+        Pattern.compile("org/crosscut(/\\w+)*")
             .matcher(options())
             .results()
             .map(MatchResult::group)
