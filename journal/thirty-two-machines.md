@@ -51,3 +51,4 @@ Only sorting and writing the rows is left for after the last page.
 
 Each part has since been made two to three times cheaper on one machine. The first run showed that such figures miss the waits between banks, the page cache and the network.
 So: how long does the whole round take now, is its result right, what does the death of a computing voter cost at a bank and at the hub, and what does k = 2,500 cost?
+A last round has both followers of each bank compute, at the lowest priority, to see whether that keeps the gain of three without their harm.
