@@ -61,10 +61,23 @@ One bank's file of the stand-in took 37 CPU seconds at its only voter, and now 2
 
 | What did not help | Result |
 |---|---|
-| Writing files of hashes in pieces of 2 MB, which Linux then maps as huge pages | Look-ups took 9.4 s against 9.7, among five million ids. It was not tried among 100 million. |
+| Huge pages for files of hashes, among five million ids | Look-ups took 9.4 s against 9.7 |
 | Telling followers of a commit only with the next batch or heartbeat, which halves the calls of a steady feed | 7% less CPU at 60 batches a second, in cold JVMs. That is within the noise, so the log was left alone. |
 
 **What is left** is flat. At the leader, look-ups are a quarter: about 200 ns each, over three or four files. A follower spends 40% on applying, 20% on sorting and merging, and the rest on the log, checkpoints and the compiler.
+
+**At full size it gained little:** 660 to 1,000 s a bank, against 718 to 1,060. Look-ups were 47% of the leader there. One thread that seeks random ones among 60 million IBANs shows the same cost, far above three reads of 17 ns.
+Variants ran side by side on a crowded machine, and none was kept.
+
+| Variant | ns a look-up | Unchanged, in the same run |
+|---|--:|--:|
+| Files of hashes written in pieces of 2 MB, which Linux then maps as huge pages | 270 to 365 | 296 to 405 |
+| That, and each page's stems in the heap | 341 to 435 | 296 to 405 |
+| The places of hashes computed first, and read in a bare loop | 278 to 352 | 233 to 350 |
+| That, and cells and stems fetched ahead by raw address | 211 to 292 | 233 to 350 |
+
+So the guest's page tables, the first suspect, do not seem to be the cause. The last variant gains a fifth, but its reads are unchecked, and a mistake would crash a voter.
+Not tried: a keyed hash of 97 bits beside each number, so that a look-up reads one line and no page. It would double the index.
 
 **Small batches** cost by the call. At 60 batches a second of 111 rows, on machines of their own, the leader needs 4.5 ms a batch and each follower 1.7. The ledger is under a quarter of that, and waking threads 15%.
 Code that runs once a batch reaches the optimizing compiler only after half an hour, by the nodes' thresholds, so a short run may overstate it.
