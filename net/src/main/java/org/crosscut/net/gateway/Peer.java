@@ -212,9 +212,9 @@ final class Peer {
   }
 
   /** Counts a tick, and says whether to call the site with this one's card. */
-  synchronized boolean isCardDue() {
+  synchronized boolean isCardDue(int slowdown) {
     uncalledTicks = active && member && voters.isEmpty() ? uncalledTicks + 1 : 0;
-    return uncalledTicks >= LEAVE_CARD_EVERY_TICKS;
+    return uncalledTicks >= slowdown * LEAVE_CARD_EVERY_TICKS;
   }
 
   synchronized void noteCardLeft() {
