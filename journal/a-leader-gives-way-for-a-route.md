@@ -25,8 +25,9 @@ so, and they spend no patience on that term. The new leader comes after 9 s, whe
 **So did the other end's turn.** If the bank's leader had lost all of the hub's voters, the hub's election could not help, and the bank's came 7 s after the refusal. In a round it now
 follows after one second. That often costs a needless election. A third tester cut those routes a few seconds before the request, and 3 rounds of 3 were refused: the bank never heard that a round ran. So that wait now holds outside rounds too.
 
-**Still open.** A leader that loses all routes out of its site waits its 40 s in a round too, and that round is refused (2 of 2). It cannot tell that from a site that is cut off or restored, where an early election
-keeps the others from believing its term. No fix was tried.
+**A leader that lost all routes out of its site** waited its 40 s in a round too, and that round was refused (2 of 2). The wait is for a restored site, where an early election
+keeps the others from believing its term. But a process that has once seen its site reach all others is not in that case, and nor is one in a round. It now gives way after 9 s, once.
+If the whole site is cut off, that costs one hand-over for each voter, of about 0.2 s. Only `StandDownTest` shows it: the tester's rounds were not run again.
 
 **Tests.** `ResignationTest`, `BrokenLinksTest`, `StandDownTest`, `ReadsTest.aRequestForARoundWaitsForAnElectionAtTheHub`.
 

@@ -33,11 +33,24 @@ A bank in a crowd reports only its total and its sessions with the hubs. The com
 
 **128 banks have not run as processes.** Two tries failed at the start. In the first, each bank called every other that was not yet up five times a second, and the link process ran out of its 20,000 files; settled, it needs 17,000.
 A bank's failed calls now wait the longer the more there are. In the second, on eight cores that other work shared, the link process still ran out of files, and after 273 s `up` had checked 31 nodes.
-It then ended on a 500, from a lazy field in Javalin that is not thread-safe, and that a node's first two requests had met at once. Neither is fixed. My guess for the files is calls that were given up, and that the starved process had yet to close.
+It then ended on a 500, from a lazy field in Javalin that is not thread-safe, and that a node's first two requests had met at once. My guess for the files is calls that were given up, and that the starved process had yet to close.
 The simulation of the round's control published with 256, once: that takes too long for a test.
 
 **Idle CPU** does not depend on the banks, but is not almost none. It goes into some 200 wake-ups a second of 35 polling threads, at about 0.15 ms each. Slowing four of them (an only voter's log, the voter's step between rounds, the currency and the
 folder's origin) took a node from 3.4% to 3.0%, and the sum over its threads in another ten seconds from 44 to 29 ms a second. The rest needs events in place of polls.
+
+A second pass let the log's clock and chores, the served state's loop and the probes of folders rest while nothing happens. Old and new ran side by side, 25 s after a start, so much was not yet compiled. In ms a second:
+
+| | Before | After |
+|---|--:|--:|
+| An only voter | 30.6 | 25.1 |
+| of that, the log's chores and clock | 4.6 | 1.2 |
+| of that, the served state and its files | 1.8 | 0.3 |
+| The leader of three | 60.9 | 48.9 |
+| A follower | 46.1 | 35.0 |
+
+With longer rests for chores and probes, a bank among 20 took 18.6 after a minute of quiet. **That is still not almost none.** Half is heartbeats and the step that answers them, which the stale mark's 10 s rest on.
+Among three voters 16 to 20 more go into their own calls, each of which passes through several threads. A leader's sync each second (1.6) is what shows a rolled-back disk.
 
 ## What is left
 

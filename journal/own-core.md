@@ -56,7 +56,7 @@ recover. `Promises` has the thirteen invariants. A run covers about 100 s, and t
 |---|---|---|---|
 | **An overrule was void, and a returning disk then erased acknowledged entries.** The backup had been taken between a start of the whole site and its first entry, so it held a generation with no entry. The restore took that up as if a running voter had just drawn it. So the bank was not put in doubt either | 0.4.0 | 1 of 1,000 restores | A generation that only waiting voters hold is drawn anew |
 | **A site stopped for good, and asked for nothing.** A voter was admitted with a floor, and the disk that had those entries was then rolled back. It elected nobody, and never asked again | 0.4.0 | 2 of 2,000 | A voter that has no leader and lacks its floor surveys, and starts over if no log reaches that |
-| **Crashes alone could need an operator.** A report named entries that were not yet synced, they became a floor, and a crash took them back | 0.4.0 | 1 of 100, with two voters | A report waits for its sync, unless the disk hangs |
+| **Crashes alone could need an operator.** A report named entries that were not yet synced, they became a floor, and a crash took them back | 0.4.0 | 1 of 100, with two voters | A report waits for its sync |
 | One dead connection held a follower back for a minute, while heartbeats passed on others | 0.4.0 | 5 of 400 | A batch that is unanswered for 5 s is followed by a probe. My first limit, 1.7 s, sent copies of batches that were only slow, so it now doubles each time |
 | Voters that started at once could begin different generations, and then elect nobody. Drawing a generation anew, as in the first fix, made it likelier | Both | 1 of 3,000 | They take the longest log's, and a voter with no leader looks again until it has an entry past its floor |
 | **A follower copied a checkpoint of another history.** Its leader had offered one, and had started on a disk from before a restore by the time that it asked | 0.4.0 | 1 of 700 restores | The request names the log's generation, and only a voter that serves it lends |
@@ -84,11 +84,5 @@ vote loses nothing until a rare further fault. So five invariants now look at th
 - Files. The simulated disk holds entries, so `DiskStorage`, `LogWriter` and the copy of a checkpoint are tested on real ones. So is `Requests`.
 - Disks of releases before 0.4, which `SurveyTest` and `LineageTest` have.
 - Clocks that run at different speeds.
-- Changes of membership, since there are none yet.
 
-## For changes of membership
-
-The set of voters is read from `LogConfig` in `Election`, `Leadership`, `Surveyor`, `Survey` and `Neighbours`, and pinned by the folder's `owner` file. A change would be an
-entry, kept in `History`, which checkpoints and reports already carry. Two things that I met while designing bonds apply to it. A survey may rely on a set only if a *whole* voter
-knows it to be committed. And a change must be committed under the old set too, or a voter that is cut off goes on vouching for a set that has ended.
-A new address needs no entry: the core knows only names.
+[Changes of the voters](changing-voters.md) came later, and run in it too.

@@ -46,6 +46,8 @@ C is not admitted until both are free. Otherwise A's death just after C's return
 
 **Left.** Two voters that die before either has noticed the other, which takes up to half a second or those 31 s, are the case of the argument above.
 `RecoveryTest.aRestartAtTheMomentOfAnothersDeathStopsNothing` shows it. Five voters make no bonds.
+I looked again at a farewell, for two planned stops at once. Left with both others it is unsafe, since the voter can be admitted by one, promise more, lose its disk and be admitted by the other.
+Left with one, it helps only if that one stays. It was not built: a running site can now go to five.
 
 **Cost.** Each voter of three calls each other one five times a second. And the wait described above, after a silence of 31 s and the death of a second voter.
 

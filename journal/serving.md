@@ -35,6 +35,19 @@ would need a second copy of every route.
 On real hosts a voter that was cut off answered 404 for a clustering that its peers served, and a client asks no other node
 after a 404. Such a read is now passed on too.
 
+## After a whole site restarts
+
+No voter had a state to serve, so all answered 503 until one led and had replayed its log.
+
+| Option | Verdict |
+|---|---|
+| Serve the checkpoint's state | It can be a clustering behind, whose files may be deleted |
+| Replay the log up to its commit mark before the survey | The machine would hold entries of a disk that may then be turned away, and a long replay still gives 503 |
+| **Save the served state in a file of its own** | Chosen. Reads need only that and the stored files, not the ledger |
+
+It is the last resort, after the peers, and always marked stale. It denies no clustering, is not used if the voter has passed on a newer one, and names the site's authority, so another site's folder serves nothing.
+Only the reads of clusterings use it: to the rest of the node, having a served state still means having caught up once.
+
 ## Why catching up took so long
 
 I expected slow replay, and that was wrong: 11 MB of log replays in about 0.5 CPU-seconds. The voters were pinned to one core

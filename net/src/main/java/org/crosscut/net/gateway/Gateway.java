@@ -141,8 +141,8 @@ public final class Gateway implements AutoCloseable {
   private void leaveCardIfDue(Peer peer) {
     Card card = ownCard;
     // A bank makes about one such call a second at most, however many others are down.
-int slowdown = HubSite.isHub(ownSite) ? 1 : Math.max(1, peers.size() / 8);
-if (card == null || !peer.isCardDue(slowdown)) return;
+    int slowdown = HubSite.isHub(ownSite) ? 1 : Math.max(1, peers.size() / 8);
+    if (card == null || !peer.isCardDue(slowdown)) return;
     Packet.Carded packet = new Packet.Carded(card);
     if (!connector.leaveCard(peer.site(), packet)) return;
     capture.packet(true, peer.site(), packet);

@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.net.raft.VoterChange.Kind;
 import org.junit.jupiter.api.Test;
@@ -83,54 +83,60 @@ class VoterChangeTest {
   }
 
   @Test
-void aJointSetNeedsAMajorityOfTheOldVotersAndOfTheNew() {
-VoterSet joint = VoterSet.first(List.of("a", "b", "c", "d")).removing("d");
-assertFalse(joint.isQuorum(Set.of("a", "b")));
-assertFalse(joint.isQuorum(Set.of("a", "d")));
-assertTrue(joint.isQuorum(Set.of("a", "b", "d")));
-assertTrue(joint.concluded().isQuorum(Set.of("a", "b")));
-}
+  void aJointSetNeedsAMajorityOfTheOldVotersAndOfTheNew() {
+    VoterSet joint = VoterSet.first(List.of("a", "b", "c", "d")).removing("d");
+    assertFalse(joint.isQuorum(Set.of("a", "b")));
+    assertFalse(joint.isQuorum(Set.of("a", "d")));
+    assertTrue(joint.isQuorum(Set.of("a", "b", "d")));
+    assertTrue(joint.concluded().isQuorum(Set.of("a", "b")));
+  }
 
-@Test
-void aLearnerIsSentNothingThatTheVotersCouldRestartWithout() {
-Simulation world = settled(1);
-SimulatedVoter learner = world.addMachine();
-assertEquals("", pursue(world, Kind.ENROL, "v1"));
-assertTrue(world.runUntil(world::allCaughtUp, LIMIT));
-SimulatedVoter leader = world.voter("v0");
-leader.hang(Duration.ofSeconds(3));
-world.run(Duration.ofSeconds(2));
-assertTrue(leader.disk.history().last().reaches(learner.disk.history().last()));
-}
+  @Test
+  void aLearnerIsSentNothingThatTheVotersCouldRestartWithout() {
+    Simulation world = settled(1);
+    SimulatedVoter learner = world.addMachine();
+    assertEquals("", pursue(world, Kind.ENROL, "v1"));
+    assertTrue(world.runUntil(world::allCaughtUp, LIMIT));
+    SimulatedVoter leader = world.voter("v0");
+    leader.hang(Duration.ofSeconds(3));
+    world.run(Duration.ofSeconds(2));
+    assertTrue(leader.disk.history().last().reaches(learner.disk.history().last()));
+  }
 
-@Test
-void aChangeEndsEveryVoucherAlsoForAVoterThatHasNotHeardOfIt() {
-Simulation world = settled(3);
-SimulatedVoter leader = world.leader().orElseThrow();
-SimulatedVoter bound = world.others(leader).getFirst();
-world.others(leader).getLast().crash(false);
-Voter keeper = leader.process().orElseThrow().voter;
-assertTrue(world.runUntil(() -> keeper.vouchesFor(bound.name()), LIMIT));
-world.isolate(bound);
-Replica replica = leader.replica().orElseThrow();
-assertTrue(replica.leadership().orElseThrow().pursue(new VoterChange(Kind.ENROL, world.addMachine().name())).isPresent());
-assertEquals(List.of("v3"), replica.voters().learners());
-assertFalse(keeper.vouchesFor(bound.name()));
-}
+  @Test
+  void aChangeEndsEveryVoucherAlsoForAVoterThatHasNotHeardOfIt() {
+    Simulation world = settled(3);
+    SimulatedVoter leader = world.leader().orElseThrow();
+    SimulatedVoter bound = world.others(leader).getFirst();
+    world.others(leader).getLast().crash(false);
+    Voter keeper = leader.process().orElseThrow().voter;
+    assertTrue(world.runUntil(() -> keeper.vouchesFor(bound.name()), LIMIT));
+    world.isolate(bound);
+    Replica replica = leader.replica().orElseThrow();
+    assertTrue(
+        replica
+            .leadership()
+            .orElseThrow()
+            .pursue(new VoterChange(Kind.ENROL, world.addMachine().name()))
+            .isPresent());
+    assertEquals(List.of("v3"), replica.voters().learners());
+    assertFalse(keeper.vouchesFor(bound.name()));
+  }
 
-@Test
-void aRestartBesideASilentLearnerWaitsOutAnyElectionOfThat() {
-Simulation world = settled(3);
-world.addMachine().crash(false);
-assertEquals("", pursue(world, Kind.ENROL, "v3"));
-SimulatedVoter follower = world.others(world.leader().orElseThrow()).getFirst();
-follower.crash(false);
-follower.start();
-assertFalse(world.runUntil(() -> follower.replica().isPresent(), follower.config.longestElection()));
-assertTrue(world.runUntil(() -> follower.replica().isPresent(), LIMIT));
-}
+  @Test
+  void aRestartBesideASilentLearnerWaitsOutAnyElectionOfThat() {
+    Simulation world = settled(3);
+    world.addMachine().crash(false);
+    assertEquals("", pursue(world, Kind.ENROL, "v3"));
+    SimulatedVoter follower = world.others(world.leader().orElseThrow()).getFirst();
+    follower.crash(false);
+    follower.start();
+    assertFalse(
+        world.runUntil(() -> follower.replica().isPresent(), follower.config.longestElection()));
+    assertTrue(world.runUntil(() -> follower.replica().isPresent(), LIMIT));
+  }
 
-private static Simulation settled(int voters) {
+  private static Simulation settled(int voters) {
     Simulation world = new Simulation(0, voters);
     assertTrue(world.runUntil(world::allCaughtUp, LIMIT));
     world.run(Duration.ofSeconds(1));
