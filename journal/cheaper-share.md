@@ -28,6 +28,16 @@ The floors are arithmetic, from what simple loops cost here: 1 ns for a step wit
 Small banks gain less. Warm and in ns a pair, one of the stand-in went from 343 to 325 in a first round, and from 260 to 242, or 219 to 189, in a later one. The largest of nine uneven banks with UUIDs and merchants went from 370 to 360, and from 340 to 279.
 As real processes on four cores, the stand-in's nine engines spent 111, 37, 28 and 24 CPU seconds on these stages in four rounds, before small shards came together. Compiling is most of the first.
 
+On real voters of four cores, in a later round at full size with live ingest. Before is two banks at 8475a94f, and after is nine at 969bf2e5, on other machines of the same kind. It includes the gains of the pair file and of the hub.
+
+| | Before | After |
+|---|--:|--:|
+| The engine's CPU seconds beside the sampler | 312, 326 | 157 to 246 |
+| Seconds from the start to the sorted tiles | 69, 86 | 41 to 65 |
+| Seconds from the hub's labels to the stored table | 67, 68 | 31 to 33 |
+
+`read` still keeps only 2.3 of four cores busy there, and `rings` takes 8 s for 3 of CPU. We have not found what they wait for. The disk and the storing of labels are the suspects.
+
 ## What each change gains
 
 The machine's speed moved by half between runs. So these are shares of a profile, or counts.
@@ -43,7 +53,7 @@ The machine's speed moved by half between runs. So these are shares of a profile
 | Ids by vertex are found while the hub solves, and each row knows its part of the table | Scans of all ids or rows after the labels have come: 1.5% |
 | The number of buckets moves in steps, and a bucket with the same names gives its last labels whole | A later table costs 19 ns a pair for 27 on the stand-in, but about the same at full size |
 | The hub sends labels before it measures the holds | By its logs, up to 5.5 s of waiting. Not measured. |
-| Up to twice as many threads as cores read from the voter | Not measured, since our disk was never the limit |
+| Up to twice as many threads as cores read from the voter | None that we could see: on real voters `read` used 2.2 to 2.6 cores before |
 
 ## Wrong guesses
 

@@ -24,8 +24,9 @@ On a bank of an eighth of the size, that took the heap at the close from 1.6 GB 
 
 ## What it gains
 
-Two full-size rounds with the limit of a voter's heap, without the sampler and before the heap shrank, handed the kernel 19 to 22 GB of temporary files, of about 42. **The gain in wall time was not measured**: that takes a machine that is short of memory.
+Two full-size rounds with the limit of a voter's heap, without the sampler and before the heap shrank, handed the kernel 19 to 22 GB of temporary files, of about 42. **Its own gain in wall time was not measured.** On real voters, together with [other changes](cheaper-share.md), `refine` fell from 23 s to 8, and `read` hardly at all.
 
 It saves no CPU. System calls go, but fresh pages still cost 3% of the stages beside the sampler, and each freed block stops every thread for a moment, which cost about 2% more on a crowded machine.
+On those voters fresh pages cost a bank 16 CPU seconds a round. Loans have no huge pages, which is the next thing to try.
 
 **Tests.** `MemorySpillTest` moves the limit while threads read and write, and breaks the file under a loan.
