@@ -67,6 +67,9 @@ One node a site, with shaped links, on eight cores of a machine under a load of 
 - On 30,000 accounts in one process, 128 banks publish with 4.7 MB in 88,000 messages, and 256 with 10.7 MB in 270,000. With 52 bytes of frame each, that is 72 and 96 kB a bank before any ping. So 256 banks
   on so small a graph will not fit what the hub leaves of their allowance. Neither was run on real processes here.
 
+**48 banks at scale,** with communities at home and a quarter of the accounts at the largest. In one process, 10 million accounts and 151 million transfers took a first round of 245 CPU seconds, within 5.7 GiB.
+It sent 14.8 bytes an account in bodies, 16% of the bound, and the adjusted Rand index was 0.997. **33 million have not been shown.** As 98 processes they passed the 40 GiB that the run could have, early in the round, and it was cancelled.
+
 ## Measured or priced, and not built
 
 | Option | Finding |
