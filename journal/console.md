@@ -54,3 +54,20 @@ Headline figures could break anywhere, and wide tables scrolled sideways with no
 columns by width needs a rule for each table. So a figure never breaks, and any table that does not fit is set tighter, and then wraps each row into titled cells. `ConsoleRingsTest` measures every number against its box at three widths.
 
 "Run a round" copied all of the last manifest's settings, although the weights belong to the hub's policy. It had also carried `group_size` on, so after a clustering with groups it now says that there are none.
+
+## The picture of a flow
+
+Rings are drawn on a circle, which would hide a flow's direction. Flows are laid out in layers, from payers to payees, and a long path winds back in bands, so a cycle closes by itself.
+Screenshots of fourteen listed flows changed the first version in three ways:
+
+- A flow of 75 accounts was five screens tall. Above 16 accounts, strangers with the same payers and payees now share a box. No account that the bank deals with is merged.
+- In a fan, an amount halfway along a straight arrow stood among five others. Such an arrow now runs level at its lone end, and has its label there.
+- With every layer centred, arrows crossed boxes, and seemed to end in them. Each box now moves towards its neighbours' rows, and an arrow takes the least bend that is clear, if any is.
+
+## Pinned cases
+
+A pin could have held its clustering's files, but those take gigabytes, and name every account past the time that the policy allows. So a case is a copy of two replies, the row and the evidence, in the bank's log.
+The pages that show a lead show its case unchanged, and voters, checkpoints and backups need no new rule. The price is a cap, since cases are in the heap. At the cap a pin is refused, where a dismissal lets the oldest lapse: evidence cannot be made again.
+For the same reason a case is named by its id and its clustering. A later pin would otherwise replace payments that have since left the search's three weeks.
+
+A check of histories found a new voter answering 404 for a case that its peers had. I had only marked its reply as behind. It now passes the read on, as for clusterings.

@@ -6,10 +6,12 @@ import static org.crosscut.webtest.Published.LATEST;
 import static org.crosscut.webtest.Published.MARKUP;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.microsoft.playwright.Locator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -202,7 +204,8 @@ class ConsoleFlowsTest {
       }
       browser.open("#/flows?dismissed=only", "Flows");
       assertThat(browser.page().locator("tbody tr")).containsText(NOTE);
-      consortium.cluster().start("bank0-1", Reporter.SILENT);
+      consortium.cluster().launch("bank0-1");
+      Consortium.await("the emptied voter serves the case", this::servesTheCaseAndNeverDeniesIt);
       consortium.cluster().awaitHealthy(Consortium.PATIENCE);
       consortium.round(4);
       consortium.round(4);
@@ -227,6 +230,16 @@ class ConsoleFlowsTest {
       confirm(browser, "Unpin");
       browser.awaitHeading("Cases");
       assertThat(browser.page().locator("tbody tr")).containsText("F1-1@1cycle82" + NOTE);
+    }
+  }
+
+  private boolean servesTheCaseAndNeverDeniesIt() {
+    try {
+      int status = consortium.at("bank0").get("/v1/cases/F1-1@1").status();
+      assertNotEquals(404, status);
+      return status == 200;
+    } catch (UncheckedIOException notListening) {
+      return false;
     }
   }
 

@@ -11,6 +11,7 @@ import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Call;
+import org.crosscut.site.http.CatchingUp;
 import org.crosscut.site.http.Dismissals.Note;
 import org.crosscut.site.http.Paging;
 import org.crosscut.site.http.ServedClusterings;
@@ -18,7 +19,10 @@ import org.crosscut.site.http.ServedClusterings.Picked;
 import org.crosscut.site.node.Voter;
 import tools.jackson.databind.JsonNode;
 
-/** The calls that pin a case, and read the {@link Pins}. Reads need no quorum. */
+/**
+ * The calls that pin a case, and read the {@link Pins}. A voter that has once caught up reads with
+ * no quorum.
+ */
 record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
   private static final String ONE = "/v1/cases/{case}";
 
@@ -138,6 +142,7 @@ record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
   }
 
   private void catchUp(Context request) {
+    if (voter.served().isEmpty()) throw new CatchingUp();
     voter.tryToCatchUp();
     ServedClusterings.sayIfBehind(request, !voter.ready());
   }

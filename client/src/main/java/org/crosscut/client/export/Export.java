@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +27,7 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.protocol.Json;
@@ -153,10 +156,13 @@ public final class Export {
     }
     Set<String> absent = new HashSet<>();
     if (flows.isEmpty()) absent.addAll(List.of(FLOWS, FLOW_MEMBERS, FLOW_PAYMENTS));
-    if (!Tasks.map(banks, this::hasCases).contains(true)) absent.addAll(CASE_TABLES);
+    List<Boolean> hasCases = Tasks.map(banks, bank -> hasCases(bank, reporter));
+    List<String> pinning =
+        banks.stream().filter(bank -> hasCases.get(banks.indexOf(bank))).toList();
+    if (pinning.isEmpty()) absent.addAll(CASE_TABLES);
     for (String table : ACCOUNT_TABLES) {
       if (absent.contains(table)) continue;
-      gatherFromBanks(table, counts.get(table));
+      gatherFromBanks(CASE_TABLES.contains(table) ? pinning : banks, table, counts.get(table));
       if (extras.contains(Extra.SPREADSHEET)) {
         Copies.writeForSpreadsheets(csv(table), draft.resolve(table + Copies.SPREADSHEET));
       }
@@ -211,15 +217,14 @@ public final class Export {
         .orElse(first);
   }
 
-  private boolean hasCases(String bank) {
-    return cluster
-            .site(bank)
-            .send(Request.get("/v1/cases?limit=0"))
-            .orFail()
-            .json()
-            .path("total")
-            .asInt()
-        > 0;
+  /** A bank that has restarted with no quorum serves its last clustering, but not its cases. */
+  private boolean hasCases(String bank, Reporter reporter) {
+    Reply reply = cluster.site(bank).send(Request.get("/v1/cases?limit=0"), Duration.ofSeconds(3));
+    if (reply.status() == HttpURLConnection.HTTP_UNAVAILABLE) {
+      reporter.note("Any pinned cases of %s are left out: %s".formatted(bank, reply.detail()));
+      return false;
+    }
+    return reply.orFail().json().path("total").asInt() > 0;
   }
 
   private String pathOf(String table) {
@@ -237,10 +242,11 @@ public final class Export {
    * Joins the banks' own parts of a table, under the first one's header. Each has a row for each of
    * the bank's accounts in {@code counts}, if given.
    */
-  private void gatherFromBanks(String table, @Nullable PagedTable counts) throws IOException {
+  private void gatherFromBanks(List<String> sources, String table, @Nullable PagedTable counts)
+      throws IOException {
     List<Path> parts =
         Tasks.map(
-            banks,
+            sources,
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
               cluster.site(bank).download(pathOf(table), part).orFail();
