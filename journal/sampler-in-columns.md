@@ -62,7 +62,8 @@ The filter now reads packed rows with them. That halved its panel, but its time 
 ## Wall time
 
 On real voters the files were a little larger than the page cache, and each pass read them from disk again. Passes now begin at the end that was read last. The fitted sample takes over the drawn one's
-file, so the sampler's files peak at 10.7 bytes a pair, for 12.8. The effect of both on a voter was not measured apart.
+file, so the sampler's files peak at 10.7 bytes a pair, for 12.8. On voters of 4 cores and 16 GiB, a first full-size round's sampler took 397 to 515 CPU seconds before, in 172 to 189 s (three banks). It now takes 238 to 335, in 102 to 116 s (nine banks).
+Wall times include waiting for the slowest peer. That run also kept temporary files in spare memory, so no one change was measured apart.
 
 ### Sending while measuring
 
