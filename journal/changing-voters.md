@@ -47,7 +47,7 @@ An operator in `Storm` changes the voters about twelve times a run, between one 
 | A hung disk reported entries that it never synced, and crashes alone then needed an operator | 1 of 3,000 | It reports what it has synced. A hung leader reports nothing until it has given way |
 | A learner applied entries of which both voters' copies were then lost | 1 of 3,000 | None: it is the loss of a majority's disks, and a learner is no copy. The simulation no longer harms disks so |
 
-In three more runs the site rightly asked for an operator, and the simulated one did not come: it had not expected that with two voters, or for a removed voter's disk. The last sweep, of 6,000 new runs with changes, found nothing.
+In three more runs the site rightly asked for an operator, and the simulated one did not come: it had not expected that with two voters, or for a removed voter's disk. The last sweep, of 7,500 new runs with changes, found nothing.
 
 Of seven planted bugs, 80 random runs each caught two: a survey by the voter's own set, and a commit by the new majority alone. The other five got a scene in `VoterChangeTest`.
 

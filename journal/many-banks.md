@@ -36,6 +36,15 @@ A bank's failed calls now wait the longer the more there are. In the second, on 
 It then ended on a 500, from a lazy field in Javalin that is not thread-safe, and that a node's first two requests had met at once. My guess for the files is calls that were given up, and that the starved process had yet to close.
 The simulation of the round's control published with 256, once: that takes too long for a test.
 
+A third try, on four cores that tests also used, had launched 61 nodes after 354 s, at 13 CPU seconds each. It also showed that a cluster claimed only its first 128 ports, and another took the hub's. Since then:
+
+- Large clusters have larger blocks of ports, in a range of their own.
+- A crowd starts as many nodes at a time as there are cores, and the called before their callers. Twenty banks so start in 40 to 46 s on four cores, at about 5 CPU seconds a node.
+- The link process ends a call when the next on the same route comes, and accepts no faster than it serves. In that third try it had 3,177 files, under two for each pair.
+
+**None of this has been tried with 128.** By a run of 20, they need about 1,100 CPU seconds for a first round, 17,000 threads and 40 GB. With `-XX:-UseG1GC -XX:+UseSerialGC -Xms24m -XX:MaxNewSize=16m` and no huge pages for nodes and engines, a bank took 220 MB in place of 300.
+A small young space alone, under G1, made it worse.
+
 **Idle CPU** does not depend on the banks, but is not almost none. It goes into some 200 wake-ups a second of 35 polling threads, at about 0.15 ms each. Slowing four of them (an only voter's log, the voter's step between rounds, the currency and the
 folder's origin) took a node from 3.4% to 3.0%, and the sum over its threads in another ten seconds from 44 to 29 ms a second. The rest needs events in place of polls.
 
