@@ -20,6 +20,10 @@ The standby counts, since it copies each outcome. While no bank has heard it, th
 The handshake names the range and the logged level. Overlapping ranges are not enough: a build for 2 to 3 overlaps one for 1 to 2 whose site is held at 1, and could not read it.
 Inside a site both levels must be in both ranges, and on a link only the lower.
 
+At first a voter named whatever level it had applied. `faults --upgrades --count 2 --seed 2` showed the flaw: one that replayed its log named a level that the site had left, and the newest release turned it away.
+With an old checkpoint it could never have caught up, since a starting voter must hear all others. Now only a voter that has caught up names a level, reports one as a trouble, or raises it.
+The same run then kept every promise, through 30 restarts and 12 further faults.
+
 ## Going back
 
 | Option | Verdict |

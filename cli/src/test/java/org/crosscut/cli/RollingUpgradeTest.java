@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.jar.JarOutputStream;
+import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
@@ -56,6 +57,7 @@ class RollingUpgradeTest {
       restart("north-1", new MadeUpRelease(2));
       awaitRefusal(
           "north-1 runs Crosscut " + new MadeUpRelease(2).version(), "status", dir, "--check");
+      succeed("backup", dir, "north", "--out", temporary.scratch("before"));
       Object[] check = runbook.next("status");
       for (String node : List.of("north-1", "north-2", "north-3")) {
         restart(node, NEXT);
@@ -87,6 +89,15 @@ class RollingUpgradeTest {
     assertContains(
         cluster.client().site("north").send(Request.get("/metrics")).text(),
         "crosscut_level " + NEXT.level());
+
+    // A disk from before the rise must catch up, also beside the release after next.
+    cluster.stop("north-2");
+    Folders.delete(cluster.data("north-2"));
+    succeed("restore", temporary.scratch("before"), "--config", cluster.folder().config("north-2"));
+    cluster.stop("north-1");
+    cluster.start("north-2", Reporter.SILENT);
+    restart("north-1", new MadeUpRelease(2));
+    awaitSuccess("status", dir, "--check");
   }
 
   @Test

@@ -155,7 +155,12 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** Whether the machine has caught up with a leader, and been in contact with one ever since. */
   public boolean caughtUp() {
-    return holds(Replica::isCaughtUp) && machine.unreadable().isEmpty();
+    return isAbreast() && machine.unreadable().isEmpty();
+  }
+
+  /** The same, even if the machine is {@linkplain Machine#unreadable unreadable}. */
+  public boolean isAbreast() {
+    return holds(Replica::isCaughtUp);
   }
 
   /** For operators: what this voter is doing, or waiting for. */

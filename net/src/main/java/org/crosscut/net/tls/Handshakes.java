@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 
 /** Whom this node has just turned away, and why. They would otherwise seem merely silent. */
 public final class Handshakes {
@@ -26,15 +27,15 @@ public final class Handshakes {
 
   private final Map<Refusal, Long> refusedAtNanos = new ConcurrentHashMap<>();
 
-  private volatile int level;
+  private volatile IntSupplier level = () -> 0;
 
-  /** Sets the site's level, which later handshakes name; 0 if it is not known. */
-  public void greetAt(int logged) {
+  /** Has each later handshake name the site's level, or 0 while that is not known. */
+  public void greetAt(IntSupplier logged) {
     level = logged;
   }
 
   int level() {
-    return level;
+    return level.getAsInt();
   }
 
   void refuse(Cause cause, int site, String node, String detail) {

@@ -53,13 +53,23 @@ public final class Raiser {
             "level",
             () -> level.logged() < Levels.OFFERED.newest() ? PAUSE : PAUSE.multipliedBy(20),
             raiser::step));
-    node.troubles().watch("version", level::trouble);
+    node.troubles().watch("version", raiser::trouble);
+    node.credentials().handshakes().greetAt(raiser::spoken);
     return raiser;
   }
 
   /** At the leader: the nodes that are silent or offer less than it does, until the level is up. */
   public List<String> awaited() {
     return awaited;
+  }
+
+  /** A voter that is behind has only a level that the site once had, which must bar nobody. */
+  private int spoken() {
+    return log.isAbreast() && level.trouble().isEmpty() ? level.logged() : 0;
+  }
+
+  private Optional<String> trouble() {
+    return log.isAbreast() ? level.trouble() : Optional.empty();
   }
 
   private void step() {
@@ -71,6 +81,7 @@ public final class Raiser {
       int common = newestOfAll();
       dueMillis = Node.monotonicMillis() + ASK_AGAIN_MILLIS;
       if (common > level.logged() && !level.isHeld()) raise(common);
+      trouble().ifPresent(log::giveWay);
     }
   }
 
@@ -78,7 +89,7 @@ public final class Raiser {
    * A new leader may have yet to apply a hold, and a void rise would still turn older nodes away.
    */
   private boolean isCurrent() {
-    return log.isLeader() || level.trouble().isPresent();
+    return log.isAbreast();
   }
 
   private int newestOfAll() {

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Release;
 import org.crosscut.base.codec.Envelope;
@@ -42,14 +41,11 @@ public final class SiteLevel implements Machine {
 
   private final Machine machine;
   private final Levels offered;
-  private final IntConsumer onSpoken;
   private volatile Change state = NONE;
 
-  /** {@code onSpoken} is told each logged level, or 0 while there is none that is on offer. */
-  public SiteLevel(Machine machine, Levels offered, IntConsumer onSpoken) {
+  public SiteLevel(Machine machine, Levels offered) {
     this.machine = machine;
     this.offered = offered;
-    this.onSpoken = onSpoken;
   }
 
   /** Whether this node may write what came in with that level. Cheap, from any thread. */
@@ -95,7 +91,7 @@ public final class SiteLevel implements Machine {
     if (entry[0] != ENTRY) return machine.apply(index, entry);
     Change change = decode(entry);
     if (change.held != null || !isHeld()) {
-      set(known(new Change(Math.max(logged(), change.level), Boolean.TRUE.equals(change.held))));
+      state = known(new Change(Math.max(logged(), change.level), Boolean.TRUE.equals(change.held)));
     }
     return new byte[0];
   }
@@ -118,11 +114,10 @@ public final class SiteLevel implements Machine {
   @Override
   public void restore(@Nullable Path folder) throws IOException {
     Path file = folder == null ? null : folder.resolve(FILE);
-    set(
+    state =
         file == null || Files.notExists(file)
             ? NONE
-            : UnsupportedFormat.at(
-                file, () -> known(Json.readStored(file, FILE, 1, Change.class))));
+            : UnsupportedFormat.at(file, () -> known(Json.readStored(file, FILE, 1, Change.class)));
     machine.restore(folder);
   }
 
@@ -170,10 +165,5 @@ public final class SiteLevel implements Machine {
     throw UnsupportedFormat.newer(
         "the site has risen to level %s, and Crosscut %s takes only %s"
             .formatted(change.level, Release.VERSION, offered));
-  }
-
-  private void set(Change next) {
-    state = next;
-    onSpoken.accept(offered.has(next.level) ? next.level : 0);
   }
 }

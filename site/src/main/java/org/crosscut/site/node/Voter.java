@@ -96,7 +96,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), config.voterSet());
     helm = new Helm<>(this, node, gateway);
     porterage = new Porterage(node, gateway, tally);
-    level = new SiteLevel(role, Levels.OFFERED, node.credentials().handshakes()::greetAt);
+    level = new SiteLevel(role, Levels.OFFERED);
     log =
         node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), level, node.rpc()));
     raiser = Raiser.start(node, log, level);

@@ -7,8 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.crosscut.base.Levels;
@@ -20,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SiteLevelTest {
   @TempDir Path folder;
-  private final List<Integer> spoken = new ArrayList<>();
 
   private static final class Echo implements Machine {
     @Override
@@ -61,7 +58,6 @@ class SiteLevelTest {
       assertEquals(held, level.isHeld());
       assertTrue(level.allows(expected) && !level.allows(expected + 1));
     }
-    assertEquals(expected, spoken.getLast());
     assertArrayEquals(new byte[] {7}, level.apply(200, new byte[] {7}));
   }
 
@@ -87,10 +83,9 @@ class SiteLevelTest {
     level.apply(2, SiteLevel.raising(3));
 
     assertEquals(Optional.empty(), level.unreadable());
-    assertEquals(List.of(0, 3), spoken);
   }
 
   private SiteLevel offering(int oldest, int newest) {
-    return new SiteLevel(new Echo(), new Levels(oldest, newest), spoken::add);
+    return new SiteLevel(new Echo(), new Levels(oldest, newest));
   }
 }
