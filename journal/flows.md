@@ -59,20 +59,59 @@ found 74, 79, 79 and 78% with 0, 1, 2 and 3 units lent. It lends 1.5. Weak neigh
 
 **Dismissals** name an id and the trail's revision, which rises whenever a member joins or leaves at any bank. A hash of the bank's own members would miss a change elsewhere.
 
+## A second fitting
+
+The first constants found 91 to 93% in one process, and 89% through `run` on another seed. A seed has 100 patterns, so its figure varies by about three points, and the margin was too thin. They also did badly on other patterns.
+
+So the model got eight more cases, with trees and peeling chains too, hops that differ by up to several times, spans of 1.5 to 20 days, and a quarter of the patterns out of order. In seven of them, three quarters or more of the payments cross banks.
+These are percent found in the model, on the three seeds that were fitted, with the constants of the last fit before they were rounded:
+
+| | Study's | Small | Look-alikes | Towns | Random banks | Two weeks of history | Sparse | Dense | Trade | 13 to 46 accounts | New accounts |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| First | 91 | 76 | 79 | 84 | 66 | 42 | 80 | 81 | 88 | 75 | 55 |
+| Second | 94 | 82 | 82 | 90 | 75 | 47 | 96 | 89 | 97 | 85 | 86 |
+
+What each change adds to the mean, with the others in place:
+
+| Change | Points | |
+|---|--:|---|
+| A joint of money out before money in | 2.6 | |
+| One link for 80 accounts on the main list, not 100 | 1.1 | They come from the busy list, which fell from about 52% to 46% |
+| A weak joint parts two groups that stand by themselves | 0.6 | |
+| More against a link that is usual for its kind; against accounts with many earlier pairs | 0.7; 0.6 | |
+| More against over twelve links of one account | 0.6 | It costs the large patterns 6, and keeps paydays from the top |
+| A floor for accounts with no past | 0.6 | It gains 9 on new accounts. A fit without that case had made it negative. |
+| A pool of one link an account, not two | 0 | It saves heap |
+
+The account's own turnover, a cost by the share of crossing pairs, and a limit on a large group's score gained little or nothing. The fit also liked pairs that had paid before, and fans of nearly but not exactly equal amounts.
+Both looked like habits of the generator, and were left out. Two weeks of history stay poor, probably because monthly wages then look new.
+
 ## Results
 
-The built search, with nine banks in one process, on three seeds of the study's generator that were not used before:
+Through `run`, with nine banks and 400,000 accounts, on seeds of the study's generator that were not used before:
 
 | | Aim | Found, % | True, of the first 50 |
 |---|--:|---|---|
-| As it is | 90, and 45 true | 91, 91, 93 | 49, 49, 47 |
-| A fifth of the amount | 65 | 77, 79, 75 | 47, 47, 44 |
-| Five times the look-alikes | 75 | 85, 78, 82 | 48, 49, 47 |
-| Busy accounts, on their own list | 35 | 57, 48, 51 | |
+| As it is | 90, and 45 true | 97, 94, 91 | 50, 50, 49 |
+| A fifth of the amount | 65 | 80 | 46 |
+| Five times the look-alikes | 75 | 81 | 49 |
+| Busy accounts, on their own list | 35 | 46 | 39 |
 
-The first margin is thin: a seed has 100 patterns, so some seeds will fall below 90. On `Weeks.crossing` with 400,000 accounts, an earlier build found 95%, with all of the first 50 true.
-The messages' bodies come to 1.9 or 2.0 bytes an account, with both lists and the table in the outcome.
+The last three have one seed each. In one process the third seed gave 90, with 49 true. At 3 million accounts, shortly before the last fit, the search added 1.5 bytes an account on the links.
 
-**CPU.** At 400,000 accounts on a crowded machine, two warm rounds took 9.8 and 9.7 s of CPU with the search, and 8.9 and 8.0 s without. The search alone took 1.5 s once warm, and 8 to 15 s in a fresh JVM.
-That is 550 ns a pair, where the streamed round's budget has 100, though a pair here has 2.5 daily sums. The profile is flat, with a fifth in decoding those sums. Nothing larger has been run, so the heap
-at full size is only reckoned: about 3 GB at a bank and 1 GB at the hub, each at the first rank alone, and in neither side's estimate of its heap.
+**CPU.** A fifth of the search went into decoding the sums by day, one at a time through a tournament of runs. They now come in batches that are merged in flat loops. With the smaller pool, a warm search of
+400,000 accounts fell from 2.4 s to 1.5 s. The profile is flat, and mostly cache misses. Ordering the tables by shard and matching names without a hash map gained under 10% together.
+
+Whole rounds at 3 million accounts and 55 million transfers, before those last two changes, with ten nodes on four cores of a crowded machine, in CPU seconds:
+
+| Round after a start | Without | With | More |
+|---|--:|--:|--:|
+| First | 321 | 417 | 30% |
+| Second | 130 | 172 | 32% |
+| Third | 105 | 133 | 26% |
+
+That misses the aim of a quarter. The rounds with flows came first, so their first had no earlier clustering. On a busier machine the last build took 424, 195 and 167 s with flows, and its rounds without did not finish.
+The next step would be to read the sums once for both the share and the search, at the price of holding the search's heap while the bank samples.
+
+**Heap.** Two banks' searches held at most 35 MB for 790,000 accounts among 1,000,000 ids, and 22 MB for 390,000 among 700,000. The estimate is 6 bytes an id and 36 an own account, or 2.2 GB at full size, where it was about 3.
+The hub's 2 bytes an account are only reckoned. Both now count in the choice of a team.
