@@ -97,7 +97,7 @@ Through `run`, with nine banks and 400,000 accounts, on seeds of the study's gen
 | Five times the look-alikes | 75 | 81 | 49 |
 | Busy accounts, on their own list | 35 | 46 | 39 |
 
-The last three have one seed each. In one process the third seed gave 90, with 49 true. At 3 million accounts, shortly before the last fit, the search added 1.5 bytes an account on the links.
+The last three have one seed each. In one process the third seed gave 90, with 49 true. At 3 million accounts the search adds 1.6 bytes an account on the links.
 
 **CPU.** A fifth of the search went into decoding the sums by day, one at a time through a tournament of runs. They now come in batches that are merged in flat loops. With the smaller pool, a warm search of
 400,000 accounts fell from 2.4 s to 1.5 s. The profile is flat, and mostly cache misses. Ordering the tables by shard and matching names without a hash map gained under 10% together.
@@ -110,7 +110,7 @@ Whole rounds at 3 million accounts and 55 million transfers, before those last t
 | Second | 130 | 172 | 32% |
 | Third | 105 | 133 | 26% |
 
-That misses the aim of a quarter. The rounds with flows came first, so their first had no earlier clustering. On a busier machine the last build took 424, 195 and 167 s with flows, and its rounds without did not finish.
+That misses the aim of a quarter. The rounds with flows came first, so their first had no earlier clustering. The last build took 334, 109 and 108 s without flows. With them it took 424, 195 and 167 s, but while other work had the same cores, so that pair is not a fair one.
 The next step would be to read the sums once for both the share and the search, at the price of holding the search's heap while the bank samples.
 
 **Heap.** Two banks' searches held at most 35 MB for 790,000 accounts among 1,000,000 ids, and 22 MB for 390,000 among 700,000. The estimate is 6 bytes an id and 36 an own account, or 2.2 GB at full size, where it was about 3.
