@@ -223,8 +223,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm}</argLine>
-          <!-- Tests of real processes mostly wait. One runs at a time below 20 cores. -->
-          <forkCount>0.1C</forkCount>
+          <!-- Tests of real processes mostly wait. One runs at a time below 16 cores. -->
+          <forkCount>0.13C</forkCount>
           <!-- The only limit on jqwik's properties, which have none of their own. -->
           <forkedProcessTimeoutInSeconds>7200</forkedProcessTimeoutInSeconds>
           <systemPropertyVariables>
