@@ -56,6 +56,9 @@ Without that header they got 400. A record of clients' replies across restarts s
 Waiting until the voter is current would cost every batch a round trip, and still leave a race. So a batch says how many banks had joined and left, as it says by which profile it was read. The ledger refuses it if the log has other numbers,
 and its voter catches up and reads it again. A configured list is never compared, since voters' files may differ. The test is `StaleMembersTest`.
 
+The whole log can be behind too. A bank that was restored from before an admission, and was cut off from the hub, saved 212 of 2,000 resent rows as payments with non-members. It now logs its doubt only once its members agree with the hub's,
+and until that entry a batch that may name non-members gets 503. Asking whether the hub is in reach would have stopped such feeds in every later outage too. A bank that starts on empty disks looks like a new one, and is not covered. The test is in `BackupTest`.
+
 ## Evidence
 
 `MembersTest` adds random admissions, departures and second thoughts to the round's simulation, in two thirds of the seeds with two hubs, takeovers and emptied hubs. Each log's first sight of a change is checked against the words that were given.

@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.awaitRefusal;
 import static org.crosscut.cli.Commands.refuse;
@@ -124,6 +125,30 @@ class BackupTest {
       awaitRefusal("north: its data is a copy", "round", dir, "--k", 2);
       Reply first = cluster.client().hub().send(Request.get("/v1/rounds/1"));
       assertNotEquals("unknown", first.orFail().json().path("requested_by").asString());
+    }
+  }
+
+  @Test
+  void aBankFromBeforeAnAdmissionTakesNoNewcomerForAnOutsider() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("north"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      succeed("backup", dir, "north", "--out", scratch.resolve("old"));
+      succeed("admit", dir, "south");
+      cluster.kill("hub-1", "north-1");
+      Folders.delete(cluster.data("north-1"));
+      succeed("restore", scratch.resolve("old"), dir);
+      succeed("start", dir, "north-1");
+
+      String csv = "from_bank,from_account,to_bank,to_account,amount\nnorth,1,south,2,5\n";
+      Request batch = Request.transfers("k", csv.getBytes(UTF_8)).withHeader("Outsiders", "true");
+      SiteClient north = cluster.client().site("north");
+      Reply early = north.ask("north-1", batch);
+      assertEquals(503, early.status(), early.text());
+      assertContains(early.text(), "which banks are members");
+      succeed("start", dir, "hub-1");
+      assertEquals(1, north.send(batch).orFail().json().path("owned").asInt());
     }
   }
 

@@ -37,6 +37,7 @@ public final class Intake {
   private final GroupCommit log;
   private final Semaphore room = new Semaphore(ROOM_BYTES);
   private volatile Runnable catchUp = () -> {};
+  private volatile Runnable confirmMembers = () -> {};
   private volatile Consumer<String> agree = _ -> {};
 
   /**
@@ -51,6 +52,14 @@ public final class Intake {
   /** Has a batch that seems wrong wait until the ledger knows the latest keys and profiles. */
   public void beforeRefusing(Runnable catchUp) {
     this.catchUp = catchUp;
+  }
+
+  /**
+   * Has a batch that may name non-members wait for {@code confirm}, which throws {@link
+   * Unavailable} if the ledger may have missed a newcomer.
+   */
+  public void beforeOutsiders(Runnable confirm) {
+    this.confirmMembers = confirm;
   }
 
   /**
@@ -186,6 +195,7 @@ public final class Intake {
           "no source is called %1$s. Declare it with PUT /v1/sources/%1$s"
               .formatted(terms.source()));
     }
+    if (source.profile().outsiders() || terms.declared().outsiders()) confirmMembers.run();
     return BatchParser.parse(ledger.members(), key, csv, terms, source, known);
   }
 

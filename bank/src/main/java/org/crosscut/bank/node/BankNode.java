@@ -63,6 +63,7 @@ public final class BankNode {
       new DeskRoutes(voter, servedClusterings, role.desk(), flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
       intake.beforeRefusing(() -> catchUp(voter));
+      intake.beforeOutsiders(role::requireKnownMembers);
       currency.start(node, voter.log(), intake);
       new TransferRoutes(api, voter, intake).add(api);
       new SourceRoutes(voter, ledger, intake).add(api);

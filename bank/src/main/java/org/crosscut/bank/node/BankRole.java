@@ -244,6 +244,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return desk;
   }
 
+  void requireKnownMembers() {
+    marks.requireKnownMembers();
+  }
+
   /** To be called once, as soon as the voter has started. */
   void servedBy(Voter<BankState, ?, ?> voter) {
     windowDays = voter.policies()::windowDays;

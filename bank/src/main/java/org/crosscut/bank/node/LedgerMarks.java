@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
+import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Watermark;
 import org.crosscut.net.raft.VoterSet;
@@ -59,6 +60,18 @@ final class LedgerMarks {
 
   Optional<Watermark> open(String sealed) {
     return seal.open(sealed).map(Mark::watermark);
+  }
+
+  /** A restored log may be older than a bank's admission, and would take it for a non-member. */
+  void requireKnownMembers() {
+    Voter<BankState, ?, ?> voter = site.join().voter;
+    if (!voter.log().caughtUp()) voter.log().awaitCurrent();
+    BankEvent.Doubted past =
+        new BankEvent.Doubted(voter.log().lastOverrule().orElse(null), origin.standing().copy());
+    if (voter.state().isNews(past)) {
+      throw new Unavailable(
+          "this bank was restored, and has yet to hear from the hub which banks are members; send the batch again shortly");
+    }
   }
 
   private Optional<Inquiry> settled(Voter<?, ?, ?> voter) {

@@ -118,7 +118,7 @@ public record BankState(
   }
 
   /** Whether the log has yet to record that doubt. */
-  boolean isNews(BankEvent.Doubted doubt) {
+  public boolean isNews(BankEvent.Doubted doubt) {
     BankEvent.Doubted known =
         Objects.requireNonNullElse(doubt(), new BankEvent.Doubted(null, null));
     return (doubt.overrule() != null && !doubt.overrule().equals(known.overrule()))

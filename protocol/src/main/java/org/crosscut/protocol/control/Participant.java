@@ -355,7 +355,8 @@ public final class Participant implements Decider<BankState> {
       return Optional.of(new BankEvent.Fenced(wanted.fence()));
     }
     if (witness != null && !witness.isSettled(state)) {
-      return witness.loss(state);
+      // So a log that knows of its loss has also learnt of the members that it had missed.
+      return witness.loss(state).filter(_ -> delegate.agrees(wanted));
     }
     if (wanted.running() != null
         && delegate.agrees(wanted)
