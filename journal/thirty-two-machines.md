@@ -52,3 +52,37 @@ Only sorting and writing the rows is left for after the last page.
 Each part has since been made two to three times cheaper on one machine. The first run showed that such figures miss the waits between banks, the page cache and the network.
 So: how long does the whole round take now, is its result right, what does the death of a computing voter cost at a bank and at the hub, and what does k = 2,500 cost?
 A last round has both followers of each bank compute, at the lowest priority, to see whether that keeps the gain of three without their harm.
+
+## The second run
+
+It ran 969bf2e5 on other machines of the same kind, and cost 128 core-hours. The banks were loaded by 25e06d2f in 660 to 1,015 s, where the first run had taken 718 to about 1,060. All nodes were then restarted.
+The second round was scored: exact cuts, a Rand index of 0.9971 and all 200 rings. The others were not.
+
+| Round | Seconds | Until the last upload | The hub | The close |
+|---|--:|--:|--:|--:|
+| First | 312 | 217 | 62 | 31 |
+| Later | **264** | 178 | 54 | 29 |
+| A bank's computing voter killed, 73 s in | 364 | 269 | 59 | 35 |
+| A follower of the hub killed after `regions` | 391 | 184 | 169 | 36 |
+| k = 2,500 | 366 | 191 | 140 | 33 |
+| Two followers computing at each bank, just restarted | 388 | 297 | 69 | 21 |
+
+The later round cost 7,760 CPU seconds: 4,290 in the banks' engines, 2,180 in their nodes, and 1,070 and 220 at the hub. That count ran 17 s past the round. 218 of its 235 spans had a p99 under 25 ms, and 195 of the first round's 280.
+
+| Gain by itself, in a later round | Seconds |
+|---|--:|
+| [Reading and building](cheaper-share.md), with [files in spare memory](spare-memory.md) | 86 → 65 |
+| [The sampler](sampler-in-columns.md), and sending while it measures | 252 → 113 |
+| Merging under the uploads | 25 → 12 |
+| [The solver](three-passes.md) | 65 → 34 |
+| The close | 67 → 29 |
+
+**Two followers lost.** With the computing cheaper, their exchanges stood out: `tiles` took 22 to 47 s where one voter takes 5 to 10, and `resistances` 61 to 122 for 26 to 45. Their engines had the lowest priority, and still only 42% of spans kept their p99.
+
+**The bank's kill was not the worst.** It came two fifths into the bank's work. One at the end of it would add about 200 s, and pass 1.5 times.
+
+### What stands between this and 180 s
+
+The banks. The slowest used 586 CPU seconds on four cores and the fastest 368, so the fast ones idled for 45 s. No method has over 7% of a bank's profile, and getting and zeroing memory is 6%.
+`read` keeps only 2.3 cores busy. In the close, `labels` and `rings` take 8 s each for 4 of CPU; the second reads the ledger from disk.
+A team would help a bank only if it stopped sharing whole arrays in `tiles` and in the search for slow modes.
