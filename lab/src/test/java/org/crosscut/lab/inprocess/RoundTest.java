@@ -189,13 +189,19 @@ class RoundTest extends Rounds {
 
   /** In so large a team, rank 0 owns no vertex. */
   @ParameterizedTest
-  @CsvSource({"MULTILEVEL", "TEXTBOOK"})
-  void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method) {
-    List<Snapshot> snapshots = snapshots(PAYMENTS, true);
+  @CsvSource({"MULTILEVEL, 1, 0.9", "TEXTBOOK, 6, 0.75"})
+void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method, int seeds, double least) {
+ List<Snapshot> snapshots = snapshots(PAYMENTS, true);
+ // The textbook method only matches ids, and each round draws another sample. So what one seed keeps lies anywhere from two thirds to all.
+ double kept = IntStream.rangeClosed(1, seeds).mapToDouble(seed -> keptBySeventeenRanks(snapshots, method, seed)).average().orElseThrow();
+ assertTrue(kept > least, kept + " of the accounts kept their cluster");
+}
+
+private double keptBySeventeenRanks(List<Snapshot> snapshots, Method method, int seed) {
     List<Result> results = new ArrayList<>();
     for (int number = 1; number <= 2; number++) {
       RoundSpec spec =
-          new RoundSpec(number, K, 0.5, 1, method, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
+          new RoundSpec(number, K, 0.5, seed, method, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
       InProcessRound round = new InProcessRound(spec, snapshots, _ -> Progress.NONE);
       results.forEach(round::after);
       results.add(round.attempt(new Switchboard(), site -> site == HUB ? 17 : 1));
@@ -204,9 +210,7 @@ class RoundTest extends Rounds {
     int[] first = labels(PAYMENTS, results.getFirst());
     int[] later = labels(PAYMENTS, results.getLast());
     long kept = IntStream.range(0, first.length).filter(i -> first[i] == later[i]).count();
-    // The textbook method only matches ids, and each round draws another sample.
-    double least = method == Method.TEXTBOOK ? 0.7 : 0.9;
-    assertTrue(kept > least * first.length, kept + " of " + first.length + " kept their cluster");
+    return (double) kept / first.length;
   }
 
   @Test
