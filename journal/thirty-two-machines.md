@@ -86,3 +86,24 @@ The later round cost 7,760 CPU seconds: 4,290 in the banks' engines, 2,180 in th
 The banks. The slowest used 586 CPU seconds on four cores and the fastest 368, so the fast ones idled for 45 s. No method has over 7% of a bank's profile, and getting and zeroing memory is 6%.
 `read` keeps only 2.3 cores busy. In the close, `labels` and `rings` take 8 s each for 4 of CPU; the second reads the ledger from disk.
 A team would help a bank only if it stopped sharing whole arrays in `tiles` and in the search for slow modes.
+
+## The stand-in did not follow
+
+Release 0.4 and e93d46a7, alternately, on 32 cores: `bench round --nights 1 --seed 6421`, and then `run`. The host was short of CPU in the first three of the six runs, so the last pair is the fairest.
+
+| | 0.4 | e93d46a7 |
+|---|---|---|
+| First round, s; CPU s | 12.9, 10.5, 7.6; 190, 174, 146 | 13.1, 8.4, 8.8; 188, 145, 151 |
+| Later round, s; CPU s | 12.0, 7.7, 6.7; 157, 133, 117 | 11.8, 7.7, 6.2; 155, 123, 98 |
+| Load, s | 34.6, 26.9, 18.1 | 36.6, 28.2, 26.0 |
+| `run`, s; its round | 58, 55, 50; 7.0, 6.5, 6.7 | 52, 42, 43; 25.3, 20.5, 20.4 |
+
+What halved the full size gained about a sixth here. A bank has a hundredth of the pairs, so compiling and the nodes' small calls weigh far more.
+
+Three more tries at the cold engine gained nothing, each in one run beside its control on a crowded machine:
+
+| Try | CPU seconds | Control |
+|---|--:|--:|
+| An ahead-of-time cache recorded in a real round, for the engines of a `run` on 600,000 accounts. With the Vector API's incubator module the JVM does not archive the module graph. | 95 | 90 |
+| The usual speculation, in `bench hub` at 20 million | 90 | 91 |
+| The usual speculation and inlining | 102 | 91 |
