@@ -32,6 +32,7 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -132,24 +133,44 @@ class BackupTest {
   void aBankFromBeforeAnAdmissionTakesNoNewcomerForAnOutsider() throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
       LocalCluster cluster = temporary.cluster();
-      cluster.up(ClusterSpec.of(List.of("north"), 1).forSmallGraphs(), Reporter.SILENT);
-      Path dir = cluster.folder().path();
-      succeed("backup", dir, "north", "--out", scratch.resolve("old"));
-      succeed("admit", dir, "south");
-      cluster.kill("hub-1", "north-1");
-      Folders.delete(cluster.data("north-1"));
+      Path dir = admitAndLoseTheDisk(cluster);
       succeed("restore", scratch.resolve("old"), dir);
       succeed("start", dir, "north-1");
 
-      String csv = "from_bank,from_account,to_bank,to_account,amount\nnorth,1,south,2,5\n";
-      Request batch = Request.transfers("k", csv.getBytes(UTF_8)).withHeader("Outsiders", "true");
       SiteClient north = cluster.client().site("north");
-      Reply early = north.ask("north-1", batch);
+      Reply early = north.ask("north-1", paymentToNewcomer());
       assertEquals(503, early.status(), early.text());
       assertContains(early.text(), "which banks are members");
       succeed("start", dir, "hub-1");
-      assertEquals(1, north.send(batch).orFail().json().path("owned").asInt());
+      assertEquals(1, north.send(paymentToNewcomer()).orFail().json().path("owned").asInt());
     }
+  }
+
+  @Test
+  @KnownBug("a bank on empty disks goes by its settings' members until it hears the hub")
+  void norDoesOneOnEmptyDisks() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
+      LocalCluster cluster = temporary.cluster();
+      succeed("start", admitAndLoseTheDisk(cluster), "north-1");
+      Reply early = cluster.client().site("north").ask("north-1", paymentToNewcomer());
+      assertEquals(0, early.json().path("outside").asInt(0), early.text());
+    }
+  }
+
+  /** The backup is from before the admission, and the hub stays down. */
+  private Path admitAndLoseTheDisk(LocalCluster cluster) throws IOException {
+    cluster.up(ClusterSpec.of(List.of("north"), 1).forSmallGraphs(), Reporter.SILENT);
+    Path dir = cluster.folder().path();
+    succeed("backup", dir, "north", "--out", scratch.resolve("old"));
+    succeed("admit", dir, "south");
+    cluster.kill("hub-1", "north-1");
+    Folders.delete(cluster.data("north-1"));
+    return dir;
+  }
+
+  private static Request paymentToNewcomer() {
+    String csv = "from_bank,from_account,to_bank,to_account,amount\nnorth,1,south,2,5\n";
+    return Request.transfers("k", csv.getBytes(UTF_8)).withHeader("Outsiders", "true");
   }
 
   private static boolean isReplay(Reply reply) {
