@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -190,18 +191,23 @@ class RoundTest extends Rounds {
   /** In so large a team, rank 0 owns no vertex. */
   @ParameterizedTest
   @CsvSource({"MULTILEVEL, 1, 0.9", "TEXTBOOK, 6, 0.75"})
-void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method, int seeds, double least) {
- List<Snapshot> snapshots = snapshots(PAYMENTS, true);
- // The textbook method only matches ids, and each round draws another sample. So what one seed keeps lies anywhere from two thirds to all.
- double kept = IntStream.rangeClosed(1, seeds).mapToDouble(seed -> keptBySeventeenRanks(snapshots, method, seed)).average().orElseThrow();
- assertTrue(kept > least, kept + " of the accounts kept their cluster");
-}
+  void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method, int seeds, double least) {
+    List<Snapshot> snapshots = snapshots(PAYMENTS, true);
+    // The textbook method only matches ids, and each round draws another sample. So what one seed
+    // keeps lies anywhere from two thirds to all.
+    DoubleSummaryStatistics kept =
+        IntStream.rangeClosed(1, seeds)
+            .mapToDouble(seed -> keptBySeventeenRanks(snapshots, method, seed))
+            .summaryStatistics();
+    assertTrue(kept.getAverage() > least && kept.getMin() > 0.6, "kept their cluster: " + kept);
+  }
 
-private double keptBySeventeenRanks(List<Snapshot> snapshots, Method method, int seed) {
+  private double keptBySeventeenRanks(List<Snapshot> snapshots, Method method, int seed) {
     List<Result> results = new ArrayList<>();
     for (int number = 1; number <= 2; number++) {
       RoundSpec spec =
-          new RoundSpec(number, K, 0.5, seed, method, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
+          new RoundSpec(
+              number, K, 0.5, seed, method, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
       InProcessRound round = new InProcessRound(spec, snapshots, _ -> Progress.NONE);
       results.forEach(round::after);
       results.add(round.attempt(new Switchboard(), site -> site == HUB ? 17 : 1));
