@@ -41,7 +41,7 @@ A bank of 700 million transfers had a leader 6 s after all its voters were start
 
 The hub idled for five minutes, and then merged for 25 to 34 s. It had resolved only the ghosts that a kept edge names, so it could not begin before the last page.
 
-- Each rank now gets the vertices of all ghosts of its banks as soon as the rosters have come. That is about 0.8 GB more between ranks, while nothing waits for it, and one pass over the edges fewer.
+- Each rank now gets the vertices of all ghosts of its banks as soon as the rosters have come. In `bench hub` the ranks now send 5.7 GB for 4.6, but nothing waits for those bytes, and there is one pass over the edges fewer.
 - Edges are reversed in waves, by their place in the bank's upload. Waves by arrival would waste less time, but a rank must send the same messages when it is replayed.
   [I had rejected waves](compact-hub.md#the-merge) because few ranks of a large team have work in each. That is so, and does not matter: one rank reverses a bank's edges faster than the link brings them.
 
@@ -69,7 +69,9 @@ The second round was scored: exact cuts, a Rand index of 0.9971 and all 200 ring
 
 The later round cost 7,760 CPU seconds: 4,290 in the banks' engines, 2,180 in their nodes, and 1,070 and 220 at the hub. That count ran 17 s past the round. 218 of its 235 spans had a p99 under 25 ms, and 195 of the first round's 280.
 
-| Gain by itself, in a later round | Seconds |
+These compare the two runs stage by stage, one later round each and on different machines. No change was timed alone there.
+
+| Stage | Seconds |
 |---|--:|
 | [Reading and building](cheaper-share.md), with [files in spare memory](spare-memory.md) | 86 → 65 |
 | [The sampler](sampler-in-columns.md), and sending while it measures | 252 → 113 |
