@@ -57,7 +57,7 @@ Waiting until the voter is current would cost every batch a round trip, and stil
 and its voter catches up and reads it again. A configured list is never compared, since voters' files may differ. The test is `StaleMembersTest`.
 
 The whole log can be behind too. A bank that was restored from before an admission, and was cut off from the hub, saved 212 of 2,000 resent rows as payments with non-members. It now logs its doubt only once its members agree with the hub's,
-and until that entry a batch that may name non-members gets 503. Asking whether the hub is in reach would have stopped such feeds in every later outage too. A bank that starts on empty disks looks like a new one, and is not covered. The test is in `BackupTest`.
+and until that entry a batch that may name non-members gets 503. Asking whether the hub is in reach would have stopped such feeds in every later outage too. A bank that starts on empty disks looks like a new one, so every log now records once that it has agreed with the hub, and such batches wait for that too. A new bank can still save other batches with no hub. The tests are in `BackupTest`.
 
 ## Evidence
 

@@ -32,7 +32,6 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.protocol.Manifest;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -135,26 +134,26 @@ class BackupTest {
       LocalCluster cluster = temporary.cluster();
       Path dir = admitAndLoseTheDisk(cluster);
       succeed("restore", scratch.resolve("old"), dir);
-      succeed("start", dir, "north-1");
-
-      SiteClient north = cluster.client().site("north");
-      Reply early = north.ask("north-1", paymentToNewcomer());
-      assertEquals(503, early.status(), early.text());
-      assertContains(early.text(), "which banks are members");
-      succeed("start", dir, "hub-1");
-      assertEquals(1, north.send(paymentToNewcomer()).orFail().json().path("owned").asInt());
+      assertWaitsForTheHub(cluster, dir);
     }
   }
 
   @Test
-  @KnownBug("a bank on empty disks goes by its settings' members until it hears the hub")
   void norDoesOneOnEmptyDisks() throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
       LocalCluster cluster = temporary.cluster();
-      succeed("start", admitAndLoseTheDisk(cluster), "north-1");
-      Reply early = cluster.client().site("north").ask("north-1", paymentToNewcomer());
-      assertEquals(0, early.json().path("outside").asInt(0), early.text());
+      assertWaitsForTheHub(cluster, admitAndLoseTheDisk(cluster));
     }
+  }
+
+  private static void assertWaitsForTheHub(LocalCluster cluster, Path dir) throws IOException {
+    succeed("start", dir, "north-1");
+    SiteClient north = cluster.client().site("north");
+    Reply early = north.ask("north-1", paymentToNewcomer());
+    assertEquals(503, early.status(), early.text());
+    assertContains(early.text(), "which banks are members");
+    succeed("start", dir, "hub-1");
+    assertEquals(1, north.send(paymentToNewcomer()).orFail().json().path("owned").asInt());
   }
 
   /** The backup is from before the admission, and the hub stays down. */

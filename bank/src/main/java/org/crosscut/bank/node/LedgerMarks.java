@@ -62,15 +62,15 @@ final class LedgerMarks {
     return seal.open(sealed).map(Mark::watermark);
   }
 
-  /** A restored log may be older than a bank's admission, and would take it for a non-member. */
+  /** A new or restored log may lack a bank's admission, and would take it for a non-member. */
   void requireKnownMembers() {
     Voter<BankState, ?, ?> voter = site.join().voter;
     if (!voter.log().caughtUp()) voter.log().awaitCurrent();
     BankEvent.Doubted past =
         new BankEvent.Doubted(voter.log().lastOverrule().orElse(null), origin.standing().copy());
-    if (voter.state().isNews(past)) {
+    if (!voter.state().register().introduced() || voter.state().isNews(past)) {
       throw new Unavailable(
-          "this bank was restored, and has yet to hear from the hub which banks are members; send the batch again shortly");
+          "this bank is new or was restored, and has yet to hear from the hub which banks are members; send the batch again shortly");
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Fenced", value = BankEvent.Fenced.class),
   @JsonSubTypes.Type(name = "Moved", value = BankEvent.Moved.class),
   @JsonSubTypes.Type(name = "Withdrawn", value = BankEvent.Withdrawn.class),
+  @JsonSubTypes.Type(name = "Introduced", value = BankEvent.Introduced.class),
   @JsonSubTypes.Type(name = "Seated", value = BankEvent.Seated.class),
   @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
   @JsonSubTypes.Type(name = "Lost", value = BankEvent.Lost.class),
@@ -81,6 +82,9 @@ public sealed interface BankEvent {
 
   /** These changes of the members have been carried. */
   record Seated(Membership members) implements BankEvent {}
+
+  /** The hub goes by the same members as this log, for the first time. */
+  record Introduced() implements BankEvent {}
 
   /** This round was published with a cut that this log lacks: the log is an old copy, or new. */
   record Missed(long round) implements BankEvent {}

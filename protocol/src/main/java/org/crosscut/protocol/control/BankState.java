@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * any              → the same  Spending, in the newest round joined
  * any              → the same  Fenced, unless its epoch is older
- * any              → the same  Moved, Withdrawn, Seated
+ * any              → the same  Moved, Withdrawn, Seated, Introduced
  * </pre>
  *
  * <p>Joined and Served count only in the epoch that is logged, however late they come.
@@ -226,6 +226,7 @@ public record BankState(
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
       case BankEvent.Withdrawn(String name) -> with(register.withdrawing(name));
       case BankEvent.Seated(Membership members) -> with(register.learning(members));
+      case BankEvent.Introduced() -> with(register.afterIntroduction());
       case BankEvent.Missed e when missed(e.round()) ->
           with(new Loss(e.round(), false, lostMark(), doubt()));
       case BankEvent.Lost e when !hasLost(e.mark()) ->

@@ -265,6 +265,7 @@ public final class Participant implements Decider<BankState> {
       // A bank that is cut off cannot know that its round is still running.
       stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     }
+    behind |= !state.register().introduced();
     behind |= pings.inDoubt() || (witness != null && !witness.hasSealed());
     Report.Standby standby = hubs.sighting(nowMillis);
     boolean disagrees =
@@ -353,6 +354,9 @@ public final class Participant implements Decider<BankState> {
     }
     if (wanted.running() == null && state.isRaisedBy(wanted.fence())) {
       return Optional.of(new BankEvent.Fenced(wanted.fence()));
+    }
+    if (!state.register().introduced() && delegate.agrees(wanted)) {
+      return Optional.of(new BankEvent.Introduced());
     }
     if (witness != null && !witness.isSettled(state)) {
       // So a log that knows of its loss has also learnt of the members that it had missed.

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members absent until they first change
  * @param motions its admin's, until they are carried, overtaken or withdrawn
+ * @param introduced whether this log has ever agreed with the hub on the members. Until then it may
+ *     be on the new disks of an old bank, whose settings miss those that joined since.
  */
-public record Register(@Nullable Membership members, List<Motion> motions) {
-  public static final Register EMPTY = new Register(null, List.of());
+public record Register(@Nullable Membership members, List<Motion> motions, boolean introduced) {
+  public static final Register EMPTY = new Register(null, List.of(), false);
 
   /** The motion replaces any about the same name or number. */
   public Register moving(Motion motion) {
@@ -28,9 +30,15 @@ public record Register(@Nullable Membership members, List<Motion> motions) {
     return of(members == null ? heard : members.merged(heard), motions.stream());
   }
 
-  private static Register of(@Nullable Membership members, Stream<Motion> motions) {
+  public Register afterIntroduction() {
+    return new Register(members, motions, true);
+  }
+
+  private Register of(@Nullable Membership members, Stream<Motion> motions) {
     return new Register(
-        members, motions.filter(motion -> members == null || isOpen(motion, members)).toList());
+        members,
+        motions.filter(motion -> members == null || isOpen(motion, members)).toList(),
+        introduced);
   }
 
   private static boolean isOpen(Motion motion, Membership members) {
