@@ -70,6 +70,9 @@ It showed that an emptied hub finds nobody once all the banks that it lists have
 ends before the other end judges it, and the newcomer's log had only three refusals for all those calls. It took the rest for broken connections, and called again after 200 ms. Now any handshake with no packet behind it waits 2 s.
 The same run then kept every promise in 25 published rounds, with at most 8 KB uncounted.
 
+Seed 107 found this once its schedule had shifted. One bank alone served a clustering and was then removed. The standby took over, knew nothing of it, and had the others free their labels.
+When the first hub took over again, its newest clustering was one that no member could serve. It now drops such a clustering first, so that all sites serve the same one. The round stays published.
+
 ## What is left
 
 - Nobody counts the refused handshakes of a bank that is no member, about 2 KB a second. One that was removed while cut off never learns of it, and calls until it is stopped.

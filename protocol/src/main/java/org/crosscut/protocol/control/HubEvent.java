@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Confirmed", value = HubEvent.Confirmed.class),
   @JsonSubTypes.Type(name = "NewEpoch", value = HubEvent.NewEpoch.class),
   @JsonSubTypes.Type(name = "TookOver", value = HubEvent.TookOver.class),
+  @JsonSubTypes.Type(name = "Dropped", value = HubEvent.Dropped.class),
   @JsonSubTypes.Type(name = "Adopted", value = HubEvent.Adopted.class),
   @JsonSubTypes.Type(name = "Seated", value = HubEvent.Seated.class),
   @JsonSubTypes.Type(name = "Finished", value = HubEvent.Finished.class),
@@ -102,6 +103,9 @@ public sealed interface HubEvent {
    * @param doubted a round that only a bank which has left may have served, or 0
    */
   record TookOver(long epoch, long joined, long skipped, long doubted) implements HubEvent {}
+
+  /** This clustering was served only by a bank that has left, and a member has freed its labels. */
+  record Dropped(long round) implements HubEvent {}
 
   /** Takes a clustering that a bank serves, or its times and bytes. */
   record Adopted(Clustering clustering, Attempts by, int kept) implements HubEvent {}

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * any       → none       NewEpoch, for a later epoch
  * none      → none       Adopted, for a newer clustering; TookOver, in the epoch that it claims
+ * none      → none       Dropped, for the newest clustering
  * none      → none       Seated, with more changes; so a round has the members throughout
  * </pre>
  *
@@ -263,6 +264,7 @@ public record HubState(
       case HubEvent.Adopted e
           when Held.of(e.clustering().manifest()).compareTo(Held.by(this)) > 0 ->
           adopted(e).heard(e.clustering().manifest().id());
+      case HubEvent.Dropped e when e.round() == latestAttempt().round() -> dropped();
       case HubEvent.TookOver e when e.epoch() == epoch() && office.duty() == Duty.TAKING_OVER ->
           tookOver(e).heard(e.skipped());
       case HubEvent.Seated(Membership next)
@@ -411,15 +413,24 @@ public record HubState(
         id == latestAttempt().round() ? clusterings.getLast().files() : e.clustering().files();
     List<Clustering> kept = new Clustering(manifest, files).appendedTo(clusterings, e.kept());
     Ended last = Endings.find(ended, id).orElse(Ended.heardOf(id, null)).publishing(manifest);
-    HubState idle = idle(version, e.clustering().attempt(), Endings.with(ended, last), office);
+    return idle(version, e.clustering().attempt(), Endings.with(ended, last), office)
+        .holding(kept, e.by());
+  }
+
+  private HubState dropped() {
+    List<Clustering> kept = List.copyOf(clusterings.subList(0, clusterings.size() - 1));
+    return idle(version, attempt, ended, office).holding(kept, Attempts.behind(kept));
+  }
+
+  private HubState holding(List<Clustering> kept, Attempts by) {
     return new HubState(
-        idle.version,
-        idle.attempt,
-        idle.attempts,
-        null,
-        idle.ended,
+        version,
+        attempt,
+        attempts,
+        current,
+        ended,
         kept,
-        e.by(),
+        by,
         reserved,
         office,
         members,

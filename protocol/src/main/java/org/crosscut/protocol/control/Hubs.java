@@ -152,6 +152,7 @@ final class Hubs {
               now.refused(),
               now.unreachable(),
               aside,
+              state.prepared() != null,
               state.doubted(),
               stance,
               currency,

@@ -83,6 +83,7 @@ public sealed interface Signal
    * @param joined the newest round that it has joined
    * @param otherAside whether the hub that does not own its epoch knows that, or has long been
    *     silent
+   * @param prepared whether it holds labels for the joined round which it does not serve
    * @param doubted as {@link BankState#doubted}
    * @param mark its sealed watermark, now and then
    */
@@ -94,6 +95,7 @@ public sealed interface Signal
       boolean refused,
       List<Integer> unreachable,
       boolean otherAside,
+      boolean prepared,
       long doubted,
       Stance stance,
       @Nullable String currency,
@@ -108,6 +110,7 @@ public sealed interface Signal
           refused,
           unreachable,
           otherAside,
+          prepared,
           doubted,
           stance,
           currency,

@@ -123,10 +123,21 @@ final class Understudy implements Decider<HubState> {
         allFenced.lasted(fenced, Timing.MARKED_MILLIS, nowMillis)
             || all.stream().anyMatch(Signal.Answer::otherAside);
     if (!fenced || !aside || isBehind(state)) return Optional.empty();
+    long newest = state.latestAttempt().round();
+    if (isOrphaned(newest)) return Optional.of(new HubEvent.Dropped(newest));
     long joined = all.stream().mapToLong(Signal.Answer::joined).max().orElseThrow();
     long taken = all.stream().mapToLong(answer -> answer.fence().taken()).max().orElseThrow();
     long doubted = all.stream().mapToLong(Signal.Answer::doubted).max().orElseThrow();
     return Optional.of(new HubEvent.TookOver(state.epoch(), joined, taken + 1, doubted));
+  }
+
+  /** Whether no member serves it, and one has freed its labels on the other hub's word. */
+  private boolean isOrphaned(long round) {
+    Collection<Signal.Answer> all = answers.values();
+    return all.stream().allMatch(answer -> answer.held().round() < round)
+        && all.stream()
+            .filter(answer -> answer.doubted() >= round)
+            .anyMatch(answer -> answer.joined() > round || !answer.prepared());
   }
 
   private boolean isBehind(HubState state) {
