@@ -33,7 +33,7 @@ public final class SpareMemory {
   /** How many processes on this machine lend at once, if each may have nearly all its memory. */
   public static final String LENDERS_PROPERTY = "crosscut.engines";
 
-  static final int LOAN_BYTES = 1 << 21;
+  static final int LOAN_BYTES = HugePages.BYTES;
 
   /** The rest is for a heap that grows faster than loans can be written out. */
   private static final double SHARE_OF_LIMIT = 5.0 / 6;
@@ -139,7 +139,7 @@ public final class SpareMemory {
     @SuppressWarnings("MustBeClosedChecker") // The watcher closes it.
     Arena arena = Arena.ofShared();
     try {
-      return new Loan(arena, arena.allocate(LOAN_BYTES, Long.BYTES));
+      return new Loan(arena, HugePages.allocate(arena));
     } catch (OutOfMemoryError denied) {
       giveBack(borrower, null);
       return null;
