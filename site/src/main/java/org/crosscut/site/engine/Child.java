@@ -65,6 +65,7 @@ final class Child implements Pipe.Listener {
   private final Map<Integer, RankServices> ranks = new ConcurrentHashMap<>();
   private final Semaphore replies = new Semaphore(REPLIES_AT_ONCE, true);
   private volatile Condition told = Condition.IDLE;
+  private volatile long rehearsalMillis;
   private volatile long toldNanos = System.nanoTime();
   private volatile long answeredNanos = System.nanoTime();
 
@@ -121,6 +122,10 @@ final class Child implements Pipe.Listener {
             .onExit()
             .completeOnTimeout(process, DEATH.toMillis(), TimeUnit.MILLISECONDS)
             .join();
+  }
+
+  long rehearsalMillis() {
+    return rehearsalMillis;
   }
 
   /**
@@ -225,6 +230,10 @@ final class Child implements Pipe.Listener {
     if (post.kind() == Kind.CONDITION) {
       told = Condition.decode(post.body());
       toldNanos = System.nanoTime();
+      return;
+    }
+    if (post.kind() == Kind.REHEARSED) {
+      rehearsalMillis = post.number();
       return;
     }
     RankServices rank = ranks.get(post.run());

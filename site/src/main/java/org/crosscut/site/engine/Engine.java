@@ -142,6 +142,12 @@ public final class Engine implements AutoCloseable {
     child().postSoon(Frame.of(Kind.REHEARSE, 0, inTeams ? 1 : 0, ""));
   }
 
+  /** The CPU time that its rehearsal took, which tells fast machines from slow ones; or 0. */
+  public long rehearsalMillis() {
+    Child at = child;
+    return at == null ? 0 : at.rehearsalMillis();
+  }
+
   public Condition condition() {
     Child at = child;
     return at == null ? Condition.IDLE : at.condition();

@@ -45,6 +45,8 @@ record Frame(Kind kind, int run, long number, String text, byte[] body) {
     ASK_VOTERS,
     /** The engine's {@link Condition}. */
     CONDITION,
+    /** The number is the CPU milliseconds that the rehearsal took. */
+    REHEARSED,
     /** The caller waits no longer. */
     CANCEL,
     REPLY,

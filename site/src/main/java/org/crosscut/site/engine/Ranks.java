@@ -169,7 +169,9 @@ public final class Ranks {
           try {
 
             program.rehearse(inTeams);
-            LOG.info("rehearsed a round");
+            long millis = Gauges.cpuMillis();
+            pipe.post(Frame.of(Kind.REHEARSED, 0, millis, ""));
+            LOG.info("rehearsed a round, in {} ms of CPU", millis);
           } catch (RuntimeException e) {
             if (Thread.interrupted()) LOG.info("a real round came before the rehearsal had ended");
             else LOG.warn("the rehearsal failed, so the first round will be slower", e);

@@ -62,6 +62,7 @@ record Orders(
    * @param process differs each time that the node starts, or forgets all its orders
    * @param roomBytes the heap that it can give to ranks
    * @param cores that a rank could use
+   * @param rehearsalMillis the CPU time of its rehearsal, or 0
    * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
    * @param behind whether it has yet to catch up, has a bad disk, or cannot call this leader
    * @param slowness by its last large round
@@ -76,6 +77,7 @@ record Orders(
       String build,
       long roomBytes,
       int cores,
+      long rehearsalMillis,
       boolean prepared,
       boolean behind,
       long slowness,

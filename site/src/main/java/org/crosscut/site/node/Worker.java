@@ -90,6 +90,7 @@ public final class Worker {
         node.engine().build(),
         node.engine().roomBytes(),
         Parallel.threads(),
+        node.engine().rehearsalMillis(),
         node.computes(),
         own.map(Duties::behind).orElse(voter) || node.routes().isBroken(leader),
         slowness.millis(),

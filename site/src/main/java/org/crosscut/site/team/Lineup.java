@@ -19,8 +19,8 @@ import org.crosscut.site.NodeConfig.Member;
  * would be together, and the others need neither its heap nor its compiled code.
  *
  * <p>The leader leaves its place to a follower on its machine. Where there are clients, only one
- * voter computes, and a follower if there is one: a bank's ranks each repeat the work by account,
- * so a second would cost a third more CPU and save no heap. The others are its spares.
+ * voter computes, and its fastest follower if there is one: a bank's ranks each repeat the work by
+ * account, so a second would cost a third more CPU and save no heap. The others are its spares.
  *
  * @param hasClients whether the leader answers calls that should not wait, as a bank's does
  */
@@ -36,15 +36,28 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   /** Cold workers in place of warm ones made a round 1.44 times as long. */
   private static final double AS_SLOW_AS_COLD = 1.5;
 
+  /** Less may be the noise in a rehearsal's time. */
+  private static final double CLEARLY_FASTER = 1.05;
+
   /**
    * A node that answers.
    *
    * @param roomBytes the heap that it can give a rank
    * @param prepared whether it has been chosen before, and so has its code compiled
    * @param slowness its {@link Slowness}
+   * @param rehearsalMillis the CPU time of its rehearsal, which is the same work on all nodes; or 0
    */
   public record Candidate(
-      Member member, long roomBytes, boolean prepared, long slowness, int cores) {}
+      Member member,
+      long roomBytes,
+      boolean prepared,
+      long slowness,
+      int cores,
+      long rehearsalMillis) {
+    private double millisACore() {
+      return (double) rehearsalMillis / Math.max(1, cores);
+    }
+  }
 
   /** The size of a team when all nodes are up and have room. */
   public int ranks(int useful) {
@@ -167,14 +180,28 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
     List<Member> followers = choose(available);
     Stream<Member> leader =
         available.stream().map(Candidate::member).filter(node -> node.voter() && node.equals(self));
-    if (hasClients) return Stream.concat(followers.stream(), leader).limit(1).toList();
+    if (hasClients) return Stream.concat(fastest(followers, available), leader).limit(1).toList();
     Stream<Member> here =
         Stream.concat(followers.stream().filter(self::sharesWith), leader).limit(1);
     return Stream.concat(here, followers.stream()).distinct().toList();
   }
 
+  /** The first, unless another is known to be clearly faster. All banks wait for the slowest. */
+  private static Stream<Member> fastest(List<Member> nodes, Collection<Candidate> available) {
+    return available.stream()
+        .filter(node -> nodes.contains(node.member))
+        .reduce((best, next) ->
+            next.rehearsalMillis > 0 && CLEARLY_FASTER * next.millisACore() < best.millisACore()
+                ? next
+                : best)
+        .map(Candidate::member)
+        .stream();
+  }
+
   private List<Candidate> everyone() {
-    return members.stream().map(node -> new Candidate(node, Long.MAX_VALUE, false, 0, 0)).toList();
+    return members.stream()
+        .map(node -> new Candidate(node, Long.MAX_VALUE, false, 0, 0, 0))
+        .toList();
   }
 
   private static boolean enoughWorkers(Collection<Candidate> available, int useful) {

@@ -16,7 +16,7 @@ class BuildsTest {
             .mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3))
             .toList();
     List<Candidate> all =
-        voters.stream().map(node -> new Candidate(node, 100, false, 0, 1)).toList();
+        voters.stream().map(node -> new Candidate(node, 100, false, 0, 1, 0)).toList();
     for (int step = 0; step <= 5; step++) {
       int upgraded = step;
       Builds builds = new Builds(name -> Integer.parseInt(name) < upgraded ? "new" : "old");

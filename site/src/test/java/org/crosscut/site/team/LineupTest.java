@@ -35,7 +35,7 @@ class LineupTest {
 
   private static List<Candidate> up(List<Member> nodes, Member... prepared) {
     return nodes.stream()
-        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node), 0, 1))
+        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node), 0, 1, 0))
         .toList();
   }
 
@@ -46,6 +46,22 @@ class LineupTest {
 
   private static List<String> team(Lineup lineup, List<Candidate> available, int useful) {
     return lineup.team(available, needs(useful, 0.1), 0).orElseThrow();
+  }
+
+  @Test
+  void aBanksFastestFollowerComputes() {
+    Lineup lineup = new Lineup(List.of(A, D, E), A, true);
+    assertEquals(
+        List.of("e"),
+        team(lineup, List.of(timed(A, 10, 4), timed(D, 140, 4), timed(E, 100, 4)), 3));
+    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 140, 8), timed(E, 100, 4)), 3));
+    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 102, 4), timed(E, 100, 4)), 3));
+    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 140, 4), timed(E, 0, 4)), 3));
+    assertEquals(List.of("d"), team(lineup, List.of(timed(D, 0, 4), timed(E, 100, 4)), 3));
+  }
+
+  private static Candidate timed(Member node, long rehearsalMillis, int cores) {
+    return new Candidate(node, ROOM, true, 0, cores, rehearsalMillis);
   }
 
   @Test
@@ -106,7 +122,9 @@ class LineupTest {
   void aFollowerWithMoreCoresIsAQuickerSpareThanAWorker() {
     List<Member> all = withWorkers(1, A, D);
     List<Candidate> nodes =
-        all.stream().map(node -> new Candidate(node, ROOM, true, 0, node.voter() ? 4 : 1)).toList();
+        all.stream()
+            .map(node -> new Candidate(node, ROOM, true, 0, node.voter() ? 4 : 1, 0))
+            .toList();
     assertEquals(
         List.of("d", "w0", "a"),
         new Lineup(all, A, true)
@@ -133,7 +151,8 @@ class LineupTest {
     for (int round = 0; round < 5; round++) {
       List<Candidate> available =
           IntStream.range(0, 4)
-              .mapToObj(n -> new Candidate(all.get(n + 1), ROOM, true, records.get(n).millis(), 1))
+              .mapToObj(
+                  n -> new Candidate(all.get(n + 1), ROOM, true, records.get(n).millis(), 1, 0))
               .toList();
       List<String> team = team(new Lineup(all, A, true), available, 3);
       for (int n = 0; n < 4; n++) {
