@@ -90,9 +90,10 @@ public final class HubRound {
     Shortlist found = new Screening(merged, courier).run(solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
     int[] refined = post.receiveChanges(courier);
+    RingPost rings = proposing.finish();
     History.Names names = history.name(refined, k, limit, previous);
     post.sendIds(courier, names.ids());
-    RingPost rings = proposing.finish();
+
     Lineage lineage = names.lineage();
     double[] cuts = FinalCuts.after(graph, sent, solution.label(), refined);
     if (team.rank() > 0) {

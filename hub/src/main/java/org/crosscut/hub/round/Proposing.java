@@ -49,7 +49,7 @@ final class Proposing {
     }
   }
 
-  /** Banks answer a probe only once they have the clusters' ids. */
+  /** Banks answer a probe only once they have sent their changes. */
   RingPost finish() {
     if (!isQuiet) {
       return first;

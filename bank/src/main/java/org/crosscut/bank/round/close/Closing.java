@@ -17,6 +17,7 @@ import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelIndex;
@@ -81,34 +82,52 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
         post.team(), AuditPseudonyms.storeParts(post.team(), post.map(), voters::store));
   }
 
-  /** From the hub's labels to the last sums. At rank 0, returns the bank's part of the rings. */
+  /**
+   * From the hub's labels to the last sums. The ledger is searched as soon as the watchlist has
+   * come, and the clusters' ids, which come last, are awaited last. At rank 0, returns the bank's
+   * part of the rings.
+   */
   private LabelIndex.Rings refine(
       TableDraft table, Activity activity, NonMembers nonMembers, RingMemory memory) {
     HubPost hub = new HubPost(post);
-    Refining.Refined labels = Refining.run(built.share().pairs(), hub, progress);
-    progress.stage("sums");
-    if (nonMembers.hasAny()) nonMembers.screen();
-    int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
-    int[] idOfRow = Tables.select(ids, labels.byRow());
-    if (activity.isQuiet()) {
-      Watchlist probe = hub.receiveWatchlist(Watchlist.PROBE_TOPIC);
-      post.tellHub(Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(activity.touchedIn(probe)));
+    try (Aside<RingEvidence> begun =
+        new Aside<>(
+            "evidence",
+            () ->
+                new RingEvidence(
+                    post,
+                    voters,
+                    hub.receiveWatchlist(Watchlist.TOPIC).seats(),
+                    built.residue()))) {
+      Refining.Refined labels = Refining.run(built.share().pairs(), hub, progress);
+      progress.stage("sums");
+      if (nonMembers.hasAny()) nonMembers.screen();
+      if (activity.isQuiet()) {
+        Watchlist probe = hub.receiveWatchlist(Watchlist.PROBE_TOPIC);
+        post.tellHub(
+            Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(activity.touchedIn(probe)));
+      }
+      hub.receiveChanges(labels.byVertex());
+      Watchlist list = hub.receiveWatchlist(Watchlist.TOPIC);
+      ShareSums sums =
+          new ShareSums(
+              built.share().pairs(), labels.byVertex(), labels.limit(), tallyOfVertex(list));
+      try (Aside<RingEvidence> evidence =
+          new Aside<>("evidence", () -> begun.await().withPayers(sums.payersOfWatchedGhosts()))) {
+        double[] fields = new double[TallySums.FIELDS * list.tallies()];
+        double[] parts = new double[fields.length];
+        nonMembers.addTo(list, fields, parts);
+        post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
+        int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
+        int[] idOfRow = Tables.select(ids, labels.byRow());
+        post.tellHub(ClusterSums.TOPIC, () -> sums.ofClusters(ids, idOfRow).encode(ids.length));
+
+        progress.stage("rings");
+        List<Member> members = table.label(idOfRow, candidateOfRow(list));
+        post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
+        return evidence.await().conclude(members);
+      }
     }
-    hub.receiveChanges(labels.byVertex());
-    Watchlist list = hub.receiveWatchlist(Watchlist.TOPIC);
-    ShareSums sums =
-        new ShareSums(built.share().pairs(), labels.byVertex(), ids.length, tallyOfVertex(list));
-    post.tellHub(ClusterSums.TOPIC, () -> sums.ofClusters(ids, idOfRow).encode(ids.length));
-    double[] fields = new double[TallySums.FIELDS * list.tallies()];
-    double[] parts = new double[fields.length];
-    nonMembers.addTo(list, fields, parts);
-    post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
-    progress.stage("rings");
-    List<Member> members = table.label(idOfRow, candidateOfRow(list));
-    post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
-    RingEvidence evidence = new RingEvidence(post, members, list.seats());
-    evidence.search(voters, sums.payersOfWatchedGhosts(), built.residue());
-    return evidence.conclude();
   }
 
   private Int2IntMap tallyOfVertex(Watchlist list) {

@@ -35,7 +35,8 @@ final class RingEvidence {
   private final Post post;
   private final RoundSpec spec;
   private final RowMap map;
-  private final List<Member> members;
+  private final Voters voters;
+  private final long[] isWatchedId;
   private final IntSet memberRows;
   private final int[] watched;
 
@@ -49,44 +50,45 @@ final class RingEvidence {
   /** So do these, which have a watched ghost's seat for a member. */
   private final Map<Long, Flow> credits = new TreeMap<>();
 
-  /** {@code watched} are seats, ascending, and include the members' rows. */
-  RingEvidence(Post post, List<Member> members, int[] watched) {
+  /** Reads this rank's part of the members' rows. {@code watched} are seats, ascending. */
+  RingEvidence(Post post, Voters voters, int[] watched, Residue residue) {
     this.post = post;
     this.spec = post.spec();
     this.map = post.map();
-    this.members = members;
-    this.memberRows = IntOpenHashSet.toSet(members.stream().mapToInt(Member::number));
+    this.voters = voters;
     this.watched = watched;
-  }
-
-  /** Reads this rank's part. {@code payers} are the rows that pay a watched ghost. */
-  void search(Voters voters, IntStream payers, Residue residue) {
-    int[] seats = IntStream.concat(Arrays.stream(watched), payers).toArray();
-    int[] ids = map.idsOf(seats);
+    this.memberRows =
+        IntOpenHashSet.toSet(Arrays.stream(watched).filter(seat -> seat < map.rows()));
+    this.isWatchedId = Bits.below(map.ledgerIds());
+    int[] ids = map.idsOf(watched);
+    Arrays.stream(ids).filter(id -> id >= 0).forEach(id -> Bits.add(isWatchedId, id));
+    int members = memberRows.size();
+    readPaid(Arrays.stream(ids, 0, members));
     int lastBank = IntStream.range(0, spec.hub()).map(spec::numberOf).max().orElseThrow();
-    long[] isWatched = Bits.below(map.ledgerIds());
-    Arrays.stream(ids, 0, watched.length)
-        .filter(id -> id >= 0)
-        .forEach(id -> Bits.add(isWatched, id));
-    Shards.PairTest matters =
-        (payer, payee) -> Bits.has(isWatched, payer) || Bits.has(isWatched, payee);
     Search.byShard(
             post.team(),
-            IntStream.range(0, ids.length).filter(i -> seats[i] < map.rows()).map(i -> ids[i]),
-            (shard, wanted) -> Shards.paidBy(voters.shard(shard), wanted, matters))
-        .forEach(this::addPaid);
-    Search.byShard(
-            post.team(),
-            IntStream.range(0, ids.length)
-                .filter(i -> memberRows.contains(seats[i]))
-                .map(i -> ids[i]),
+            Arrays.stream(ids, 0, members),
             (shard, wanted) -> Shards.mirroredTo(voters.mirrors(shard), wanted, lastBank))
         .forEach(this::addReceived);
-    for (int i = 0; i < watched.length; i++) {
-      if (seats[i] >= map.rows()) {
-        credit(seats[i], new Sum(Sum.ZERO.amount(), residue.cancelledTo(ids[i])));
-      }
+    for (int i = members; i < watched.length; i++) {
+      credit(watched[i], new Sum(Sum.ZERO.amount(), residue.cancelledTo(ids[i])));
     }
+  }
+
+  /** Also reads this rank's part of the other rows that pay a watched ghost. */
+  RingEvidence withPayers(IntStream rows) {
+    readPaid(Arrays.stream(map.idsOf(rows.filter(row -> !memberRows.contains(row)).toArray())));
+    return this;
+  }
+
+  private void readPaid(IntStream ids) {
+    Shards.PairTest matters =
+        (payer, payee) -> Bits.has(isWatchedId, payer) || Bits.has(isWatchedId, payee);
+    Search.byShard(
+            post.team(),
+            ids,
+            (shard, wanted) -> Shards.paidBy(voters.shard(shard), wanted, matters))
+        .forEach(this::addPaid);
   }
 
   private boolean isWatchedGhost(int seat) {
@@ -122,7 +124,7 @@ final class RingEvidence {
   /**
    * Swaps credits with the peers. At rank 0, returns all members with their payments. Collective.
    */
-  Rings conclude() {
+  Rings conclude(List<Member> members) {
     List<Pair> allPairs =
         Gathering.atFirstRank(post.team(), pairs, Pair::write, in -> Pair.read(in, true));
     Map<Long, Flow> allFlows = gather(flows);
