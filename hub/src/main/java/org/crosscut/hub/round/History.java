@@ -15,6 +15,7 @@ import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.EarlierRings;
+import org.crosscut.protocol.wire.PageBundles;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.lasting.LastingIds;
 import org.crosscut.spectral.lasting.Overlaps;
@@ -54,8 +55,8 @@ final class History {
     List<Page> own = merged.pages();
     this.told = Indices.where(own.size(), i -> isKnown() && rounds[own.get(i).bank()] == since);
     this.coded =
-        courier.receiveAll(
-            Arrays.stream(told).mapToObj(i -> own.get(i).said(EarlierLabels.TOPIC)).toList());
+        new PageBundles(courier, EarlierLabels.TOPIC)
+            .receive(Arrays.stream(told).mapToObj(i -> own.get(i).place()).toList());
   }
 
   /** By owned vertex. */

@@ -12,7 +12,7 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.protocol.wire.LabelChanges;
-import org.crosscut.protocol.wire.Topics;
+import org.crosscut.protocol.wire.PageBundles;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Holds;
 
@@ -64,12 +64,11 @@ final class LabelPost {
   }
 
   private void sendPages(Courier courier, String topic, IntFunction<byte[]> encode) {
-    List<Page> pages = merged.pages();
-    List<byte[]> coded = Parallel.map(pages.size(), encode);
-    for (int i = 0; i < pages.size(); i++) {
-      Page page = pages.get(i);
-      courier.send(page.bank(), Topics.piece(topic, page.index()), coded.get(i));
-    }
+    new PageBundles(courier, topic).send(places(), Parallel.map(merged.pages().size(), encode));
+  }
+
+  private List<PageBundles.Place> places() {
+    return merged.pages().stream().map(Page::place).toList();
   }
 
   private byte[] encodeLabels(int number) {
@@ -89,8 +88,7 @@ final class LabelPost {
   /** Waits for the banks' refinement, and returns a new array of the final labels by slot. */
   int[] receiveChanges(Courier courier) {
     List<Page> own = merged.pages();
-    List<byte[]> coded =
-        courier.receiveAll(own.stream().map(page -> page.said(LabelChanges.TOPIC)).toList());
+    List<byte[]> coded = new PageBundles(courier, LabelChanges.TOPIC).receive(places());
     List<LabelChanges> changes =
         Parallel.map(own.size(), i -> LabelChanges.decode(coded.get(i), k, own.get(i).rows()));
     Graph graph = merged.graph();

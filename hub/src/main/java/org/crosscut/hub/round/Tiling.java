@@ -4,9 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.bsp.Partition;
-import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.EdgePage;
-import org.crosscut.protocol.wire.Topics;
+import org.crosscut.protocol.wire.PageBundles;
 
 /**
  * Which rank works on which rows. It follows from the banks' sizes alone, which come before any
@@ -21,9 +20,8 @@ final class Tiling {
 
   /** The rows of one of a bank's {@link EdgePage}s. */
   record Page(int bank, int index, int firstVertex, int rows) {
-    /** What its bank says of it. */
-    Courier.From said(String topic) {
-      return new Courier.From(bank, Topics.piece(topic, index));
+    PageBundles.Place place() {
+      return new PageBundles.Place(bank, index);
     }
   }
 

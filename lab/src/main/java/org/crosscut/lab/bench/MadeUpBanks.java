@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.Packed;
@@ -17,6 +19,7 @@ import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.LabelRuns;
+import org.crosscut.protocol.wire.PageBundles;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Topics;
 import org.crosscut.protocol.wire.Upload;
@@ -73,7 +76,14 @@ final class MadeUpBanks implements Courier {
 
   @Override
   public void send(int bank, String topic, byte[] body) {
-    heard.put(new From(bank, topic), body);
+    if (topic.startsWith(Assignment.TOPIC + "/")) {
+      int page = Integer.parseInt(topic.substring(Assignment.TOPIC.length() + 1));
+      for (byte[] one : PageBundles.decode(body)) {
+        heard.put(new From(bank, Topics.piece(Assignment.TOPIC, page++)), one);
+      }
+    } else {
+      heard.put(new From(bank, topic), body);
+    }
   }
 
   @Override
@@ -102,10 +112,17 @@ final class MadeUpBanks implements Courier {
   private byte[] piece(int bank, String topic, int number) {
     return switch (topic) {
       case Upload.TOPIC -> part(bank, number);
-      case EarlierLabels.TOPIC -> EarlierLabels.encodePage(earlier(bank, number), runs(number));
-      case LabelChanges.TOPIC -> new LabelChanges(new int[0], new int[0]).encode(k, rows(number));
+      case EarlierLabels.TOPIC ->
+          bundle(number, page -> EarlierLabels.encodePage(earlier(bank, page), runs(page)));
+      case LabelChanges.TOPIC ->
+          bundle(number, page -> new LabelChanges(new int[0], new int[0]).encode(k, rows(page)));
       default -> throw new IllegalArgumentException("no bank sends " + topic);
     };
+  }
+
+  private byte[] bundle(int first, IntFunction<byte[]> ofPage) {
+    int end = Math.min(first + PageBundles.PAGES, EdgePage.count(sample.rows()));
+    return PageBundles.encode(IntStream.range(first, end).mapToObj(ofPage).toList());
   }
 
   private byte[] part(int bank, int number) {

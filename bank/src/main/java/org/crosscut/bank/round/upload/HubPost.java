@@ -35,10 +35,8 @@ public record HubPost(Post post) {
   public void sendEarlierLabels(long round, int[] byRow) {
     post.tellHub(EarlierLabels.TOPIC, () -> EarlierLabels.encodeRound(round));
     if (round != Lineage.NO_ROUND) {
-      post.send(
-          post.rowPages(),
-          EarlierLabels.TOPIC,
-          page -> EarlierLabels.encodePage(of(page, byRow), runs(page)));
+      post.sendPages(
+          EarlierLabels.TOPIC, page -> EarlierLabels.encodePage(of(page, byRow), runs(page)));
     }
   }
 
@@ -47,8 +45,7 @@ public record HubPost(Post post) {
     RowMap map = post.map();
     Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
     Labels labels = new Labels(assignment.limit(), new int[map.rows()], new int[map.vertices()]);
-    post.receive(
-        post.rowPages(),
+    post.receivePages(
         Assignment.TOPIC,
         (page, message) -> assignment.decodePage(message, runs(page), labels.byRow, page.from()));
     System.arraycopy(labels.byRow, 0, labels.byVertex, 0, map.own());
@@ -59,8 +56,7 @@ public record HubPost(Post post) {
   /** By row, a class of the weight that other banks pay it from within its cluster. */
   public byte[] receiveHolds() {
     byte[] holds = new byte[post.map().rows()];
-    post.receive(
-        post.rowPages(),
+    post.receivePages(
         Assignment.HOLDS_TOPIC,
         (page, message) -> Assignment.decodeHolds(message, holds, page.from(), page.to()));
     return holds;
@@ -81,8 +77,7 @@ public record HubPost(Post post) {
           return new LabelChanges(places, Tables.select(afterByRow, Tables.select(rows, places)))
               .encode(k, piece.size());
         });
-    post.send(
-        post.rowPages(),
+    post.sendPages(
         LabelChanges.TOPIC,
         page ->
             LabelChanges.between(of(page, beforeByRow), of(page, afterByRow), page.size())

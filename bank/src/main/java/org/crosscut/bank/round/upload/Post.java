@@ -17,6 +17,7 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GhostLabels;
+import org.crosscut.protocol.wire.PageBundles;
 import org.crosscut.protocol.wire.Topics;
 
 /**
@@ -51,8 +52,29 @@ public record Post(RoundSpec spec, int bank, Team team, Courier courier, RowMap 
   }
 
   /** The rows, cut as {@link EdgePage}s. */
-  List<Piece> rowPages() {
-    return cut(spec.hub(), map.rows(), EdgePage.ROWS).toList();
+  private Stream<Piece> rowPages() {
+    return cut(spec.hub(), map.rows(), EdgePage.ROWS);
+  }
+
+  /** Tells the hub of each page of rows. The ranks take turns by bundle. */
+  void sendPages(String topic, Function<Piece, byte[]> encode) {
+    List<Piece> own =
+        rowPages()
+            .filter(page -> page.number / PageBundles.PAGES % team.size() == team.rank())
+            .toList();
+    new PageBundles(courier, topic)
+        .send(places(own), Parallel.map(own.size(), i -> encode.apply(own.get(i))));
+  }
+
+  /** As {@link #receive}, for what the hub says of each page of rows. */
+  void receivePages(String topic, BiConsumer<Piece, byte[]> decode) {
+    List<Piece> pages = rowPages().toList();
+    List<byte[]> arrived = new PageBundles(courier, topic).receive(places(pages));
+    Parallel.forEach(pages.size(), i -> decode.accept(pages.get(i), arrived.get(i)));
+  }
+
+  private static List<PageBundles.Place> places(List<Piece> pages) {
+    return pages.stream().map(page -> new PageBundles.Place(page.site, page.number)).toList();
   }
 
   /** Of each peer's list of ghosts at this bank. */
