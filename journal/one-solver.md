@@ -81,6 +81,8 @@ The five graphs that had led us here, on three new seeds each, broke in 0 of 15 
 
 The stand-in is not in doubt, and keeps ARI 0.995, all 200 rings and 8.0 s of the solver's CPU on one thread. With k a quarter too high it took 41 s for 44, of which halving had 17, before one settling was dropped. At 55% mixing the solver still takes over ten times as long as on crisp towns.
 
+The manual's table is of a later run, in which no round was refused and the mean ARI was 0.83 on the small graphs and 0.86 on the large. Of its 28 small breaks, 16 have chains and 5 have rings. The large one has shops.
+
 All 36 graphs without communities got the warning. So did 99 of the 1,000 small rounds and 7 of the 150 large ones.
 
 ## What is worse, and still open

@@ -37,7 +37,7 @@ Ten sites of three gateways in one JVM, on shaped links, once each. Bytes are th
 To win some of that time back, a gateway now keeps the newest signal for a site that has no leader, and sends it on
 finding one. Before, the new leader waited for the next heartbeat.
 
-`faults --count 70 --rate 5000 --seed 870601` (today with the [changelog](../CHANGELOG.md)'s `--without`), once on each build, on a loaded machine. All promises held in both.
+`faults --count 70 --rate 5000 --seed 870601` (in 0.4 with `--without BROKEN_ROUTE,STALL_FOLLOWERS,SLOW_DISKS,CANCEL`), once on each build, on a loaded machine. All promises held in both.
 
 | | 52ae4b8 | 31fffd2 |
 |---|---|---|

@@ -15,7 +15,7 @@
 **A second pass at waiting.** A heartbeat cannot be spared: a lost site must show within 10 s, and TCP's keep-alive is answered by a paused node's kernel too. So
 waiting costs bytes in proportion to its time, and only the rate can fall. I did not count heartbeats in a round as idle: the link process counts them, and so would any outside meter.
 Once they have used 1/32 of the bound they now come every 3 s, a directive answers each report, and the gateway's probes wait as much longer. The slow round
-is published after 622 s with 318,811 bytes, of a bound of 456,520. The cost is in the [guarantees](../docs/guarantees.md#how-bytes-are-counted).
+is published after 622 s with 318,811 bytes, of a bound of 456,520. The cost is that a stall of 3 s may then mark reads stale, and one of 10 s end the round.
 A new leader of the hub also told every bank of each bank that it came to hear, which was quadratic. K16's 30 changes take about 180,000 bytes of 302,007, as they did before this pass.
 
 **A third pass: the pairs.** With nine banks two thirds of a waiting round's bytes were pings between banks, and with 64 nearly all. Slower pings cannot keep the 10 s, so once they have used an eighth of the bound they stop.
@@ -74,3 +74,15 @@ whatever falls below 8.5. The saving of a sixth would mend few graphs, and a sma
 two banks may be parted for a second less before that shows. Tokens are now alike for all payers, who had the key to them anyway.
 
 **Tests.** `BytesOfSoundRoundsTest`, with one open case; `ShorthandTest`; `AlignmentTest`; `LongWaitTest`; `HushedRoundTest`; `TurnsTest`; `LooseEpsilonTest`, for the grain. The fault test's checker no longer excuses a refusal for bytes.
+
+## What uses the bound, beside the graph
+
+| In release 0.5 | About |
+|---|---|
+| Waiting | 160 bytes a second for each bank, and 100 for each pair of banks that ping each other |
+| Waiting on, once that has used 1/32 of the bound | 70 bytes a second for each bank, and 33 for each pair |
+| Waiting on, once the pairs have used 1/8 of the bound | 70 bytes a second for each bank |
+| A standby | 100 bytes a second for each bank, and the outcome once |
+| A new leader at the hub | 2 KB a bank, three times that if it must shake hands, and what no rank had read |
+| An account that its own bank has never seen | Its id once, coded, and 3 or 4 bytes for each bank that pays it |
+| What the hub keeps back for heartbeats and elections | 25 KiB a bank, or 53 with 256 banks, and 1.5 times the outcome |

@@ -52,3 +52,6 @@ Two billion were not run.
 
 **Repeats of old names are slow when they are not cached:** 38,000 a second, against 507,000 from the cache, since each is a read of the disk. A consumer that restarts
 repeats recent names, which are cached. Loading a very large file again pays the full price. Reading whole stretches of a file for a large dry run would mend that.
+
+**Through HTTP,** `feed --transaction-ids` saved 760,000 owned transfers a second at a bank of three voters, with the table in the page cache. At `--rate 13400`, a bank's share of 60,000 a second,
+the p99 of an acknowledgment was 12 to 17 ms in 13 of 15 spans of ten seconds, and about 30 in the others.

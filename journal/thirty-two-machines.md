@@ -69,6 +69,9 @@ The second round was scored: exact cuts, a Rand index of 0.9971 and all 200 ring
 
 The later round cost 7,760 CPU seconds: 4,290 in the banks' engines, 2,180 in their nodes, and 1,070 and 220 at the hub. That count ran 17 s past the round. 218 of its 235 spans had a p99 under 25 ms, and 195 of the first round's 280.
 
+A mean bank spent 140 CPU seconds on reading and aligning, 265 on its sample, and 40 on the close. The hub spent 276 on decoding, 182 on its rows and 570 on solving and labels.
+On one busy machine, `bench hub` at that size took 927 CPU seconds, 637 of them after the last upload, for a Rand index of 0.999.
+
 These compare the two runs stage by stage, one later round each and on different machines. No change was timed alone there.
 
 | Stage | Seconds |

@@ -3,7 +3,16 @@ package org.crosscut.ledger;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The columns that only a file's batches have, because they take the whole file to fill in. */
+/**
+ * The columns that only a file's batches have, because they take the whole file to fill in. No
+ * profile applies to such a batch.
+ *
+ * <pre>
+ * written_amount   the amount and currency before --rates, which is compared in the amount's place
+ * copy             with no ids: this is the file's k-th equal row, so the bank is to have k
+ * again            with no ids: "true" adds the row on top of equal ones, once for this file's id
+ * </pre>
+ */
 final class FileColumns {
   private static final Pattern COPY = Pattern.compile("[1-9][0-9]{0,8}");
 

@@ -36,6 +36,6 @@ final class ExpectedFailure implements InvocationInterceptor {
     } catch (AssertionError shown) {
       abort("Known bug: " + bug + " (" + shown.getMessage() + ")");
     }
-    fail("This passes now. Remove @KnownBug, and the README's known issue: " + bug);
+    fail("This passes now. Remove @KnownBug, and its row in docs/known-issues.md: " + bug);
   }
 }

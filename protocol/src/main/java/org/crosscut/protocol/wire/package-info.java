@@ -1,9 +1,11 @@
 /**
- * The messages of a round, in the order sent. {@code docs/round.md} says who sends each.
+ * The messages of a round, in the order sent. Those of {@code bank.align} come before them, the
+ * {@link org.crosscut.protocol.outcome.Outcome} after, and {@link org.crosscut.protocol.flows}
+ * beside them.
  *
  * <ul>
  *   <li>{@link org.crosscut.protocol.wire.UploadHeader}: bank to hub.
- *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank.
+ *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank, first as support.
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.RosterPage}s and {@link org.crosscut.protocol.wire.EdgePage}s,
  *       in {@link org.crosscut.protocol.wire.EdgeLayers}: bank to hub.
@@ -12,9 +14,11 @@
  *   <li>{@link org.crosscut.protocol.wire.Assignment}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.GhostLabels}, or {@link
  *       org.crosscut.protocol.wire.GuessedLabels} with its {@code ReedSolomon} code: bank to bank.
- *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank.
+ *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank. Earlier ones may ask for
+ *       payments with non-members and, after a quiet night, for the rings whose weights changed.
  *   <li>{@link org.crosscut.protocol.wire.LabelChanges}: bank to bank and to hub.
  *   <li>{@link org.crosscut.protocol.wire.Credits}: bank to bank.
+ *   <li>{@link org.crosscut.protocol.wire.ClusterIds}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.TallySums} and {@link
  *       org.crosscut.protocol.wire.RingOverlaps}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.ClusterSums}: bank to hub.
