@@ -30,12 +30,17 @@ final class Refining {
   static Refined run(Pairs pairs, HubPost hub, Progress progress) {
     Post post = hub.post();
     progress.stage("solve at hub");
+    // Fresh memory takes seconds to get, and now there is time.
+    int[] given = new int[post.map().rows()];
+    int[] byRow = new int[given.length];
+    int[] label = new int[post.map().vertices()];
     pairs.fetch();
     var _ = post.hearHub(Assignment.TOPIC);
     progress.stage("labels");
-    HubPost.Labels assigned = hub.receiveLabels(byVertex -> guessGhosts(pairs, byVertex));
+    HubPost.Labels assigned =
+        hub.receiveLabels(given, label, byVertex -> guessGhosts(pairs, byVertex));
     progress.stage("refine");
-    int[] label = assigned.byVertex();
+
     try (OpenRows rows = new OpenRows(pairs);
         Aside<byte[]> holds = new Aside<>("holds", hub::receiveHolds)) {
       // The totals come late, so the pass begins on a guess at what they will say.
@@ -53,7 +58,7 @@ final class Refining {
           totals,
           post.spec().seed());
     }
-    int[] byRow = assigned.byRow().clone();
+    System.arraycopy(given, 0, byRow, 0, given.length);
     System.arraycopy(label, 0, byRow, 0, pairs.own());
     hub.sendChanges(assigned.byRow(), byRow);
     return new Refined(assigned.limit(), byRow, label);

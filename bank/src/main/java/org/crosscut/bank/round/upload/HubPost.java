@@ -40,11 +40,11 @@ public record HubPost(Post post) {
     }
   }
 
-  /** Waits for the hub's labels, and swaps the ghosts' with the peers. Collective. */
-  public Labels receiveLabels(Guess guess) {
+  /** Fills the arrays with the hub's labels, and swaps the ghosts' with the peers. Collective. */
+  public Labels receiveLabels(int[] byRow, int[] byVertex, Guess guess) {
     RowMap map = post.map();
     Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
-    Labels labels = new Labels(assignment.limit(), new int[map.rows()], new int[map.vertices()]);
+    Labels labels = new Labels(assignment.limit(), byRow, byVertex);
     post.receivePages(
         Assignment.TOPIC,
         (page, message) -> assignment.decodePage(message, runs(page), labels.byRow, page.from()));
