@@ -204,8 +204,22 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
         .toList();
   }
 
-  private static boolean enoughWorkers(Collection<Candidate> available, int useful) {
-    return workers(available).count() >= Math.clamp(useful, 1, WORKERS_TO_SPARE_VOTERS);
+  /** Ranks have like shares, so voters with far fewer cores than the workers would hold them up. */
+  private boolean enoughWorkers(Collection<Candidate> available, int useful) {
+    long workers = workers(available).count();
+    long workerCores = fewestCores(available, false);
+    long voterCores = fewestCores(available, true);
+    return workers >= Math.clamp(useful, 1, WORKERS_TO_SPARE_VOTERS)
+        || (voterCores > 0
+            && workers * workerCores >= (workers + voters(available).size()) * voterCores);
+  }
+
+  private static int fewestCores(Collection<Candidate> nodes, boolean ofVoters) {
+    return nodes.stream()
+        .filter(node -> node.member.voter() == ofVoters)
+        .mapToInt(Candidate::cores)
+        .min()
+        .orElse(0);
   }
 
   /**

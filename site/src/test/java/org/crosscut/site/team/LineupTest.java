@@ -60,6 +60,16 @@ class LineupTest {
     assertEquals(List.of("d"), team(lineup, List.of(timed(D, 0, 4), timed(E, 100, 4)), 3));
   }
 
+  @Test
+  void votersLeaveARoundToAMuchLargerWorker() {
+    List<Member> all = withWorkers(1, A, D);
+    Lineup lineup = new Lineup(all, A, true);
+    assertEquals(
+        List.of("w0"), team(lineup, List.of(timed(D, 0, 4), timed(all.getLast(), 0, 8)), 9));
+    assertEquals(
+        List.of("d", "w0"), team(lineup, List.of(timed(D, 0, 4), timed(all.getLast(), 0, 4)), 9));
+  }
+
   private static Candidate timed(Member node, long rehearsalMillis, int cores) {
     return new Candidate(node, ROOM, true, 0, cores, rehearsalMillis);
   }
