@@ -206,26 +206,6 @@ public record NodeConfig(
     }
   }
 
-  /** For a site that has the voters that it was made with. */
-  public NodeConfig(
-      int version,
-      String site,
-      String name,
-      String data,
-      String keys,
-      String bind,
-      List<String> banks,
-      List<Member> members,
-      Map<String, List<Address>> gateways,
-      @Nullable Address link,
-      boolean audit,
-      boolean capture,
-      Policy policy) {
-    this(
-        version, site, name, data, keys, bind, banks, members, gateways, link, audit, capture,
-        policy, null);
-  }
-
   public NodeConfig withMembers(List<Member> all, @Nullable VoterSet voters) {
     return new NodeConfig(
         version, site, name, data, keys, bind, banks, all, gateways, link, audit, capture, policy,

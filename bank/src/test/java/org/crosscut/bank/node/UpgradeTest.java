@@ -49,7 +49,8 @@ class UpgradeTest {
             null,
             false,
             false,
-            NodeConfig.Policy.DEFAULT);
+            NodeConfig.Policy.DEFAULT,
+            null);
     ledger = new Ledger(folder.resolve("ledger"), BANKS, 0);
     role =
         new BankRole(

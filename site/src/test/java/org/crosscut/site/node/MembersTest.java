@@ -52,6 +52,7 @@ class MembersTest {
         null,
         false,
         false,
-        NodeConfig.Policy.DEFAULT);
+        NodeConfig.Policy.DEFAULT,
+        null);
   }
 }

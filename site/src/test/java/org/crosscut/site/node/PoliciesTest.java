@@ -37,7 +37,8 @@ class PoliciesTest {
                 null,
                 false,
                 false,
-                window(2)),
+                window(2),
+                null),
             () -> VoterSet.first(List.of("a", "b", "c")));
     assertEquals(0, policies.windowDays());
     policies.hear("b", window(2));
