@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadTerms;
 
 /**
  * The merged sparsifier of an audited round, kept as the uploads themselves. It is read back by the
@@ -94,7 +96,7 @@ public final class AuditGraph {
             Parallel.forEach(
                 parts.size(), i -> reader.accept(layers.apply(parts.get(i)).getFirst(), i));
     int[][] ghosts = new Ghosts(Team.SOLO, layout, tiling, rosters).tables(tiling);
-    Lines lines = new Lines(banks, layout, tiling.banks(), ghosts, layers);
+    Lines lines = new Lines(banks, uploads, layout, tiling.banks(), ghosts, layers);
     out.write("from_bank,from_pseudonym,to_bank,to_pseudonym,weight\n".getBytes(UTF_8));
     List<Page> pages = tiling.pages(0);
     for (int from = 0; from < pages.size(); from += Parallel.threads()) {
@@ -120,14 +122,19 @@ public final class AuditGraph {
   @SuppressWarnings("ArrayRecordComponent")
   private record Lines(
       List<String> banks,
+      List<Upload> uploads,
       Layout layout,
       Partition ids,
       int[][] ghosts,
       Function<Parts.Part, List<byte[]>> layers) {
     byte[] of(Page page) {
       int bank = page.bank();
-      List<byte[]> coded = layers.apply(layout.part(page));
+      List<byte[]> coded = new ArrayList<>(layers.apply(layout.part(page)));
+      if (uploads.get(bank).partsAPage() > 1) {
+        coded.addAll(layers.apply(layout.restOf(layout.part(page))));
+      }
       EdgePage edges = layout.header(bank).page(page.index()).decode(coded, _ -> {});
+      uploads.get(bank).terms().mends().forEach(mend -> mendInPlace(edges, mend));
       StringBuilder text = new StringBuilder();
       for (int row = 0; row < page.rows(); row++) {
         for (int e = edges.start()[row]; e < edges.start()[row + 1]; e++) {
@@ -137,6 +144,15 @@ public final class AuditGraph {
         }
       }
       return text.toString().getBytes(UTF_8);
+    }
+
+    private static void mendInPlace(EdgePage page, UploadTerms.Mend mend) {
+      int row = mend.row() - page.firstRow();
+      if (row >= 0 && row < page.rows()) {
+        int[] start = page.start();
+        page.step()[Arrays.binarySearch(page.target(), start[row], start[row + 1], mend.target())] =
+            mend.step();
+      }
     }
 
     private int vertex(int bank, int target) {

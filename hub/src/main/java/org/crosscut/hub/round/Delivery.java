@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 
 /**
@@ -22,12 +25,12 @@ final class Delivery implements Parts {
   private static final int FEW_PARTS = 16;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Arrival(int place, byte[] sealed) {}
+  private record Arrival(int place, Part part, byte[] body) {}
 
   private final long round;
   private final Courier courier;
   private final Layout layout;
-  private final Runnable admission;
+  private final Supplier<List<Upload>> admission;
   private final Function<Part, String> topic;
   private final Map<Part, byte[]> entries = new ConcurrentHashMap<>();
 
@@ -35,7 +38,7 @@ final class Delivery implements Parts {
    * @param admission waits for the indexes. Its failure ends a delivery, since an upload that is
    *     too large for the bound is held up, but must be refused.
    */
-  Delivery(long round, Courier courier, Layout layout, Runnable admission) {
+  Delivery(long round, Courier courier, Layout layout, Supplier<List<Upload>> admission) {
     this(round, courier, layout, admission, part -> Upload.partTopic(part.number()));
   }
 
@@ -43,7 +46,7 @@ final class Delivery implements Parts {
       long round,
       Courier courier,
       Layout layout,
-      Runnable admission,
+      Supplier<List<Upload>> admission,
       Function<Part, String> topic) {
     this.round = round;
     this.courier = courier;
@@ -55,11 +58,20 @@ final class Delivery implements Parts {
   /** A delivery that takes the pages that were sent again, where these indexes say so. */
   Delivery asNamedBy(List<Upload> indexes) {
     return new Delivery(
-        round, courier, layout, admission, part -> indexes.get(part.bank()).topic(part.number()));
+        round,
+        courier,
+        layout,
+        () -> indexes,
+        part -> indexes.get(part.bank()).topic(part.number()));
   }
 
   Layout layout() {
     return layout;
+  }
+
+  /** Waits for the indexes. */
+  Mends mends() {
+    return Mends.of(admission.get());
   }
 
   @Override
@@ -70,31 +82,54 @@ final class Delivery implements Parts {
             .collect(Collectors.groupingBy(place -> parts.get(place).bank()));
     List<Feed.Source<Arrival>> sources = new ArrayList<>();
     for (List<Integer> all : byBank.values()) {
-      // A bank's ranks send at once, so pages do not come in order.
-      for (List<Integer> lane : all.size() <= FEW_PARTS ? List.of(all) : Courier.inLanes(all)) {
-        sources.add(sink -> lane.forEach(i -> sink.accept(new Arrival(i, receive(parts.get(i))))));
+      // Pages come about in order, so only lanes that take turns fetch at once.
+      int lanes = all.size() <= FEW_PARTS ? 1 : Courier.LANES;
+      for (int first = 0; first < lanes; first++) {
+        List<Integer> lane =
+            IntStream.iterate(first, i -> i < all.size(), i -> i + lanes)
+                .mapToObj(all::get)
+                .toList();
+        sources.add(sink -> receive(parts, lane, sink));
       }
     }
     Feed.drain(
         sources,
-        admission,
-        arrived ->
-            Parallel.forEach(
-                arrived.size(),
-                i -> {
-                  Arrival arrival = arrived.get(i);
-                  reader.accept(open(parts.get(arrival.place), arrival.sealed), arrival.place);
-                }));
+        this::mends,
+        arrived -> {
+          Map<Boolean, List<Arrival>> areFirst =
+              arrived.stream()
+                  .collect(Collectors.partitioningBy(it -> it.part.equals(parts.get(it.place))));
+          read(areFirst.getOrDefault(true, List.of()), reader);
+          read(areFirst.getOrDefault(false, List.of()), reader);
+        });
   }
 
-  private byte[] receive(Part part) {
-    return courier.receive(part.bank(), topic.apply(part));
+  private void receive(List<Part> parts, List<Integer> places, Consumer<Arrival> sink) {
+    List<Integer> layered = new ArrayList<>();
+    for (int place : places) {
+      Arrival arrival = receive(place, parts.get(place));
+      if (EdgePage.hasOnlyPairs(arrival.body)) layered.add(place);
+      sink.accept(arrival);
+    }
+    layered.forEach(place -> sink.accept(receive(place, layout.restOf(parts.get(place)))));
   }
 
-  private byte[] open(Part part, byte[] sealed) {
-    byte[] body = Upload.body(round, part.bank(), layout.cut(part.bank()), part.number(), sealed);
-    entries.put(part, Upload.entry(body));
-    return body;
+  private Arrival receive(int place, Part part) {
+    byte[] sealed = courier.receive(part.bank(), topic.apply(part));
+    return new Arrival(
+        place,
+        part,
+        Upload.body(round, part.bank(), layout.cut(part.bank()), part.number(), sealed));
+  }
+
+  private void read(List<Arrival> arrived, ObjIntConsumer<byte[]> reader) {
+    Parallel.forEach(
+        arrived.size(),
+        i -> {
+          Arrival arrival = arrived.get(i);
+          entries.put(arrival.part, Upload.entry(arrival.body));
+          reader.accept(arrival.body, arrival.place);
+        });
   }
 
   /** The {@link Upload#entry} of each part that has been delivered. */

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Partition;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadHeader.Peer;
@@ -94,6 +95,12 @@ final class Layout {
 
   Parts.Part part(Tiling.Page page) {
     return new Parts.Part(page.bank(), rosterPages[page.bank()] + page.index());
+  }
+
+  /** The second layer of a page whose first is this part. */
+  Parts.Part restOf(Parts.Part first) {
+    return new Parts.Part(
+        first.bank(), first.number() + EdgePage.count(header(first.bank()).vertices()));
   }
 
   /** By bank. */

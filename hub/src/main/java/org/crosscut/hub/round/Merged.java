@@ -20,6 +20,7 @@ record Merged(
     Layout layout,
     Tiling tiling,
     Map<Parts.Part, byte[]> entries,
+    Mends mends,
     Graph graph,
     Ghosts ghosts,
     List<int[]> runs) {
@@ -31,19 +32,21 @@ record Merged(
     Ghosts ghosts = new Ghosts(team, layout, tiling, delivery);
     try (Uploaded uploaded =
         new Uploaded(team.rank(), layout, tiling, ghosts.tables(tiling), delivery)) {
-      Graph graph = MergedRows.of(team, tiling, uploaded, () -> progress.stage("merge"));
-      return new Merged(layout, tiling, delivery.entries(), graph, ghosts, uploaded.runs());
+      Graph graph =
+          MergedRows.of(team, tiling, uploaded, () -> progress.stage("merge"), delivery::mends);
+      return new Merged(
+          layout, tiling, delivery.entries(), delivery.mends(), graph, ghosts, uploaded.runs());
     }
   }
 
-  /** Whether all ranks have read just the parts that these indexes name. Collective. */
+  /** Whether all ranks have read just the parts and mends that these indexes name. Collective. */
   boolean isOf(List<Upload> indexes) {
     long others =
         entries.entrySet().stream()
             .filter(read ->
                 !indexes.get(read.getKey().bank()).names(read.getKey().number(), read.getValue()))
             .count();
-    return Collectives.sum(graph.team(), others) == 0;
+    return Collectives.sum(graph.team(), others) == 0 && mends.equals(Mends.of(indexes));
   }
 
   /** This rank's pages. */

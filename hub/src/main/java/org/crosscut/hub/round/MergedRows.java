@@ -3,6 +3,8 @@ package org.crosscut.hub.round;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
@@ -32,14 +34,24 @@ final class MergedRows {
   private int[] target = new int[0];
   private int[] code = new int[0];
 
+  private interface Bucket {
+    void rows(int from, int to, List<Mends.Entry> mended);
+  }
+
   private MergedRows(int bits) {
     this.bits = bits;
     this.start = new int[(1 << bits) + 1];
     this.next = new int[start.length];
   }
 
-  /** Collective. {@code onArrival} runs once every rank has its edges. */
-  static Graph of(Team team, Tiling tiling, Uploaded uploaded, Runnable onArrival) {
+  /**
+   * Collective.
+   *
+   * @param onArrival runs once every rank has its edges
+   * @param mends may wait, and so is asked only once all rows are written
+   */
+  static Graph of(
+      Team team, Tiling tiling, Uploaded uploaded, Runnable onArrival, Supplier<Mends> mends) {
     Pool<Reversed.Edges> copies = new Pool<>(Reversed.Edges::new);
     Reversed reversed = new Reversed(team, tiling, uploaded, copies);
     uploaded.awaitAll();
@@ -50,19 +62,36 @@ final class MergedRows {
     int bits = reversed.bucketBits();
     int first = tiling.vertices().first(team.rank());
     Pool<MergedRows> sorters = new Pool<>(() -> new MergedRows(bits));
-    Parallel.forRange(
-        tiling.vertices().count(team.rank()),
-        1 << bits,
-        (from, to) ->
+    int owned = tiling.vertices().count(team.rank());
+    Bucket write =
+        (from, to, mended) ->
             copies.use(edges -> {
               uploaded.read(from, to, edges.listed);
               reversed.read(from >> bits, edges);
               sorters.use(rows -> {
                 rows.join(rows.sort(edges, first + from), first + from);
+                mended.forEach(entry -> rows.mend(entry.vertex() - first - from, entry));
                 graph.write(from, to, rows.start, rows.target, rows.code, edges.listed.coder);
               });
-            }));
+            });
+    Parallel.forRange(owned, 1 << bits, (from, to) -> write.rows(from, to, List.of()));
+    Mends late = mends.get();
+    Parallel.forRange(
+        owned,
+        1 << bits,
+        (from, to) -> {
+          List<Mends.Entry> mended = late.at(first + from, first + to);
+          if (!mended.isEmpty()) write.rows(from, to, mended);
+        });
     return graph.finish();
+  }
+
+  private void mend(int row, Mends.Entry entry) {
+    int place = Arrays.binarySearch(target, start[row], start[row + 1], entry.neighbour());
+    if (place < 0) {
+      throw new FormatException("a bank has mended a pair that it did not list: " + entry);
+    }
+    code[place] = EntryCode.ofStep(entry.step());
   }
 
   /** Returns the number of keys. */

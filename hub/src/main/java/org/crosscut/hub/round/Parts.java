@@ -9,6 +9,9 @@ interface Parts {
   /** A part of one bank's upload. */
   record Part(int bank, int number) {}
 
-  /** Gives {@code reader} each part's body and its place in the list, from several threads. */
+  /**
+   * Gives {@code reader} each part's body and its place in the list, from several threads. After
+   * the first layer of a page, it is given the second under the same place.
+   */
   void fetch(List<Part> parts, ObjIntConsumer<byte[]> reader);
 }

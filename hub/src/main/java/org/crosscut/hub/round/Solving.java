@@ -1,6 +1,9 @@
 package org.crosscut.hub.round;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Progress;
@@ -20,6 +23,9 @@ import org.crosscut.spectral.Solver;
  *
  * <p>A later attempt takes the last one's graph and solution, if the team is the same and the
  * indexes name the same parts. No step depends on when a message came, so a rank can be replayed.
+ *
+ * <p>A mended sample is solved while its bank measures it again. The solution is given out only if
+ * that sample passes.
  */
 final class Solving {
   /** The graph of the uploads, its solution, and what the banks said of both. */
@@ -47,16 +53,46 @@ final class Solving {
     progress.expect(HubMemory.bytes(spec, vertices, layout.ghosts().total(), team.size()));
     try (Aside<List<Upload>> indexes = new Aside<>("indexes", () -> admit(courier, layout))) {
       Delivery delivery = new Delivery(spec.round(), courier, layout, indexes::await);
-      Merged merged = merge(delivery, indexes, progress);
-      try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-        Solution fresh =
-            keptSolution.get(
-                team,
-                null,
-                () -> Solver.solve(merged.graph(), spec.k(), spec.method(), spec.seed(), progress));
-        return new Solved(indexes.await(), merged, fresh, history.await());
+      Optional<Solved> solved = solve(courier, delivery, indexes::await, progress);
+      return solved.orElseGet(() -> {
+        List<Upload> passed = confirm(courier, layout, indexes.await());
+        return solve(courier, delivery.asNamedBy(passed), () -> passed, progress).orElseThrow();
+      });
+    }
+  }
+
+  /** Empty if a bank has since rejected the sample that its index named. */
+  private Optional<Solved> solve(
+      Courier courier, Delivery delivery, Supplier<List<Upload>> indexes, Progress progress) {
+    Merged merged = merge(delivery, indexes, progress);
+    try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
+      Solution fresh =
+          keptSolution.get(
+              team,
+              null,
+              () -> Solver.solve(merged.graph(), spec.k(), spec.method(), spec.seed(), progress));
+      List<Upload> passed = confirm(courier, merged.layout(), indexes.get());
+      Solved solved = new Solved(passed, merged, fresh, history.await());
+      boolean stands = passed.equals(indexes.get()) || merged.isOf(passed);
+      return stands ? Optional.of(solved) : Optional.empty();
+    }
+  }
+
+  /** Waits for the index that follows each provisional one. */
+  private List<Upload> confirm(Courier courier, Layout layout, List<Upload> indexes) {
+    List<Upload> passed = new ArrayList<>(indexes);
+    for (int bank = 0; bank < passed.size(); bank++) {
+      if (passed.get(bank).terms().isProvisional()) {
+        passed.set(
+            bank, layout.open(courier.receive(bank, Upload.FINAL_TOPIC), spec.round(), bank));
+      }
+      if (passed.get(bank).terms().isProvisional()) {
+        throw new FormatException(
+            "expected bank %d's final index, found a provisional one".formatted(bank));
       }
     }
+    Promises.checkUploads(spec, passed, IntStream.of(layout.rows()).sum());
+    return passed;
   }
 
   private List<Upload> admit(Courier courier, Layout layout) {
@@ -73,9 +109,9 @@ final class Solving {
    * The first try may give the graph of an earlier attempt's uploads, or of a sample that was then
    * repaired.
    */
-  private Merged merge(Delivery first, Aside<List<Upload>> indexes, Progress progress) {
+  private Merged merge(Delivery first, Supplier<List<Upload>> indexes, Progress progress) {
     for (int tries = 0; tries < 2; tries++) {
-      Delivery delivery = tries == 0 ? first : first.asNamedBy(indexes.await());
+      Delivery delivery = tries == 0 ? first : first.asNamedBy(indexes.get());
       Merged merged =
           keptMerged.get(
               team,
@@ -84,7 +120,7 @@ final class Solving {
                 keptSolution.drop();
                 return Merged.of(team, delivery, progress);
               });
-      if (merged.isOf(indexes.await())) {
+      if (merged.isOf(indexes.get())) {
         return merged;
       }
       keptMerged.drop();

@@ -13,6 +13,7 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Column;
 import org.crosscut.graph.EntryCode;
 import org.crosscut.hub.round.Tiling.Page;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelRuns;
 
@@ -96,11 +97,7 @@ final class Uploaded implements AutoCloseable {
     try {
       parts.fetch(
           pages.stream().map(layout::part).toList(),
-          (body, page) -> {
-            scratch.use(
-                edges -> store(page, decode(page, body), ghosts[pages.get(page).bank()], edges));
-            tell(() -> stored.set(page));
-          });
+          (body, page) -> scratch.use(edges -> take(page, body, ghosts, edges)));
       return true;
     } finally {
       tell(() -> hasEnded = true);
@@ -138,14 +135,37 @@ final class Uploaded implements AutoCloseable {
     reading.stop();
   }
 
-  private EdgePage decode(int number, byte[] body) {
+  private void take(int number, byte[] body, int[][] ghosts, Edges scratch) {
     Page page = pages.get(number);
+    EdgeLayers layers = layout.header(page.bank()).page(page.index());
+    boolean isFirst = starts[number] == null;
+    if (isFirst && EdgePage.hasOnlyPairs(body)) {
+      storePairs(number, layers.decodePairs(body), scratch);
+      return;
+    }
     IntArrayList blocks = new IntArrayList();
     EdgePage read =
-        layout.header(page.bank()).page(page.index()).decode(List.of(body), blocks::add);
+        isFirst
+            ? layers.decode(List.of(body), blocks::add)
+            : layers.decodeRest(pairs(number, scratch), body, blocks::add);
     runs[number] =
         LabelRuns.starts(blocks.toIntArray(), read.firstRow(), read.firstRow() + page.rows());
-    return read;
+    store(number, read, ghosts[page.bank()], scratch);
+    tell(() -> stored.set(number));
+  }
+
+  private void storePairs(int number, EdgePage read, Edges scratch) {
+    starts[number] = scratch.coder.write(read.start(), 0, read.rows() + 1);
+    targets[number] = scratch.coder.write(read.target(), 0, read.target().length);
+  }
+
+  /** A page's first layer. */
+  private EdgePage pairs(int number, Edges scratch) {
+    int[] start = new int[starts[number].count()];
+    int[] target = new int[targets[number].count()];
+    scratch.coder.read(starts[number], 0, start.length, start, 0);
+    scratch.coder.read(targets[number], 0, target.length, target, 0);
+    return new EdgePage(pages.get(number).index() * EdgePage.ROWS, start, target, new int[0]);
   }
 
   private void store(int number, EdgePage read, int[] vertexOfGhost, Edges scratch) {
@@ -166,8 +186,7 @@ final class Uploaded implements AutoCloseable {
       step[e] = EntryCode.ofStep(step[e]);
     }
     sizes[number] = size;
-    starts[number] = scratch.coder.write(read.start(), 0, read.rows() + 1);
-    targets[number] = scratch.coder.write(target, 0, size);
+    storePairs(number, read, scratch);
     codes[number] = scratch.coder.write(step, 0, size);
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -236,10 +237,11 @@ class MergedTest {
 
   private Delivery delivery(Runnable admit) {
     Layout layout = layout();
-    Runnable admission =
+    Supplier<List<Upload>> admission =
         () -> {
-          var _ = indexes(layout);
+          List<Upload> indexes = indexes(layout);
           admit.run();
+          return indexes;
         };
     return new Delivery(1, courier, layout, admission);
   }

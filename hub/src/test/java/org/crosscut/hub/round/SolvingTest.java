@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -20,9 +21,11 @@ import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.LastingTeam;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
@@ -32,6 +35,7 @@ import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.protocol.wire.UploadTerms;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +53,7 @@ class SolvingTest {
   private final Map<Integer, Rank> ranks = new ConcurrentHashMap<>();
   private final byte[] roster = RosterPage.encode(ROSTER, ROSTER.rows(), ROWS, 0, ROWS);
   private final List<String> stages = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Boolean> solving = new CompletableFuture<>();
   private final Courier courier = new Mailbox();
 
   private record Rank(LastingTeam team, Solving solving) {}
@@ -102,10 +107,56 @@ class SolvingTest {
     byte[] page = sendPage(OTHER);
     courier.send(1, Upload.resentTopic(1, 2), courier.receive(0, Upload.partTopic(1)));
     sendPage(SAMPLE);
-    sendIndex(page, 0.3, true);
+    sendIndex(Upload.TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, List.of(), false));
     assertEquals(entries(OTHER), solve());
     assertEquals(entries(OTHER), solve());
     assertEquals(1, Collections.frequency(stages, "components"));
+  }
+
+  @Test
+  void aMendedSampleIsSolvedOnceWhileItIsMeasured() {
+    byte[] page = sendPage(SAMPLE);
+    sendIndex(Upload.TOPIC, page, Double.NaN, mended(9, true));
+    var _ = solving.thenRun(() -> sendIndex(Upload.FINAL_TOPIC, page, 0.3, mended(9, false)));
+    assertEquals(entries(SAMPLE) + 2, solve());
+    assertEquals(1, Collections.frequency(stages, "merge"));
+    assertEquals(1, Collections.frequency(stages, "components"));
+  }
+
+  @Test
+  void aMendedSampleThatFailsGivesWayToTheNext() {
+    byte[] page = sendPage(OTHER);
+    courier.send(1, Upload.resentTopic(1, 2), courier.receive(0, Upload.partTopic(1)));
+    sendIndex(Upload.TOPIC, sendPage(SAMPLE), Double.NaN, mended(9, true));
+    sendIndex(
+        Upload.FINAL_TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, List.of(), false));
+    assertEquals(entries(OTHER), solve());
+  }
+
+  @Test
+  void aMendedSampleCountsOnlyOnceItHasPassed() {
+    byte[] page = sendPage(SAMPLE);
+    sendIndex(Upload.TOPIC, page, 0.3, mended(9, true));
+    sendIndex(Upload.FINAL_TOPIC, page, 0.6, mended(9, false));
+    assertThrows(Refusal.class, this::solve);
+    sendIndex(Upload.FINAL_TOPIC, page, 0.3, mended(9, true));
+    assertThrows(FormatException.class, this::solve);
+    sendIndex(Upload.FINAL_TOPIC, page, 0.3, UploadTerms.PLAIN);
+    assertEquals(entries(SAMPLE), solve());
+  }
+
+  @Test
+  void aMendOfAPairThatWasNotSentFails() {
+    sendIndex(Upload.TOPIC, sendPage(SAMPLE), 0.3, mended(30, false));
+    assertThrows(FormatException.class, this::solve);
+  }
+
+  /** Doubles one weight. */
+  private static UploadTerms mended(int target, boolean isProvisional) {
+    return new UploadTerms(
+        UploadTerms.Pages.WHOLE,
+        List.of(new UploadTerms.Mend(7, target, WeightCode.STEPS_AN_OCTAVE)),
+        isProvisional);
   }
 
   @Test
@@ -122,7 +173,9 @@ class SolvingTest {
     assertThrows(FormatException.class, this::solve);
   }
 
-  /** Makes an attempt, and returns the entries of the solved graph. */
+  /**
+   * Makes an attempt, and returns the volume of the solved graph, whose pages have weights of one.
+   */
   private long solve() {
     return LocalTeams.run(3, this::attempt).stream().mapToLong(Long::longValue).sum();
   }
@@ -134,8 +187,17 @@ class SolvingTest {
     Rank rank =
         ranks.computeIfAbsent(team.rank(), _ -> new Rank(lasting, new Solving(spec, lasting)));
     rank.team.renew(team);
-    Progress listener = team.rank() == 0 ? stages::add : Progress.NONE;
-    return rank.solving.run(courier, listener).merged().graph().entryCount();
+    Progress listener = team.rank() == 0 ? this::reach : Progress.NONE;
+    Graph graph = rank.solving.run(courier, listener).merged().graph();
+    LongAdder volume = new LongAdder();
+    graph.forRows((rows, _, _) ->
+        IntStream.range(0, rows.size()).forEach(e -> volume.add(Math.round(rows.weight()[e]))));
+    return volume.sum();
+  }
+
+  private void reach(String stage) {
+    stages.add(stage);
+    if (stage.equals("components")) solving.complete(true);
   }
 
   private static int entries(int reach) {
@@ -157,13 +219,13 @@ class SolvingTest {
   }
 
   private void sendIndex(byte[] page, double error) {
-    sendIndex(page, error, false);
+    sendIndex(Upload.TOPIC, page, error, UploadTerms.PLAIN);
   }
 
-  private void sendIndex(byte[] page, double error, boolean isResent) {
+  private void sendIndex(String topic, byte[] page, double error, UploadTerms terms) {
     UploadHeader header = new UploadHeader(ROWS, PEERS, Map.of(UploadHeader.MEASURED, error));
     byte[] entries = Packed.join(Upload.entry(roster), Upload.entry(page));
-    courier.send(1, Upload.TOPIC, Upload.index(1, 0, header, entries, isResent));
+    courier.send(1, topic, Upload.index(1, 0, header, entries, terms));
     courier.send(1, EarlierLabels.TOPIC, EarlierLabels.encodeRound(Lineage.NO_ROUND));
   }
 }

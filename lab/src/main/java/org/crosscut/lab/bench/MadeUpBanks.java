@@ -3,6 +3,7 @@ package org.crosscut.lab.bench;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.LabelRuns;
@@ -24,6 +26,7 @@ import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Topics;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.protocol.wire.UploadTerms;
 import org.crosscut.protocol.wire.Watchlist;
 
 /**
@@ -57,7 +60,7 @@ final class MadeUpBanks implements Courier {
     this.k = k;
     this.blockStarts = sample.blockStarts();
     this.rosterPages = RosterPage.count(sample.rows());
-    this.entries = new byte[MadeUpSample.BANKS][rosterPages + EdgePage.count(sample.rows())][];
+    this.entries = new byte[MadeUpSample.BANKS][rosterPages + 2 * EdgePage.count(sample.rows())][];
     this.unsent = new CountDownLatch(entries.length * entries[0].length);
   }
 
@@ -126,18 +129,22 @@ final class MadeUpBanks implements Courier {
   }
 
   private byte[] part(int bank, int number) {
-    byte[] body;
-    if (number < rosterPages) {
-      body = sample.roster(bank, number);
-    } else {
-      EdgePage page = sample.page(bank, number - rosterPages);
-      edges.add(page.target().length);
-      int targets = sample.header(bank, Map.of()).ghostStarts()[MadeUpSample.BANKS];
-      body = page.encode(blockStarts, targets);
-    }
+    byte[] body =
+        number < rosterPages ? sample.roster(bank, number) : layer(bank, number - rosterPages);
     entries[bank][number] = Upload.entry(body);
     unsent.countDown();
     return Upload.part(ROUND, bank, 1, number, body);
+  }
+
+  /** The first layers have the pairs inside blocks. */
+  private byte[] layer(int bank, int number) {
+    int pages = EdgePage.count(sample.rows());
+    EdgePage page = sample.page(bank, number % pages);
+    int targets = sample.header(bank, Map.of()).ghostStarts()[MadeUpSample.BANKS];
+    byte[] pairs = sample.pairs(page, number < pages).encodePairs(blockStarts, targets);
+    if (number < pages) return pairs;
+    edges.add(page.target().length);
+    return EdgeLayers.encodeRest(pairs, EdgeLayers.encodeWeights(page, sample.rows()));
   }
 
   private byte[] index(int bank) {
@@ -148,7 +155,8 @@ final class MadeUpBanks implements Courier {
       throw new Aborted("interrupted", e);
     }
     UploadHeader header = sample.header(bank, Map.of(UploadHeader.MEASURED, 0.0));
-    return Upload.index(ROUND, bank, header, Packed.join(entries[bank]));
+    UploadTerms terms = new UploadTerms(UploadTerms.Pages.LAYERED, List.of(), false);
+    return Upload.index(ROUND, bank, header, Packed.join(entries[bank]), terms);
   }
 
   private int[] earlier(int bank, int page) {

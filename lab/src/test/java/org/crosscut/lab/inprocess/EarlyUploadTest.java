@@ -2,11 +2,16 @@ package org.crosscut.lab.inprocess;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
@@ -18,16 +23,21 @@ import org.crosscut.ledger.Snapshot;
 import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.Switchboard;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Pages that leave before they are measured change no result. */
 class EarlyUploadTest extends Rounds {
   private static final String LONG_UPLOAD = "crosscut.longUploadEdges";
+  private static final String FIRST_LIMIT = "crosscut.firstErrorLimit";
 
   @AfterEach
-  void restoreTheLimit() {
+  void restoreTheLimits() {
+    System.clearProperty(FIRST_LIMIT);
     System.clearProperty(LONG_UPLOAD);
   }
 
@@ -35,7 +45,7 @@ class EarlyUploadTest extends Rounds {
    * At the small epsilon, rounding equal amounts leaves so little room that the first sample fails.
    */
   @ParameterizedTest
-  @CsvSource({"0.5, 3", "0.13, 4"})
+  @CsvSource({"0.5, 3", "0.2, 4", "0.13, 5"})
   void theHubEndsWithTheSampleThatPassed(double epsilon, int messages) throws IOException {
     Dataset data =
         new Payments(20_000, 900_000, K, 1).banks(1).amounts(_ -> Amounts.MEDIAN).build();
@@ -48,6 +58,45 @@ class EarlyUploadTest extends Rounds {
     Switchboard links = new Switchboard();
     assertArrayEquals(measuredFirst, merged(spec, snapshots, links));
     assertEquals(messages, links.messages().stream().filter(Rounds::isUpload).count());
+  }
+
+  /** The limit is set just under a sample's error. In so small a share not every fault is local. */
+  @Test
+  void aMendedSampleIsNotSentAgain() throws IOException {
+    Dataset data = new Payments(100_000, 850_000, K, 1).banks(1).build();
+    List<Snapshot> snapshots = snapshots(data, true);
+    for (int seed = 1; seed <= 8; seed++) {
+      restoreTheLimits();
+      RoundSpec spec =
+          new RoundSpec(
+              1, K, 0.5, seed, Method.MULTILEVEL, data.bankNames(), true, Weighting.AMOUNT);
+      Switchboard first = new Switchboard();
+      byte[] unmended = merged(spec, snapshots, first);
+      double error =
+          indexes(first).getFirst().header().errors().getOrDefault(UploadHeader.MEASURED, 0.0);
+      System.setProperty(FIRST_LIMIT, Double.toString(error - 0.01));
+      byte[] measuredFirst = merged(spec, snapshots, new Switchboard());
+      System.setProperty(LONG_UPLOAD, "1");
+      Switchboard links = new Switchboard();
+      assertArrayEquals(measuredFirst, merged(spec, snapshots, links));
+      assertFalse(Arrays.equals(unmended, measuredFirst));
+      Upload passed = indexes(links).getLast();
+      if (!passed.terms().mends().isEmpty()) {
+        assertTrue(indexes(links).getFirst().terms().isProvisional());
+        assertEquals(
+            passed.parts() + 1, links.messages().stream().filter(Rounds::isUpload).count());
+        return;
+      }
+    }
+    fail("no sample was mended");
+  }
+
+  private static List<Upload> indexes(Switchboard links) {
+    return Stream.of(Upload.TOPIC, Upload.FINAL_TOPIC)
+        .flatMap(
+            topic -> links.messages().stream().filter(message -> message.topic().equals(topic)))
+        .map(message -> Upload.open(message.body(), 1, 0))
+        .toList();
   }
 
   private static byte[] merged(RoundSpec spec, List<Snapshot> snapshots, Switchboard links)

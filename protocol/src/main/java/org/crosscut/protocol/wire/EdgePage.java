@@ -1,6 +1,7 @@
 package org.crosscut.protocol.wire;
 
 import java.util.function.IntConsumer;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.WeightCode;
 
@@ -17,18 +18,20 @@ import org.crosscut.base.codec.WeightCode;
  * Row   = Run Run Run step*     targets in the same block, in later blocks, and among ghosts
  * Run   = count target:ascending{count}
  * step  = the weight's step, less the mean of usualStep and the row's earlier steps
+ * Pairs = Envelope("edge-pairs", 1, Symbols(edges Block*))        whose rows have no steps
  * </pre>
  *
  * @param start the edges of the page's i-th row are those from {@code start[i]} to {@code start[i +
  *     1]}
  * @param target strictly ascending within a row
- * @param step each edge's weight, as a step of {@link WeightCode}
+ * @param step each edge's weight, as a step of {@link WeightCode}; empty if only pairs were read
  */
 public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
   public static final int ROW_BITS = 15;
   public static final int ROWS = 1 << ROW_BITS;
 
   private static final String NAME = "edge-page";
+  private static final String PAIRS = "edge-pairs";
 
   /** The number of pages of a bank with this many rows. */
   public static int count(int rows) {
@@ -41,11 +44,26 @@ public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
 
   /** {@code blockStarts} is the roster's, and {@code targets} counts the bank's rows and ghosts. */
   public byte[] encode(int[] blockStarts, int targets) {
-    SymbolWriter out = new SymbolWriter(2 * target.length + RowCoder.RUNS * rows());
-    int usualStep = StepCoder.usualStep(this);
+    return write(blockStarts, targets, true).seal(NAME, 1);
+  }
+
+  /** The same without the weights, for one of the {@link EdgeLayers}. */
+  public byte[] encodePairs(int[] blockStarts, int targets) {
+    return write(blockStarts, targets, false).seal(PAIRS, 1);
+  }
+
+  /** Whether these bytes claim to be from {@link #encodePairs}. */
+  public static boolean hasOnlyPairs(byte[] bytes) {
+    return new ByteReader(bytes).readString().equals(PAIRS);
+  }
+
+  private SymbolWriter write(int[] blockStarts, int targets, boolean hasSteps) {
+    SymbolWriter out =
+        new SymbolWriter((hasSteps ? 2 : 1) * target.length + RowCoder.RUNS * rows());
+    int bankRows = blockStarts[blockStarts.length - 1];
     out.put(RowCoder.SIZES, target.length);
-    out.putSigned(RowCoder.SIZES, usualStep);
-    RowCoder coder = new RowCoder(this, usualStep, blockStarts[blockStarts.length - 1], targets);
+    StepCoder steps = hasSteps ? StepCoder.begin(this, bankRows, RowCoder.STEP, out) : null;
+    RowCoder coder = new RowCoder(this, bankRows, targets);
     for (int i = 0, block = 0; i < rows(); i++) {
       int row = firstRow + i;
       if (row == coder.blockEnd()) {
@@ -56,8 +74,9 @@ public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
         coder.enterBlock(blockStarts[block] - row);
       }
       coder.write(i, out);
+      if (steps != null) steps.write(i, out);
     }
-    return out.seal(NAME, 1);
+    return out;
   }
 
   /**
@@ -67,18 +86,35 @@ public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
    */
   public static EdgePage decode(
       byte[] bytes, int index, int rows, int targets, IntConsumer blockStarts) {
-    SymbolReader in = SymbolReader.open(NAME, 1, bytes);
+    return read(SymbolReader.open(NAME, 1, bytes), index, rows, targets, blockStarts, true);
+  }
+
+  /** The same for what {@link #encodePairs} wrote. */
+  static EdgePage decodePairs(
+      byte[] bytes, int index, int rows, int targets, IntConsumer blockStarts) {
+    return read(SymbolReader.open(PAIRS, 1, bytes), index, rows, targets, blockStarts, false);
+  }
+
+  private static EdgePage read(
+      SymbolReader in,
+      int index,
+      int rows,
+      int targets,
+      IntConsumer blockStarts,
+      boolean hasSteps) {
     int firstRow = index << ROW_BITS;
     int[] start = new int[Math.min(ROWS, rows - firstRow) + 1];
     int edges = in.getCount(RowCoder.SIZES);
-    EdgePage page = new EdgePage(firstRow, start, new int[edges], new int[edges]);
-    RowCoder coder = new RowCoder(page, in.getSigned(RowCoder.SIZES), rows, targets);
+    EdgePage page = new EdgePage(firstRow, start, new int[edges], new int[hasSteps ? edges : 0]);
+    StepCoder steps = hasSteps ? StepCoder.begin(page, rows, RowCoder.STEP, in) : null;
+    RowCoder coder = new RowCoder(page, rows, targets);
     for (int i = 0; i < page.rows(); i++) {
       if (firstRow + i == coder.blockEnd()) {
         blockStarts.accept(firstRow + i);
         coder.enterBlock(in.getBelow(RowCoder.SIZES, rows - coder.blockEnd()) + 1);
       }
       coder.read(i, in);
+      if (steps != null) steps.read(i, in);
     }
     in.expectEnd();
     if (start[page.rows()] != edges) {

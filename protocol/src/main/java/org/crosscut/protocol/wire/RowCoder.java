@@ -1,7 +1,7 @@
 package org.crosscut.protocol.wire;
 
 /**
- * Writes or reads the rows of one {@link EdgePage} in order, and holds the contexts that both
+ * Writes or reads the targets of one {@link EdgePage} in order, and holds the contexts that both
  * directions must choose alike.
  */
 final class RowCoder {
@@ -11,23 +11,21 @@ final class RowCoder {
   static final int SIZES = 0;
   private static final int GAP = SIZES + 1;
   private static final int COUNT = GAP + RUNS * SymbolWriter.ASCENDING_CONTEXTS;
-  private static final int STEP = COUNT + RUNS * PLACES_IN_BLOCK;
+  static final int STEP = COUNT + RUNS * PLACES_IN_BLOCK;
 
   private final int firstRow;
   private final int[] start;
   private final int[] target;
-  private final StepCoder steps;
 
   /** Where each run's targets begin: the next row, the next block, the ghosts; then their end. */
   private final int[] bounds;
 
   private int blockRows;
 
-  RowCoder(EdgePage page, int usualStep, int rows, int targets) {
+  RowCoder(EdgePage page, int rows, int targets) {
     this.firstRow = page.firstRow();
     this.start = page.start();
     this.target = page.target();
-    this.steps = new StepCoder(page, usualStep, rows, STEP);
     this.bounds = new int[] {firstRow, firstRow, rows, targets};
   }
 
@@ -50,7 +48,6 @@ final class RowCoder {
       out.put(countContext(run), to - from);
       out.putAscending(gapContext(run), target, from, to, bounds[run], bounds[run + 1]);
     }
-    steps.write(i, out);
   }
 
   void read(int i, SymbolReader in) {
@@ -61,7 +58,6 @@ final class RowCoder {
       in.getAscending(gapContext(run), target, from, to, bounds[run], bounds[run + 1]);
     }
     start[i + 1] = to;
-    steps.read(i, in);
   }
 
   private static int gapContext(int run) {

@@ -13,12 +13,20 @@ import org.crosscut.base.codec.WeightCode;
 record StepCoder(EdgePage page, int usualStep, int rows, int firstContext) {
   private static final int EARLIER_STEPS = 4;
 
-  static int usualStep(EdgePage page) {
+  /** Writes the usual step. */
+  static StepCoder begin(EdgePage page, int rows, int firstContext, SymbolWriter out) {
     long sum = 0;
     for (int step : page.step()) {
       sum += step;
     }
-    return (int) Math.round((double) sum / Math.max(1, page.step().length));
+    int usualStep = (int) Math.round((double) sum / Math.max(1, page.step().length));
+    out.putSigned(RowCoder.SIZES, usualStep);
+    return new StepCoder(page, usualStep, rows, firstContext);
+  }
+
+  /** Reads the usual step. */
+  static StepCoder begin(EdgePage page, int rows, int firstContext, SymbolReader in) {
+    return new StepCoder(page, in.getSigned(RowCoder.SIZES), rows, firstContext);
   }
 
   void write(int i, SymbolWriter out) {

@@ -18,7 +18,8 @@ import org.crosscut.protocol.Courier;
  * RosterPage}s, and the rest are the {@link EdgePage}s in order.
  *
  * <pre>
- * Index    = Envelope("upload", 4, Stamp contents:bytes {@link UploadHeader Errors} isResent:bool)
+ * Index    = Envelope("upload", 4, Stamp contents:bytes {@link UploadHeader Errors}
+ *                     {@link UploadTerms Terms})
  * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
  * Part     = Envelope("upload-part", 2, false:bool round:varint bank:varint cut:varint
  *                     number:varint body:bytes)
@@ -29,10 +30,9 @@ import org.crosscut.protocol.Courier;
  * hash of every whole body, and so shows one from another sample. A part can thus leave as soon as
  * it is coded, and be worked on before the index has come.
  *
- * <p>A bank may send its pages before it has measured them. If it then repairs its sample, it sends
- * all pages again on {@linkplain #resentTopic other topics}, and the index says so.
+ * <p>A bank may send its pages before it has measured them. The terms say what became of those.
  *
- * <p>Only a stored audit can have more than one of the {@link EdgeLayers}. The body of each page is
+ * <p>Only a stored audit can have several {@link EdgeLayers} in one part. The body of each page is
  * then {@code layer:bytes} for each. Audits may also hold earlier versions, whose pages have one
  * layer. A part of version 1 has a whole Stamp before its number. An index of version 3 ends with
  * the number of layers, and one of version 2 with a bool that no reader needs. In one of version 1
@@ -41,6 +41,9 @@ import org.crosscut.protocol.Courier;
 public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
+
+  /** That of the index which follows a {@linkplain UploadTerms#isProvisional provisional} one. */
+  public static final String FINAL_TOPIC = "upload-final";
 
   private static final int MOST_LAYERS = 4;
   private static final int VERSION = 4;
@@ -51,7 +54,7 @@ public final class Upload {
   private final Stamp stamp;
   private final UploadHeader header;
   private final int layers;
-  private final boolean isResent;
+  private final UploadTerms terms;
   private final IntArrayList lengths = new IntArrayList();
   private final List<byte[]> hashes = new ArrayList<>();
 
@@ -78,7 +81,7 @@ public final class Upload {
     this.header = UploadHeader.read(in).withErrorsFrom(version == 1 ? in : rest);
     if (version == 2) rest.readBoolean();
     this.layers = version == 3 ? rest.readVarInt() : 1;
-    this.isResent = version > 3 && rest.readBoolean();
+    this.terms = version > 3 ? UploadTerms.read(rest, header.vertices()) : UploadTerms.PLAIN;
     if (layers < 1 || layers > MOST_LAYERS) {
       throw new FormatException("expected 1 to %d layers, found %d".formatted(MOST_LAYERS, layers));
     }
@@ -104,18 +107,18 @@ public final class Upload {
    * @param entries each part's {@link #entry}, end to end
    */
   public static byte[] index(long round, int bank, UploadHeader header, byte[] entries) {
-    return index(round, bank, header, entries, false);
+    return index(round, bank, header, entries, UploadTerms.PLAIN);
   }
 
-  /** The same, for pages that may have been {@linkplain #resentTopic sent again}. */
+  /** The same, for pages that left before they were measured. */
   public static byte[] index(
-      long round, int bank, UploadHeader header, byte[] entries, boolean isResent) {
+      long round, int bank, UploadHeader header, byte[] entries, UploadTerms terms) {
     ByteWriter fields = new ByteWriter();
     header.write(fields);
     byte[] contents = fields.writeRaw(entries, 0, entries.length).toArray();
     Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     ByteWriter out = UploadHeader.writeErrors(header.errors(), stamp.write().writeBytes(contents));
-    return Envelope.seal(TOPIC, VERSION, out.writeBoolean(isResent).toArray());
+    return Envelope.seal(TOPIC, VERSION, terms.writeTo(out).toArray());
   }
 
   /** Seals a part. */
@@ -129,9 +132,9 @@ public final class Upload {
     return Topics.piece(TOPIC, number);
   }
 
-  /** That of a page's second body, in an upload of so many parts. */
+  /** That of a page of a second sample, in an upload of so many parts. */
   public static String resentTopic(int number, int parts) {
-    return partTopic(parts + number);
+    return partTopic(2 * parts + number);
   }
 
   /** Reads an index, which must be this bank's for this round. */
@@ -153,7 +156,9 @@ public final class Upload {
 
   /** Where the part that this index names was sent. */
   public String topic(int number) {
-    return isResent && number >= rosterPages() ? resentTopic(number, parts()) : partTopic(number);
+    return terms.pages() == UploadTerms.Pages.RESENT && number >= rosterPages()
+        ? resentTopic(number, parts())
+        : partTopic(number);
   }
 
   public Stamp stamp() {
@@ -164,13 +169,21 @@ public final class Upload {
     return header;
   }
 
+  public UploadTerms terms() {
+    return terms;
+  }
+
   public int parts() {
     return lengths.size();
   }
 
   /** The number of the first part that is an {@link EdgePage}. */
   public int rosterPages() {
-    return parts() - EdgePage.count(header.vertices());
+    return parts() - partsAPage() * EdgePage.count(header.vertices());
+  }
+
+  public int partsAPage() {
+    return terms.pages() == UploadTerms.Pages.LAYERED ? 2 : 1;
   }
 
   public long bytes() {
@@ -184,7 +197,8 @@ public final class Upload {
 
   /** Whether a part with this {@link #entry} is the one that belongs in this place. */
   public boolean names(int number, byte[] entry) {
-    return Arrays.equals(entry(lengths.getInt(number), hashes.get(number)), entry);
+    return number < parts()
+        && Arrays.equals(entry(lengths.getInt(number), hashes.get(number)), entry);
   }
 
   /** The layers of a whole part, which must be the one that belongs in this place. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
@@ -39,6 +40,43 @@ class FormatsTest {
       assertArrayEquals(roster.paidRows(rows), read);
       assertTruncationRefused(page, bytes -> RosterPage.decode(bytes, rows.length));
     });
+  }
+
+  @Test
+  void aPageInTwoLayersWhicheverPairsCameFirst() {
+    forEachSeed(random -> {
+      int rows = 1 + random.nextInt(60);
+      int targets = rows + random.nextInt(40);
+      EdgePage page = page(random, 0, rows, targets);
+      int[] blockStarts = {0, random.nextInt(rows), rows};
+      int[] early = subset(random, 0, page.target().length);
+      byte[] first =
+          pairs(page, e -> Arrays.binarySearch(early, e) >= 0).encodePairs(blockStarts, targets);
+      byte[] added =
+          pairs(page, e -> Arrays.binarySearch(early, e) < 0).encodePairs(blockStarts, targets);
+      byte[] rest = EdgeLayers.encodeRest(added, EdgeLayers.encodeWeights(page, rows));
+      EdgeLayers layers = new EdgeLayers(0, rows, targets);
+      EdgePage read = layers.decode(List.of(first, rest), _ -> {});
+      assertArrayEquals(page.start(), read.start());
+      assertArrayEquals(page.target(), read.target());
+      assertArrayEquals(page.step(), read.step());
+      assertThrows(FormatException.class, () -> layers.decode(List.of(first), _ -> {}));
+      assertTruncationRefused(first, bytes -> layers.decode(List.of(bytes, rest), _ -> {}));
+      assertTruncationRefused(rest, bytes -> layers.decode(List.of(first, bytes), _ -> {}));
+    });
+  }
+
+  private static EdgePage pairs(EdgePage page, IntPredicate isTaken) {
+    int[] start =
+        IntStream.of(page.start())
+            .map(end -> (int) IntStream.range(0, end).filter(isTaken).count())
+            .toArray();
+    int[] target =
+        IntStream.range(0, page.target().length)
+            .filter(isTaken)
+            .map(e -> page.target()[e])
+            .toArray();
+    return new EdgePage(page.firstRow(), start, target, new int[0]);
   }
 
   @Test

@@ -1,6 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
-import java.util.function.Consumer;
+import java.util.Optional;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
@@ -12,6 +12,7 @@ import org.crosscut.spectral.sparsify.draw.Ends;
 import org.crosscut.spectral.sparsify.draw.LocalResistances;
 import org.crosscut.spectral.sparsify.error.Comparison;
 import org.crosscut.spectral.sparsify.error.Measurement;
+import org.crosscut.spectral.sparsify.error.Mend;
 import org.crosscut.spectral.sparsify.error.Remoteness;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
@@ -26,6 +27,9 @@ public final class Sparsifier {
 
   private static final int MAX_REPAIRS = 30;
 
+  /** Lowers the error at which a first sample fails, so that a test or a trial gets a repair. */
+  private static final String FIRST_LIMIT_PROPERTY = "crosscut.firstErrorLimit";
+
   private final Pairs share;
   private final Ends ends;
   private final Remoteness remoteness;
@@ -39,39 +43,24 @@ public final class Sparsifier {
    */
   public static Sample sample(
       Pairs share, Peers peers, double epsilon, long seed, Progress progress) {
-    return sample(share, peers, epsilon, seed, progress, _ -> {});
+    return sample(share, peers, epsilon, seed, progress, Drafts.IGNORED);
   }
 
-  /**
-   * The same, for a caller that can use the time of the measurement.
-   *
-   * @param likelyToPass is shown the first sample before it is measured, if such a share seldom
-   *     needs a repair. That is the result if it has no {@link Sample#repairs}.
-   */
+  /** The same, for a caller that can use a sample before it is complete. */
   public static Sample sample(
-      Pairs share,
-      Peers peers,
-      double epsilon,
-      long seed,
-      Progress progress,
-      Consumer<Pairs> likelyToPass) {
+      Pairs share, Peers peers, double epsilon, long seed, Progress progress, Drafts drafts) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
               .formatted(MIN_EPSILON, epsilon));
     }
-    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress, likelyToPass);
+    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress, drafts);
   }
 
   static Sample sample(
-      Pairs share,
-      Peers peers,
-      Budget budget,
-      long seed,
-      Progress progress,
-      Consumer<Pairs> likelyToPass) {
+      Pairs share, Peers peers, Budget budget, long seed, Progress progress, Drafts drafts) {
     return new Sparsifier(share, peers, budget, Hashing.mix(seed, 0), progress)
-        .drawUntilPassed(Hashing.mix(seed, 1), progress, likelyToPass);
+        .drawUntilPassed(Hashing.mix(seed, 1), progress, drafts);
   }
 
   private Sparsifier(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
@@ -85,30 +74,40 @@ public final class Sparsifier {
     this.remoteness = Remoteness.of(share, local, slow, budget);
   }
 
-  private Sample drawUntilPassed(long seed, Progress progress, Consumer<Pairs> likelyToPass) {
+  private double limit(int repairs) {
+    double first = Double.parseDouble(System.getProperty(FIRST_LIMIT_PROPERTY, "1"));
+    return repairs == 0 ? Math.min(first, ends.budget().limit()) : ends.budget().limit();
+  }
+
+  private Sample drawUntilPassed(long seed, Progress progress, Drafts drafts) {
+    Drafts shown = remoteness.isLargeAndPlain() ? drafts : Drafts.IGNORED;
     try (Draw draw = new Draw(share, ends, seed)) {
-      long boundedEdges = draw.begin();
+      long boundedEdges = draw.begin(shown::drawn);
       draw.bridge();
       Pairs kept = draw.fit();
       try {
         progress.stage("measure");
-        if (remoteness.isLargeAndPlain()) {
-          likelyToPass.accept(kept);
-        }
-
+        shown.fitted(kept, draw.added());
         for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
           Measurement measurement =
               new Measurement(
                   new Comparison(share, kept, ends.bound()::ground),
-                  ends.budget().limit(),
+                  limit(repairs),
                   remoteness,
                   Hashing.mix(seed, -1, repairs));
           if (measurement.passed()) {
             return new Sample(kept, measurement.error(), boundedEdges, repairs);
           }
-          draw.repair(kept, measurement.raises(repairs)::of);
-          kept.close();
-          kept = draw.fit();
+          Optional<Mend> mend =
+              repairs == 0 && remoteness.isLargeAndPlain() ? measurement.mend() : Optional.empty();
+          if (mend.isPresent()) {
+            shown.mended(mend.get().edges());
+            kept = mend.get().applyTo(kept);
+          } else {
+            draw.repair(kept, measurement.raises(repairs)::of);
+            kept.close();
+            kept = draw.fit();
+          }
         }
         throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");
       } catch (RuntimeException | Error e) {

@@ -104,7 +104,7 @@ public final class Banks {
     return run(
         1,
         (share, peers, bank) ->
-            Sparsifier.sample(share, peers, budget, 1 + bank, _ -> {}, _ -> {}));
+            Sparsifier.sample(share, peers, budget, 1 + bank, _ -> {}, Drafts.IGNORED));
   }
 
   private Merged run(int ranks, Sampler sampler) {

@@ -13,6 +13,7 @@ import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.Tiles;
@@ -30,10 +31,14 @@ final class Pages {
   /** With 6 edges a row, a rank holds 100 MB of them. */
   private static final int ROWS_A_RANK = 1 << 21;
 
+  /** A file's entries of some kinds. */
+  record Source(Pairs file, int kinds) {}
+
   /** One tile's edges on one page. */
   private record Fragment(int page, Counts.Range keys) {}
 
-  private final Pairs kept;
+  private final List<Source> sources;
+  private final Team team;
   private final Tiles tiles;
   private final int rows;
   private final IntUnaryOperator seatOf;
@@ -42,14 +47,18 @@ final class Pages {
   private int nextTile;
   private int nextPage;
 
-  /** {@code rows} counts those after the own accounts too, which have no edge. */
-  Pages(Pairs kept, int rows, IntUnaryOperator seatOf) {
-    this(kept, rows, seatOf, (long) ROWS_A_RANK * kept.team().size());
+  /**
+   * @param sources on the same tiles, with no pair twice
+   * @param rows counts those after the own accounts too, which have no edge
+   */
+  Pages(List<Source> sources, int rows, IntUnaryOperator seatOf) {
+    this(sources, rows, seatOf, (long) ROWS_A_RANK * sources.getFirst().file.team().size());
   }
 
-  Pages(Pairs kept, int rows, IntUnaryOperator seatOf, long stretch) {
-    this.kept = kept;
-    this.tiles = kept.tiles();
+  Pages(List<Source> sources, int rows, IntUnaryOperator seatOf, long stretch) {
+    this.sources = sources;
+    this.tiles = sources.getFirst().file.tiles();
+    this.team = tiles.team();
     this.rows = rows;
     this.seatOf = seatOf;
     this.stretch = stretch;
@@ -68,15 +77,13 @@ final class Pages {
       nextTile++;
     }
     int[] mine = IntStream.range(firstTile, nextTile).filter(tiles::isMine).toArray();
-    deal(Parallel.map(mine.length, i -> kept.read(mine[i], this::fragments)));
+    deal(Parallel.map(mine.length, i -> fragments(mine[i])));
 
     int firstPage = nextPage;
     int end = tiles.from(nextTile);
     nextPage = end == tiles.own() ? waitingByPage.size() : end / EdgePage.ROWS;
     int[] whole =
-        IntStream.range(firstPage, nextPage)
-            .filter(page -> rankOf(page) == kept.team().rank())
-            .toArray();
+        IntStream.range(firstPage, nextPage).filter(page -> rankOf(page) == team.rank()).toArray();
     return Parallel.map(whole.length, i -> body.apply(collect(whole[i])));
   }
 
@@ -85,13 +92,19 @@ final class Pages {
     return row < tiles.own() ? tiles.rankOf(tiles.tileOf(row)) : 0;
   }
 
+  private List<Fragment> fragments(int index) {
+    return sources.stream()
+        .flatMap(source -> source.file.read(index, tile -> fragments(tile, source.kinds)).stream())
+        .toList();
+  }
+
   /** A page has the rows of one {@link Tile#STRIP}, and so whole chunks. */
-  private List<Fragment> fragments(Tile tile) {
+  private List<Fragment> fragments(Tile tile, int kinds) {
     int first = tile.from() / EdgePage.ROWS;
     LongArrayList[] byPage = new LongArrayList[EdgePage.count(tile.to()) - first];
-    Arrays.setAll(byPage, _ -> new LongArrayList(tile.entries(Tile.ONCE) / byPage.length));
+    Arrays.setAll(byPage, _ -> new LongArrayList(tile.entries(kinds) / byPage.length));
     long[] keys = new long[Tile.CHUNK];
-    while (tile.next(Tile.ONCE)) {
+    while (tile.next(kinds)) {
       if (tile.kind() == Tile.GHOSTS) {
         seatInPlace(tile.size(), tile.far);
       }
@@ -123,10 +136,10 @@ final class Pages {
 
   /** A fragment for another rank travels as its page, its size and its keys. */
   private void deal(List<List<Fragment>> byTile) {
-    LongArrayList[] toEachRank = new LongArrayList[kept.team().size()];
+    LongArrayList[] toEachRank = new LongArrayList[team.size()];
     Arrays.setAll(toEachRank, _ -> new LongArrayList());
     for (Fragment fragment : byTile.stream().flatMap(List::stream).toList()) {
-      if (rankOf(fragment.page) == kept.team().rank()) {
+      if (rankOf(fragment.page) == team.rank()) {
         waitingByPage.get(fragment.page).add(fragment.keys);
       } else {
         LongArrayList message = toEachRank[rankOf(fragment.page)];
@@ -137,7 +150,7 @@ final class Pages {
     }
     long[][] messages =
         Arrays.stream(toEachRank).map(LongArrayList::toLongArray).toArray(long[][]::new);
-    for (long[] message : Collectives.exchange(kept.team(), messages)) {
+    for (long[] message : Collectives.exchange(team, messages)) {
       for (int at = 0, end; at < message.length; at = end) {
         end = at + 2 + (int) message[at + 1];
         waitingByPage.get((int) message[at]).add(new Counts.Range(message, at + 2, end));

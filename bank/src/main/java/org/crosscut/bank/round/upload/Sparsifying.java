@@ -1,10 +1,8 @@
 package org.crosscut.bank.round.upload;
 
-import java.util.function.Consumer;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
-import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.spectral.sparsify.Sample;
 import org.crosscut.spectral.sparsify.Sparsifier;
@@ -18,8 +16,8 @@ public final class Sparsifying {
   private static final int FINE_BYTES_AN_ACCOUNT = 38;
 
   /**
-   * A sample of so many edges takes seconds to send, and so leaves while it is measured. A repair
-   * then doubles its bytes. Tests lower this by the system property.
+   * A sample of so many edges takes seconds to send, and so leaves as it is made. A repair that is
+   * more than a mend then doubles its bytes. Tests lower this by the system property.
    */
   private static final int LONG_UPLOAD_EDGES = 1 << 24;
 
@@ -34,17 +32,15 @@ public final class Sparsifying {
   public static void upload(Share share, Post post, Progress progress, RoundSpec spec, int bank) {
     Peers peers = new OtherBanks(spec.hub(), bank, share.ghostBank(), post);
     double epsilon = aim(spec, share.pairs().own());
-    Uploading uploading = new Uploading(post);
-    Consumer<Pairs> sendEarly =
-        kept -> {
-          if (kept.count() >= Integer.getInteger(LONG_UPLOAD_PROPERTY, LONG_UPLOAD_EDGES)
-              && kept.count() * ROOM_AN_EARLY_EDGE <= room(spec, kept.own())) {
-            uploading.sendPages(kept);
-          }
-        };
+    Uploading uploading =
+        new Uploading(
+            post,
+            edges ->
+                edges >= Integer.getInteger(LONG_UPLOAD_PROPERTY, LONG_UPLOAD_EDGES)
+                    && edges * ROOM_AN_EARLY_EDGE <= room(spec, share.pairs().own()));
     try (Sample sample =
         Sparsifier.sample(
-            share.pairs(), peers, epsilon, Hashing.mix(spec.seed(), bank), progress, sendEarly)) {
+            share.pairs(), peers, epsilon, Hashing.mix(spec.seed(), bank), progress, uploading)) {
       uploading.finish(sample);
     }
   }

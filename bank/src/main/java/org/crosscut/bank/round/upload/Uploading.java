@@ -1,7 +1,16 @@
 package org.crosscut.bank.round.upload;
 
+import static org.crosscut.protocol.wire.UploadTerms.Pages.LAYERED;
+import static org.crosscut.protocol.wire.UploadTerms.Pages.RESENT;
+import static org.crosscut.protocol.wire.UploadTerms.Pages.WHOLE;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -9,27 +18,46 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.protocol.wire.UploadTerms;
+import org.crosscut.spectral.sparsify.Drafts;
 import org.crosscut.spectral.sparsify.Sample;
 
 /**
  * Sends an upload: the header and roster, the pages of a sample, and once that has passed its
  * measurement the index. Each part is sent by one rank.
+ *
+ * <p>A long upload leaves as its {@link Drafts} are made. The pairs inside tiles fill the link
+ * while the sample is completed and fitted, and the rest does while it is measured.
  */
-final class Uploading {
+final class Uploading implements Drafts {
   private final Post post;
+  private final RowMap map;
+  private final LongPredicate leavesEarly;
 
-  /** How many samples have been sent. */
-  private int samples;
+  /** How many were sent. Before the last, that is the number of repairs that the hub knows of. */
+  private int indexes;
 
-  /** At rank 0, each rank's numbers and entries for the pages of the last. */
-  private byte[][] sentByRank = {};
+  private boolean hasLeft;
+  private List<UploadTerms.Mend> mends = List.of();
 
-  Uploading(Post post) {
+  /** The numbers and entries of the parts that this rank has sent of the latest sample. */
+  private ByteWriter sent = new ByteWriter();
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Body(int page, byte[] bytes) {}
+
+  /** {@code leavesEarly} is asked with a sample's number of edges. */
+  Uploading(Post post, LongPredicate leavesEarly) {
     this.post = post;
+    this.map = post.map();
+    this.leavesEarly = leavesEarly;
   }
 
   /** Sends what no sample changes. */
@@ -37,58 +65,114 @@ final class Uploading {
     post.tellHub(UploadHeader.TOPIC, post.map().header(Map.of())::encode);
     List<byte[]> pages = post.map().rosterPages();
     for (int page = post.team().rank(); page < pages.size(); page += post.team().size()) {
-      send(post, Upload.partTopic(page), page, pages.get(page));
+      sendPart(post, Upload.partTopic(page), page, pages.get(page));
     }
   }
 
-  /** At most once before {@link #finish}, for the first sample. Collective. */
-  void sendPages(Pairs kept) {
-    RowMap map = post.map();
-    int count = map.rosterPages().size() + EdgePage.count(map.rows());
-    record Part(int number, byte[] body, byte[] entry) {}
-    ByteWriter sent = new ByteWriter();
-    Pages pages = new Pages(kept, map.rows(), map::seatOf);
-    while (pages.hasMore()) {
-      List<Part> parts =
-          pages.mapNext(page -> {
-            byte[] body = page.encode(map.blockStarts(), map.seats());
-            int number = map.rosterPages().size() + page.firstRow() / EdgePage.ROWS;
-            return new Part(number, body, Upload.entry(body));
-          });
-      for (Part part : parts) {
-        send(
-            post,
-            samples == 0 ? Upload.partTopic(part.number) : Upload.resentTopic(part.number, count),
-            part.number,
-            part.body);
-        sent.writeVarInt(part.number).writeBytes(part.entry);
-      }
+  @Override
+  public void drawn(Pairs inner, long edges) {
+    hasLeft = leavesEarly.test(edges);
+    if (!hasLeft) return;
+    for (Pages pages = pages(List.of(new Pages.Source(inner, Tile.INSIDE))); pages.hasMore(); ) {
+      send(next(pages, this::pairsOf), 0, Upload::partTopic);
     }
-    sentByRank = Collectives.gather(post.team(), sent.toArray());
-    samples++;
+  }
+
+  @Override
+  public void fitted(Pairs kept, List<Pairs> added) {
+    if (!hasLeft) return;
+    List<Pages.Source> unsent = new ArrayList<>();
+    unsent.add(new Pages.Source(kept, Tile.LATER | Tile.GHOSTS));
+    added.forEach(file -> unsent.add(new Pages.Source(file, Tile.INSIDE)));
+    Pages others = pages(unsent);
+    for (Pages all = pages(List.of(new Pages.Source(kept, Tile.ONCE))); all.hasMore(); ) {
+      List<Body> pairs = next(others, this::pairsOf);
+      List<Body> weights = next(all, page -> EdgeLayers.encodeWeights(page, map.rows()));
+      List<Body> rest =
+          Parallel.map(
+              pairs.size(),
+              i ->
+                  new Body(
+                      pairs.get(i).page,
+                      EdgeLayers.encodeRest(pairs.get(i).bytes, weights.get(i).bytes)));
+      send(rest, 1, Upload::partTopic);
+    }
+  }
+
+  @Override
+  public void mended(EdgeList edges) {
+    if (!hasLeft) return;
+    mends =
+        IntStream.range(0, edges.size())
+            .mapToObj(i ->
+                new UploadTerms.Mend(
+                    edges.from()[i], edges.to()[i], WeightCode.step(edges.weight()[i])))
+            .toList();
+    sendIndex(Map.of(), new UploadTerms(LAYERED, mends, true));
   }
 
   /** Sends what the hub still lacks of a sample that has passed. Collective. */
   void finish(Sample sample) {
-    if (samples == 0 || sample.repairs() > 0) {
-      sendPages(sample.kept());
+    if (hasLeft && sample.repairs() == indexes) {
+      sendIndex(errors(sample), new UploadTerms(LAYERED, mends, false));
+      return;
     }
-    RowMap map = post.map();
-    UploadHeader header = map.header(errors(sample));
+    sent = new ByteWriter();
+    IntFunction<String> topic =
+        hasLeft ? number -> Upload.resentTopic(number, parts(1)) : Upload::partTopic;
+    for (Pages all = pages(List.of(new Pages.Source(sample.kept(), Tile.ONCE))); all.hasMore(); ) {
+      send(next(all, page -> page.encode(map.blockStarts(), map.seats())), 0, topic);
+    }
+    sendIndex(errors(sample), new UploadTerms(hasLeft ? RESENT : WHOLE, List.of(), false));
+  }
+
+  private Pages pages(List<Pages.Source> sources) {
+    return new Pages(sources, map.rows(), map::seatOf);
+  }
+
+  private static List<Body> next(Pages pages, Function<EdgePage, byte[]> coder) {
+    return pages.mapNext(page -> new Body(page.firstRow() / EdgePage.ROWS, coder.apply(page)));
+  }
+
+  private byte[] pairsOf(EdgePage page) {
+    return page.encodePairs(map.blockStarts(), map.seats());
+  }
+
+  /** Those of the roster, and of so many layers of pages. */
+  private int parts(int layers) {
+    return map.rosterPages().size() + layers * EdgePage.count(map.rows());
+  }
+
+  private void send(List<Body> bodies, int layer, IntFunction<String> topic) {
+    List<byte[]> entries = Parallel.map(bodies.size(), i -> Upload.entry(bodies.get(i).bytes));
+    for (int i = 0; i < bodies.size(); i++) {
+      int number = parts(layer) + bodies.get(i).page;
+      sendPart(post, topic.apply(number), number, bodies.get(i).bytes);
+      sent.writeVarInt(number).writeBytes(entries.get(i));
+    }
+  }
+
+  private void sendIndex(Map<String, Double> errors, UploadTerms terms) {
+    byte[][] sentByRank = Collectives.gather(post.team(), sent.toArray());
+    int parts = parts(terms.pages() == LAYERED ? 2 : 1);
     post.tellHub(
-        Upload.TOPIC,
+        indexes++ == 0 ? Upload.TOPIC : Upload.FINAL_TOPIC,
         () ->
             Upload.index(
-                post.spec().round(), post.bank(), header, entries(map, sentByRank), samples > 1));
+                post.spec().round(),
+                post.bank(),
+                map.header(errors),
+                entries(parts, sentByRank),
+                terms));
   }
 
   /** What the index says of all parts, in their order. */
-  private static byte[] entries(RowMap map, byte[][] sentByRank) {
+  private byte[] entries(int parts, byte[][] sentByRank) {
     List<byte[]> roster = map.rosterPages();
-    byte[][] entries = new byte[roster.size() + EdgePage.count(map.rows())][];
+    byte[][] entries = new byte[parts][];
     Parallel.forEach(roster.size(), page -> entries[page] = Upload.entry(roster.get(page)));
-    for (byte[] sent : sentByRank) {
-      for (ByteReader in = new ByteReader(sent); in.remaining() > 0; ) {
+    for (byte[] ofRank : sentByRank) {
+      for (ByteReader in = new ByteReader(ofRank); in.remaining() > 0; ) {
         entries[in.readVarInt()] = in.readBytes();
       }
     }
@@ -106,7 +190,7 @@ final class Uploading {
         (double) sample.repairs());
   }
 
-  private static void send(Post post, String topic, int number, byte[] body) {
+  private static void sendPart(Post post, String topic, int number, byte[] body) {
     byte[] part = Upload.part(post.spec().round(), post.bank(), post.cut(), number, body);
     post.courier().send(post.spec().hub(), topic, part);
   }

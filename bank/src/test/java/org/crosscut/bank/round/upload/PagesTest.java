@@ -14,6 +14,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Graphs;
 import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.protocol.wire.EdgePage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,7 +67,11 @@ class PagesTest {
     List<EdgeList> given = team.rank() == 0 ? List.of(edges) : List.of();
     try (Pairs kept = Graphs.pairsOf(team, OWN, VERTICES, tileSize, given)) {
       List<EdgePage> made = new ArrayList<>();
-      for (Pages pages = new Pages(kept, ROWS, PagesTest::seatOf, stretch); pages.hasMore(); ) {
+      List<Pages.Source> sources =
+          List.of(
+              new Pages.Source(kept, Tile.INSIDE),
+              new Pages.Source(kept, Tile.LATER | Tile.GHOSTS));
+      for (Pages pages = new Pages(sources, ROWS, PagesTest::seatOf, stretch); pages.hasMore(); ) {
         made.addAll(pages.mapNext(page -> page));
       }
       return made;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
 import org.crosscut.bsp.Collectives;
@@ -33,6 +34,7 @@ public final class Draw implements AutoCloseable {
   // Files of Drawn edges, no two of which have the same pair.
   private final List<Pairs> sampled = new ArrayList<>();
   private final List<Pairs> bridges = new ArrayList<>();
+  private final List<Pairs> toppedUp = new ArrayList<>();
 
   private Caution caution = Caution.NONE;
 
@@ -42,17 +44,23 @@ public final class Draw implements AutoCloseable {
     this.seed = seed;
   }
 
-  /** Draws, and returns the number of pairs that were sampled by a peer's class. Collective. */
-  public long begin() {
+  /**
+   * Draws, and returns the number of pairs that were sampled by a peer's class. Collective.
+   *
+   * @param drawn is shown the file of the edges inside tiles and the number of all, before any is
+   *     {@link #added}
+   */
+  public long begin(ObjLongConsumer<Pairs> drawn) {
     LongAdder bounded = new LongAdder();
     decide((_, decider) -> bounded.add(decider.draw()));
+    drawn.accept(sampled.getFirst(), sampled.stream().mapToLong(Pairs::count).sum());
     topUp();
     return Collectives.sum(share.team(), bounded.sum());
   }
 
   /** Adds the dropped edges that keep the components whole, at their own weights. Collective. */
   public void bridge() {
-    EdgeList edges = Bridges.find(share, sampled, ends.slow());
+    EdgeList edges = Bridges.find(share, files(), ends.slow());
     if (edges.size() == 0) {
       return;
     }
@@ -70,6 +78,8 @@ public final class Draw implements AutoCloseable {
    * @param fitted what {@link #fit} last returned
    */
   public void repair(Pairs fitted, IntToDoubleFunction factor) {
+    toppedUp.forEach(Pairs::close);
+    toppedUp.clear();
     Caution before = caution;
     caution = before.and(factor);
     int[] factors = caution.since(before, share.vertices());
@@ -114,11 +124,16 @@ public final class Draw implements AutoCloseable {
 
   private void topUp() {
     TopUp topUp = new TopUp(files(), ends, due, caution);
-    sampled.add(share.derive((tile, out) -> topUp.run(tile, seedOf(1, tile), out)));
+    toppedUp.add(share.derive((tile, out) -> topUp.run(tile, seedOf(1, tile), out)));
+  }
+
+  /** The edges of the last top-up, and the bridges. They outlast a fit. */
+  public List<Pairs> added() {
+    return Stream.concat(toppedUp.stream(), bridges.stream()).toList();
   }
 
   List<Pairs> files() {
-    return Stream.concat(sampled.stream(), bridges.stream()).toList();
+    return Stream.concat(sampled.stream(), added().stream()).toList();
   }
 
   private long seedOf(int step, Tile tile) {

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.error;
 
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A sample's error, as far as the {@link Searches} find it, and how to repair a failure. */
@@ -16,6 +17,9 @@ public final class Measurement {
 
   /** A witness is spread out if the blamed vertices have less of its energy than this. */
   private static final double LOCAL_ENERGY = 0.3;
+
+  /** A wide search's fault is local if a probe finds this much of it. */
+  private static final double PROBED_PART = 0.97;
 
   /** Rates rise everywhere by at least this once local repairs have failed a few times. */
   private static final float STUBBORN_RAISE = 1.1f;
@@ -53,6 +57,20 @@ public final class Measurement {
   /** False too if the arithmetic overflowed and the error is not a number. */
   public boolean passed() {
     return error() <= limit;
+  }
+
+  /** A cheap repair, if every fault is slight and lies at a few edges. Call it at most once. */
+  public Optional<Mend> mend() {
+    boolean areLocal =
+        found.findings().stream()
+            .allMatch(finding -> finding.error() <= limit || isProbed(finding));
+    return areLocal ? Mend.of(found.faults(), limit) : Optional.empty();
+  }
+
+  private boolean isProbed(Finding finding) {
+    return found.faults().stream()
+        .anyMatch(fault ->
+            fault.side() == finding.side() && fault.error() >= PROBED_PART * finding.error());
   }
 
   /**

@@ -19,6 +19,7 @@ final class Probe {
   }
 
   private final Region region;
+  private final int side;
   private final float[] diagonal;
   private final RitzStep ritz;
   private final Image best;
@@ -27,6 +28,7 @@ final class Probe {
 
   private Probe(Region region, int side) {
     this.region = region;
+    this.side = side;
     this.diagonal = region.exact().diagonal();
     this.ritz = new RitzStep(side == 1);
     this.best = new Image(diagonal.length);
@@ -36,6 +38,21 @@ final class Probe {
 
   /** {@code start} is by vertex of the share. */
   static Finding search(Region region, int side, IntToDoubleFunction start, int steps) {
+    Probe probe = after(region, side, start, steps);
+    int[] vertices = region.vertices();
+    double[] energy = region.exact().energy(probe.best.x);
+    return new Finding(
+        side,
+        probe.error(),
+        part -> {
+          for (int i = 0; i < vertices.length; i++) {
+            part.is(vertices[i], energy[i]);
+          }
+        });
+  }
+
+  /** The same search, for a caller that needs its vector. */
+  static Probe after(Region region, int side, IntToDoubleFunction start, int steps) {
     Probe probe = new Probe(region, side);
     int[] vertices = region.vertices();
     for (int i = 0; i < vertices.length; i++) {
@@ -44,15 +61,16 @@ final class Probe {
     for (int step = 0; step < steps; step++) {
       probe.step();
     }
-    double[] energy = region.exact().energy(probe.best.x);
-    return new Finding(
-        side,
-        Math.max(0, Comparison.sign(side) * probe.ritz.ratio()),
-        part -> {
-          for (int i = 0; i < vertices.length; i++) {
-            part.is(vertices[i], energy[i]);
-          }
-        });
+    return probe;
+  }
+
+  double error() {
+    return Math.max(0, Comparison.sign(side) * ritz.ratio());
+  }
+
+  /** By place in the region. Its exact energy is one. */
+  float[] vector() {
+    return best.x;
   }
 
   /** Moves to the best mix, and makes the preconditioned residual the next trial. */

@@ -29,6 +29,26 @@ final class Region implements Scan {
    * @param ground with the pairs that leave the region
    */
   record Form(int[] pairs, float[] ground) {
+    int count() {
+      return pairs.length / FIELDS;
+    }
+
+    int low(int pair) {
+      return pairs[FIELDS * pair];
+    }
+
+    int high(int pair) {
+      return pairs[FIELDS * pair + 1];
+    }
+
+    float weight(int pair) {
+      return Float.intBitsToFloat(pairs[FIELDS * pair + 2]);
+    }
+
+    void setWeight(int pair, float weight) {
+      pairs[FIELDS * pair + 2] = Float.floatToRawIntBits(weight);
+    }
+
     /** Differences come first, so that a heavy pair whose ends agree does not drown the others. */
     void multiply(float[] x, float[] into) {
       Hoist.arrays(x, into, pairs, ground);
@@ -83,6 +103,10 @@ final class Region implements Scan {
 
   int[] vertices() {
     return members.vertices();
+  }
+
+  boolean isOwn(int place) {
+    return vertices()[place] < comparison.tiles().own();
   }
 
   Form exact() {

@@ -17,7 +17,7 @@ final class Searches {
   /** Enough to lift a fault of any shape out of the noise of a million vertices. */
   private static final int WIDE_STEPS = 32;
 
-  private static final int PROBE_STEPS = 48;
+  static final int PROBE_STEPS = 48;
 
   /** Where the typical row errs by more, in limits, many rows together may pass the limit. */
   private static final double NOISY_ERROR = 0.24;
@@ -29,9 +29,14 @@ final class Searches {
   private final Diagonal diagonal;
   private final KeptCuts cuts;
   private final List<Finding> findings = new ArrayList<>();
+  private final List<Mend.Fault> faults = new ArrayList<>();
 
-  /** {@code typical} is that of {@link Noise}. Earlier findings are blamed first. */
-  record Result(double typical, List<Finding> findings) {}
+  /**
+   * @param typical that of {@link Noise}
+   * @param findings earlier ones are blamed first
+   * @param faults one for each finding beyond the limit that a probe made
+   */
+  record Result(double typical, List<Finding> findings, List<Mend.Fault> faults) {}
 
   /** What the stars leave. The ripples have made their first hop. */
   private record Survey(int[][] suspects, Ripples ripples, double typical, char[] noise) {}
@@ -70,7 +75,7 @@ final class Searches {
       }
       probe(List.of(region, region), start);
     }
-    return new Result(survey.typical, findings);
+    return new Result(survey.typical, findings, faults);
   }
 
   private Survey survey() {
@@ -98,9 +103,17 @@ final class Searches {
   }
 
   private void probe(List<Region> bySide, Start start) {
-    findings.addAll(
+    List<Finding> found =
         Parallel.map(
             Comparison.SIDES,
-            side -> Probe.search(bySide.get(side), side, v -> start.value(side, v), PROBE_STEPS)));
+            side -> Probe.search(bySide.get(side), side, v -> start.value(side, v), PROBE_STEPS));
+    for (Finding finding : found) {
+      int side = finding.side();
+      findings.add(finding);
+      if (finding.error() > limit) {
+        faults.add(
+            new Mend.Fault(bySide.get(side), side, finding.error(), v -> start.value(side, v)));
+      }
+    }
   }
 }

@@ -57,17 +57,14 @@ record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double grou
   }
 
   private Measurement measure(Team team) {
+    return compare(team, this::measure);
+  }
+
+  Measurement measure(Comparison comparison) {
     char[] local = Shares.local(vertices, exact);
-    return compare(
-        team,
-        comparison -> {
-          SlowResistances slow = SlowResistances.estimate(comparison.exact(), local, 1);
-          return new Measurement(
-              comparison,
-              LIMIT,
-              Remoteness.of(comparison.exact(), local, slow, Budget.of(0.5, 1)),
-              1);
-        });
+    SlowResistances slow = SlowResistances.estimate(comparison.exact(), local, 1);
+    return new Measurement(
+        comparison, LIMIT, Remoteness.of(comparison.exact(), local, slow, Budget.of(0.5, 1)), 1);
   }
 
   /** The vertices whose rates a first repair raises. */

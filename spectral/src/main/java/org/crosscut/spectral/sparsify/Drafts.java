@@ -1,0 +1,33 @@
+package org.crosscut.spectral.sparsify;
+
+import java.util.List;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.pairs.Pairs;
+
+/**
+ * Is shown a first sample as it takes shape, if it is likely to pass as it is or once mended. All
+ * ranks make each call.
+ */
+public interface Drafts {
+  Drafts IGNORED = new Drafts() {};
+
+  /**
+   * The pairs of kind {@link Tile#INSIDE} in this file will all be kept, but not at these weights.
+   *
+   * @param edges about how many the sample will have
+   */
+  default void drawn(Pairs inner, long edges) {}
+
+  /**
+   * The sample before it is measured, which is the result if that has no {@link Sample#repairs}.
+   *
+   * @param added have just those of its inner pairs that were not shown as drawn
+   */
+  default void fitted(Pairs kept, List<Pairs> added) {}
+
+  /**
+   * The first repair only gives these few edges between own accounts new weights, and is yet to be
+   * measured. Each has its lower end first.
+   */
+  default void mended(EdgeList edges) {}
+}
