@@ -2,7 +2,6 @@ package org.crosscut.ledger.store;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.crosscut.base.Hoist;
@@ -34,10 +33,15 @@ public final class Totals {
   int[] numbers = {};
   int size;
 
-  /** Open addressing. A slot has a place plus one, or zero. */
+  /** A slot has the last place that hashed to it, plus the stamp. Lower numbers are stale. */
   private int[] slots = {};
 
-  private final IntArrayList repeats = new IntArrayList();
+  private int stamp;
+
+  /** By place, the one before it in its slot, or a negative number. */
+  private int[] earlier = {};
+
+  private int[] clashes = {};
   private int majors = FIRST_MAJORS;
 
   /** Keys that differ only in so many of their lowest bits, up to 32, count as one. */
@@ -104,10 +108,9 @@ public final class Totals {
     long[] unit = units;
     long[] note = notes;
     Hoist.arrays(key, major, minor);
-    for (int place = 0, end = size; place < end; place++) {
-      major[first + place] = Run.major(key[place]);
-      minor[first + place] = Run.minor(key[place]);
-    }
+    int count = size;
+    for (int place = 0; place < count; place++) major[first + place] = Run.major(key[place]);
+    for (int place = 0; place < count; place++) minor[first + place] = Run.minor(key[place]);
     Hoist.arrays(unit, note, amounts);
     for (int place = 0, end = size; place < end; place++) {
       amounts[place] = Decimal.doubleValue(unit[place], (byte) note[place]);
@@ -149,30 +152,42 @@ public final class Totals {
 
   private void addRepeats() {
     // A sparse table is quick, but one payer may have millions of sums.
-    int mask = (Integer.highestOneBit(size | 1) << (size < USUAL_SUMS ? 4 : 2)) - 1;
-    if (slots.length <= mask) slots = new int[mask + 1];
-    int[] table = slots;
-    long[] key = keys;
-    long significant = keyMask;
-    int shift = Long.numberOfLeadingZeros(mask);
-    Arrays.fill(table, 0, mask + 1, 0);
-    Hoist.arrays(table, key);
-    for (int place = 0, end = size; place < end; place++) {
-      int slot = (int) ((key[place] & significant) * 0x9e3779b97f4a7c15L >>> shift);
-      if (table[slot] == 0) table[slot] = place + 1;
-      else probe(place, slot, mask);
+    int mask = (Integer.highestOneBit(size | 1) << (size < USUAL_SUMS ? 3 : 2)) - 1;
+    if (slots.length <= mask || stamp + size < 0) {
+      slots = new int[mask + 1];
+      stamp = 1;
     }
-    while (!repeats.isEmpty()) remove(repeats.popInt());
+    if (earlier.length < size) {
+      earlier = new int[keys.length];
+      clashes = new int[keys.length];
+    }
+    int count = enter(size, keys, keyMask, Long.numberOfLeadingZeros(mask), stamp);
+    stamp += size;
+    // From the last, so that a removal moves no sum that is yet to be compared or added to.
+    while (count > 0) {
+      int place = clashes[--count];
+      int other = earlier[place];
+      while (other >= 0 && ((keys[other] ^ keys[place]) & keyMask) != 0) other = earlier[other];
+      if (other >= 0) move(place, other);
+    }
   }
 
-  private void probe(int place, int slot, int mask) {
-    for (; slots[slot] != 0; slot = slot + 1 & mask) {
-      if (((keys[slots[slot] - 1] ^ keys[place]) & keyMask) == 0) {
-        move(place, slots[slot] - 1);
-        return;
-      }
+  /** Lists the places whose slots were taken, and returns their number. It takes no branch. */
+  private int enter(int count, long[] key, long significant, int shift, int first) {
+    int[] table = slots;
+    int[] before = earlier;
+    int[] listed = clashes;
+    Hoist.arrays(key, table, before, listed);
+    int found = 0;
+    for (int place = 0; place < count; place++) {
+      int slot = (int) ((key[place] & significant) * 0x9e3779b97f4a7c15L >>> shift);
+      int last = table[slot] - first;
+      table[slot] = first + place;
+      before[place] = last;
+      listed[found] = place;
+      found += ~last >>> 31;
     }
-    slots[slot] = place + 1;
+    return found;
   }
 
   private void move(int repeat, int first) {
@@ -189,7 +204,7 @@ public final class Totals {
       wide.remove(first);
       store(first, part, tally);
     }
-    repeats.push(repeat);
+    remove(repeat);
   }
 
   void store(int place, Decimal value, long tally) {
