@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.security.SecureRandom;
 import java.util.BitSet;
@@ -130,7 +131,16 @@ final class Cut implements Snapshot {
 
   @Override
   public byte[] answer(int shard, byte[] request) {
-    return Shard.answer(request, layout, view.bins(), pairs, round);
+    return new Shard.Stored(layout, view.bins(), pairs.runs(round)).answer(shard, request);
+  }
+
+  @Override
+  public byte[] files() {
+    try {
+      return CutFiles.list(layout, view.bins(), pairs.files(round));
+    } catch (IOException someAreOnlyInMemory) {
+      return new byte[0];
+    }
   }
 
   @Override

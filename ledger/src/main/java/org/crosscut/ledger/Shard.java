@@ -9,8 +9,9 @@ import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.BinMap;
-import org.crosscut.ledger.store.PairStore;
+import org.crosscut.ledger.store.PinnedRuns;
 import org.crosscut.ledger.store.RunPieces;
 import org.crosscut.ledger.store.Sums;
 import org.jspecify.annotations.Nullable;
@@ -62,27 +63,39 @@ public final class Shard {
     this.partition = partition;
   }
 
-  /** The voter's side, for the sums that a store has pinned. */
-  static byte[] answer(byte[] request, long layout, BinMap bins, PairStore store, long pin) {
-    ByteReader in = new ByteReader(request);
-    int partition = in.readVarInt();
-    if (in.remaining() > 0) {
+  /** The side that has the runs. */
+  record Stored(long layout, BinMap bins, PinnedRuns runs) implements ShardSource {
+    @Override
+    public byte[] answer(int shard, byte[] request) {
+      ByteReader in = new ByteReader(request);
+      int partition = in.readVarInt();
+      if (in.remaining() > 0) return Envelope.seal(FORMAT, VERSION, piece(shard, request));
+      int[] lengths = runs.lengths(partition);
+      long total = total(lengths);
+      List<byte[]> parts = new ArrayList<>();
+      parts.add(bins.write(new ByteWriter().writeLong(layout)).writeInts(lengths).toArray());
+      for (int run = 0; run < lengths.length; run++) {
+        int bytes = part(HEAD_BYTES, lengths[run], total);
+        parts.add(new ByteWriter().writeVarInt(bytes).toArray());
+        parts.add(runs.piece(partition, run, 0, bytes));
+      }
+      return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
+    }
+
+    @Override
+    public byte[] piece(int shard, byte[] request) {
+      ByteReader in = new ByteReader(request);
+      int partition = in.readVarInt();
       List<byte[]> pieces = new ArrayList<>();
       for (long asked = in.readLong(); asked == layout && in.remaining() > 0; ) {
-        pieces.add(store.piece(pin, partition, in.readVarInt(), in.readVarInt(), in.readVarInt()));
+        pieces.add(runs.piece(partition, in.readVarInt(), in.readVarInt(), in.readVarInt()));
       }
-      return Envelope.seal(FORMAT, VERSION, pieces.toArray(byte[][]::new));
+      return pieces.size() == 1 ? pieces.getFirst() : Packed.join(pieces.toArray(byte[][]::new));
     }
-    int[] lengths = store.lengths(pin, partition);
-    long total = total(lengths);
-    List<byte[]> parts = new ArrayList<>();
-    parts.add(bins.write(new ByteWriter().writeLong(layout)).writeInts(lengths).toArray());
-    for (int run = 0; run < lengths.length; run++) {
-      int bytes = part(HEAD_BYTES, lengths[run], total);
-      parts.add(new ByteWriter().writeVarInt(bytes).toArray());
-      parts.add(store.piece(pin, partition, run, 0, bytes));
-    }
-    return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
+  }
+
+  static byte[] bytesOf(byte[] sealedPiece) {
+    return Envelope.open(FORMAT, VERSION, sealedPiece);
   }
 
   private static long total(int[] lengths) {
@@ -168,7 +181,7 @@ public final class Shard {
   private byte[] fetch(Layout layout, int... stretches) {
     ByteWriter asked = request().writeLong(layout.name);
     for (int number : stretches) asked.writeVarInt(number);
-    byte[] piece = Envelope.open(FORMAT, VERSION, source.answer(number(), asked.toArray()));
+    byte[] piece = source.piece(number(), asked.toArray());
     if (piece.length == 0) throw new RunPieces.Gone();
     return piece;
   }

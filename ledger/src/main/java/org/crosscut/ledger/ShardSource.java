@@ -16,6 +16,11 @@ public interface ShardSource {
    */
   byte[] answer(int shard, byte[] request);
 
+  /** The bytes in the answer to a request for a piece. */
+  default byte[] piece(int shard, byte[] request) {
+    return Shard.bytesOf(answer(shard, request));
+  }
+
   /** The first answer that a partition's {@link Shard} needs, and all of it if it is small. */
   default byte[] head(int partition) {
     return answer(partition % Snapshot.SHARDS, new ByteWriter().writeVarInt(partition).toArray());

@@ -40,6 +40,9 @@ public interface Snapshot extends ShardSource {
   /** The accounts at the ends of the first few pairs with a positive sum, or of all, if few. */
   BitSet someVertices();
 
+  /** The list for {@link CutFiles} on this machine, or nothing if the disk lacks some sums. */
+  byte[] files();
+
   /** One {@link NamePage} of the accounts. This too costs the voter only a copy. */
   byte[] namePage(int page);
 

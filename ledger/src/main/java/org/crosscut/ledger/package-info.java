@@ -29,10 +29,11 @@
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and
  * {@link org.crosscut.ledger.Shards} that a {@code ShardReader} turns into edges under a {@link
- * org.crosscut.base.Weighting}. A search fetches only some {@code Stretches}. From lists of {@code
- * Names}, ranks make a {@link org.crosscut.ledger.LabelTable}: a {@code LabelIndex}, and the files
- * of each {@code LabelPart}. A part reads an {@code Excerpt} of the last table with a {@code
- * BucketCursor}, one {@code Bucket} at a time. A {@code NameBlock} packs each one's names.
+ * org.crosscut.base.Weighting}. A search fetches only some {@code Stretches}. A rank at a voter
+ * reads {@link org.crosscut.ledger.CutFiles} itself. From lists of {@code Names}, ranks make a
+ * {@link org.crosscut.ledger.LabelTable}: a {@code LabelIndex}, and the files of each {@code
+ * LabelPart}. A part reads an {@code Excerpt} of the last table with a {@code BucketCursor}, one
+ * {@code Bucket} at a time. A {@code NameBlock} packs each one's names.
  *
  * <p>{@link org.crosscut.ledger.LocalLedger} joins intake and ledger with no log between them.
  */

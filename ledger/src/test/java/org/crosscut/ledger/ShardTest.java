@@ -71,7 +71,8 @@ class ShardTest {
   }
 
   private byte[] ask(int voter, byte[] request) {
-    byte[] reply = Shard.answer(request, voter, BinMap.NONE, STORES.get(voter), 1);
+    byte[] reply =
+        new Shard.Stored(voter, BinMap.NONE, STORES.get(voter).runs(1)).answer(0, request);
     fetched += reply.length;
     largestReply = Math.max(largestReply, reply.length);
     calls++;

@@ -97,16 +97,15 @@ public final class BankNode {
   /** The program of every rank. */
   public static Computation computation(RoundSpec spec, int bank) {
     BankRound round = new BankRound(spec, bank);
-    return rank ->
-        round
-            .run(
-                rank.team(),
-                rank.courier(),
-                Json.read(rank.brief(), Brief.class),
-                new VoterCalls(rank.voters(), spec.round()),
-                rank.progress())
+    return rank -> {
+      Brief brief = Json.read(rank.brief(), Brief.class);
+      try (VoterCalls voters = new VoterCalls(rank.voters(), spec.round())) {
+        return round
+            .run(rank.team(), rank.courier(), brief, voters, rank.progress())
             .map(BankResult::encode)
             .orElse(new byte[0]);
+      }
+    };
   }
 
   private static void checkLimits(NodeConfig config) throws IOException {

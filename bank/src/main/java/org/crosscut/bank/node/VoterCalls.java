@@ -7,20 +7,52 @@ import org.crosscut.bank.round.Voters;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Segments;
+import org.crosscut.ledger.CutFiles;
+import org.crosscut.ledger.ShardSource;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.site.engine.Rank;
 
-/** One rank's calls to the {@link VoterService}. */
-record VoterCalls(Rank.Voters voters, long round) implements Voters {
+/**
+ * One rank's calls to the {@link VoterService}. At a voter it reads the sums from {@link CutFiles}
+ * instead.
+ */
+final class VoterCalls implements Voters, AutoCloseable {
+  private final Rank.Voters voters;
+  private final long round;
+  private final CutFiles sums;
+
+  VoterCalls(Rank.Voters voters, long round) {
+    this.voters = voters;
+    this.round = round;
+    this.sums = new CutFiles(read(0, request(VoterService.CUT_FILES, 0)), new CalledSums());
+  }
+
+  private final class CalledSums implements ShardSource {
+    @Override
+    public byte[] answer(int shard, byte[] request) {
+      return read(shard, request(VoterService.SUMS, shard).writeBytes(request));
+    }
+
+    @Override
+    public List<byte[]> heads(int first, int most) {
+      ByteWriter request = request(VoterService.HEADS, first).writeVarInt(most);
+      return Segments.read(new ByteReader(read(first % Snapshot.SHARDS, request)));
+    }
+  }
+
   @Override
   public byte[] answer(int shard, byte[] request) {
-    return read(shard, request(VoterService.SUMS, shard).writeBytes(request));
+    return sums.answer(shard, request);
+  }
+
+  @Override
+  public byte[] piece(int shard, byte[] request) {
+    return sums.piece(shard, request);
   }
 
   @Override
   public List<byte[]> heads(int first, int most) {
-    ByteWriter request = request(VoterService.HEADS, first).writeVarInt(most);
-    return Segments.read(new ByteReader(read(first % Snapshot.SHARDS, request)));
+    return sums.heads(first, most);
   }
 
   @Override
@@ -41,6 +73,11 @@ record VoterCalls(Rank.Voters voters, long round) implements Voters {
   @Override
   public String store(int part, byte[] file) {
     return new String(voters.ask(part, VoterService.STORE, file), UTF_8);
+  }
+
+  @Override
+  public void close() {
+    sums.close();
   }
 
   private ByteWriter request(int kind, int number) {

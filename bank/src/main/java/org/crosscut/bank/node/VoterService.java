@@ -36,6 +36,7 @@ final class VoterService {
   static final int EXCERPT = 2;
   static final int FILE = 3;
   static final int HEADS = 4;
+  static final int CUT_FILES = 5;
 
   /** What a reply is taken to need while it is being made. */
   private static final long REPLY_BYTES = 4 << 20;
@@ -56,17 +57,22 @@ final class VoterService {
   }
 
   void serve(Node node) {
-    node.rpc().handleBulk(READ, this::readInTurn, node::tooSmall);
+    node.rpc()
+        .handleBulk(
+            READ,
+            (call, body) -> readInTurn(call, body, call.from().equals(node.config().name())),
+            node::tooSmall);
     node.rpc().handleBulk(STORE, (_, body) -> store(body), node::tooSmall);
   }
 
-  private byte[] readInTurn(BulkCall call, byte[] request) throws InterruptedException {
+  private byte[] readInTurn(BulkCall call, byte[] request, boolean isOwnRank)
+      throws InterruptedException {
     // A call that tries again must not keep its room while it waits for a core.
     call.awaitReply(0);
     cores.acquire();
     try {
       call.awaitReply(REPLY_BYTES);
-      return read(request);
+      return read(request, isOwnRank);
     } finally {
       cores.release();
     }
@@ -82,7 +88,7 @@ final class VoterService {
     }
   }
 
-  byte[] read(byte[] request) {
+  private byte[] read(byte[] request, boolean isOwnRank) {
     ByteReader in = new ByteReader(request);
     long round = in.readVarLong();
     int kind = in.readByte();
@@ -101,6 +107,7 @@ final class VoterService {
         case SUMS -> snapshot.answer(number, in.readBytes());
         case HEADS ->
             Segments.write(new ByteWriter(), snapshot.heads(number, in.readVarInt())).toArray();
+        case CUT_FILES -> isOwnRank ? snapshot.files() : new byte[0];
         case NAMES -> snapshot.namePage(number);
         default -> throw new IllegalArgumentException("no read is of kind " + kind);
       };

@@ -59,6 +59,11 @@ final class MarkedVoters implements Voters {
   }
 
   @Override
+  public byte[] piece(int shard, byte[] request) {
+    return voters.piece(shard, request);
+  }
+
+  @Override
   public byte[] namePage(int page) {
     return voters.namePage(page);
   }

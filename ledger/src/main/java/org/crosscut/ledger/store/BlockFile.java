@@ -45,8 +45,11 @@ public final class BlockFile {
   /** A disk reads so many about as fast as one. */
   private static final int LOADED_BYTES = 1 << 15;
 
+  private static final ThreadLocal<byte[]> BUFFER =
+      ThreadLocal.withInitial(() -> new byte[16 * PAGE_BYTES]);
+
   private final String name;
-  private final MemorySegment bytes;
+  private final FileBytes bytes;
   private final long[] starts;
   private final int[] checksums;
 
@@ -55,10 +58,14 @@ public final class BlockFile {
 
   /** Checks the index. Each block is checked whenever it is read. */
   public BlockFile(String name, int version, MemorySegment bytes) {
+    this(name, version, new FileBytes.Mapped(bytes));
+  }
+
+  BlockFile(String name, int version, FileBytes bytes) {
     this.name = name;
     this.bytes = bytes;
     byte[] sealed = sealedIndex(name, bytes);
-    long indexStart = bytes.byteSize() - Integer.BYTES - sealed.length;
+    long indexStart = bytes.size() - Integer.BYTES - sealed.length;
     ByteReader index = Envelope.read(name, version, sealed);
     checksums = new int[index.readVarInt()];
     starts = new long[checksums.length + 1];
@@ -85,8 +92,12 @@ public final class BlockFile {
   }
 
   static byte[] sealedIndex(String name, MemorySegment bytes) {
-    long end = bytes.byteSize() - Integer.BYTES;
-    int length = new ByteReader(copy(name, bytes, end, bytes.byteSize())).readInt();
+    return sealedIndex(name, new FileBytes.Mapped(bytes));
+  }
+
+  private static byte[] sealedIndex(String name, FileBytes bytes) {
+    long end = bytes.size() - Integer.BYTES;
+    int length = new ByteReader(copy(name, bytes, end, bytes.size())).readInt();
     return copy(name, bytes, end - length, end);
   }
 
@@ -149,9 +160,9 @@ public final class BlockFile {
     }
   }
 
-  /** Some consecutive blocks where they lie, for a reader that has its own checks. */
+  /** Some consecutive blocks of a mapped file, for a reader that has its own checks. */
   MemorySegment unchecked(int first, int end) {
-    return bytes.asSlice(starts[first], starts[end] - starts[first]);
+    return ((FileBytes.Mapped) bytes).bytes().asSlice(starts[first], starts[end] - starts[first]);
   }
 
   public int count() {
@@ -172,27 +183,27 @@ public final class BlockFile {
   byte[] part(int number, int from, int to) {
     Objects.checkFromToIndex(from, to, length(number));
     if (to - from == length(number)) return block(number);
-    int[] expected = pageChecksums.computeIfAbsent(number, this::checkPages);
-    // A fault would read megabytes around it.
-    if (bytes.isMapped() && to - from <= SCATTERED_BYTES) {
+    // Not under the map's lock, for which readers of other blocks would wait.
+    int[] expected = pageChecksums.get(number);
+    if (expected == null) {
+      expected = checkPages(number);
+      pageChecksums.put(number, expected);
+    }
+    if (to - from <= SCATTERED_BYTES) {
       int first = from - from % LOADED_BYTES;
       long end = Math.min(length(number), (long) Math.ceilDiv(to, LOADED_BYTES) * LOADED_BYTES);
-      bytes.asSlice(starts[number] + first, end - first).load();
+      bytes.willNeed(starts[number] + first, end - first);
     }
     byte[] part = new byte[to - from];
-    byte[] buffer = {};
+    byte[] buffer = BUFFER.get();
     for (int at = from; at < to; ) {
-      int page = at / PAGE_BYTES;
-      int taken = Math.min(PAGE_BYTES - at % PAGE_BYTES, to - at);
-      if (taken == PAGE_BYTES) {
-        MemorySegment.copy(
-            bytes, ValueLayout.JAVA_BYTE, starts[number] + at, part, at - from, taken);
-        check(number, checksum(part, at - from, at - from + taken), expected[page]);
-      } else {
-        if (buffer.length == 0) buffer = new byte[PAGE_BYTES];
-        check(number, checksum(buffer, 0, readPage(number, page, buffer)), expected[page]);
-        System.arraycopy(buffer, at % PAGE_BYTES, part, at - from, taken);
+      int first = at - at % PAGE_BYTES;
+      int size = readPages(number, first, to, buffer);
+      for (int done = 0; done < size; done += PAGE_BYTES) {
+        check(number, pageChecksum(buffer, done, size), expected[(first + done) / PAGE_BYTES]);
       }
+      int taken = Math.min(first + size, to) - at;
+      System.arraycopy(buffer, at - first, part, at - from, taken);
       at += taken;
     }
     return part;
@@ -200,22 +211,29 @@ public final class BlockFile {
 
   private int[] checkPages(int number) {
     int[] pages = new int[Math.ceilDiv(length(number), PAGE_BYTES)];
-    byte[] buffer = new byte[PAGE_BYTES];
+    byte[] buffer = BUFFER.get();
     CRC32C whole = new CRC32C();
-    for (int page = 0; page < pages.length; page++) {
-      int size = readPage(number, page, buffer);
-      pages[page] = checksum(buffer, 0, size);
+    for (int page = 0; page < pages.length; ) {
+      int size = readPages(number, page * PAGE_BYTES, length(number), buffer);
+      for (int done = 0; done < size; done += PAGE_BYTES) {
+        pages[page++] = pageChecksum(buffer, done, size);
+      }
       whole.update(buffer, 0, size);
     }
     check(number, (int) whole.getValue(), checksums[number]);
     return pages;
   }
 
-  private int readPage(int number, int page, byte[] into) {
-    int size = Math.min(PAGE_BYTES, length(number) - page * PAGE_BYTES);
-    long from = starts[number] + (long) page * PAGE_BYTES;
-    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, from, into, 0, size);
+  /** Whole pages, as many as fit and as reach to {@code to}. Returns their bytes. */
+  private int readPages(int number, int from, int to, byte[] into) {
+    long wanted = (long) Math.ceilDiv(to - from, PAGE_BYTES) * PAGE_BYTES;
+    int size = (int) Math.min(wanted, Math.min(into.length, length(number) - from));
+    bytes.copy(starts[number] + from, into, 0, size);
     return size;
+  }
+
+  private static int pageChecksum(byte[] pages, int from, int size) {
+    return checksum(pages, from, Math.min(size, from + PAGE_BYTES));
   }
 
   private void check(int number, int found, int expected) {
@@ -224,12 +242,13 @@ public final class BlockFile {
     }
   }
 
-  private static byte[] copy(String name, MemorySegment bytes, long from, long to) {
+  private static byte[] copy(String name, FileBytes bytes, long from, long to) {
     if (from < 0 || from > to) {
       throw new FormatException(name + " is damaged or cut short: its index is missing");
     }
-    return Room.make(
-        to - from, () -> bytes.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE));
+    byte[] copy = Room.make(to - from, () -> new byte[Math.toIntExact(to - from)]);
+    bytes.copy(from, copy, 0, copy.length);
+    return copy;
   }
 
   static int checksum(byte[] bytes, int from, int to) {

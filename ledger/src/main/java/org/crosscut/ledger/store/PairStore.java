@@ -119,14 +119,27 @@ public final class PairStore implements AutoCloseable {
     merger.wake();
   }
 
-  /** The lengths in bytes of the runs whose {@link Sums} are one partition as it was pinned. */
-  public int[] lengths(long pin, int partition) {
-    return readPinned(pin, all -> all.stream().mapToInt(one -> one.length(partition)).toArray());
+  /** Reading them throws {@link Aborted} once the pin has gone. */
+  public PinnedRuns runs(long pin) {
+    return new PinnedRuns() {
+      @Override
+      public int[] lengths(int partition) {
+        return readPinned(
+            pin, all -> all.stream().mapToInt(one -> one.length(partition)).toArray());
+      }
+
+      @Override
+      public byte[] piece(int partition, int run, int from, int to) {
+        return readPinned(pin, segments -> segments.get(run).piece(partition, from, to));
+      }
+    };
   }
 
-  /** A range of one of those runs. */
-  public byte[] piece(long pin, int partition, int run, int from, int to) {
-    return readPinned(pin, segments -> segments.get(run).piece(partition, from, to));
+  /** Those of the pin's segments, in the order of its runs. It first saves any that has none. */
+  public List<Path> files(long pin) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Segment segment : readPinned(pin, all -> all)) files.add(segment.save());
+    return files;
   }
 
   private <T> T readPinned(long pin, Function<List<Segment>, T> read) {

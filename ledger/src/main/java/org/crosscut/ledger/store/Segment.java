@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   static final String EXTENSION = "segment";
 
-  private static final String FORMAT = "crosscut.segment";
-  private static final int VERSION = 2;
+  static final String FORMAT = "crosscut.segment";
+  static final int VERSION = 2;
 
   /** How many sums there were in all when the merging thread last found few repeats. */
   volatile long sampledAmong;

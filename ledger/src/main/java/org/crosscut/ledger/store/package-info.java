@@ -7,7 +7,8 @@
  * of sorted {@link org.crosscut.ledger.store.Run}s, and {@code MergePolicy} says which segments to
  * merge. {@link org.crosscut.ledger.store.Sums} reads any number of runs as one, in the bins that a
  * {@link org.crosscut.ledger.store.BinMap} keeps. A reader elsewhere fetches {@link
- * org.crosscut.ledger.store.RunPieces}.
+ * org.crosscut.ledger.store.RunPieces} of {@code PinnedRuns}, from the store or from its {@code
+ * SegmentFiles}.
  *
  * <p>{@link org.crosscut.ledger.store.Dictionary} numbers byte strings in {@code Page}s: an {@code
  * OpenPage} in the heap, and then a {@code PageFile}. A {@code Lookup} finds them through the
