@@ -2,6 +2,8 @@ package org.crosscut.graph.pairs;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+import org.crosscut.base.Hoist;
 
 /**
  * The unsorted entries of one tile whose far ends are in one span of vertices, which is short
@@ -36,6 +38,31 @@ final class Lane {
     return (entry ^ other) >>> Pairs.WEIGHT_BITS == 0;
   }
 
+  /**
+   * Of some entries, if the tile begins at {@code base}. A loop for two fields is not vectorized.
+   */
+  static void nearEnds(long[] entries, int first, int count, int base, int[] into) {
+    Hoist.arrays(entries, into);
+    for (int i = 0; i < count; i++) {
+      into[i] = base + ((int) (entries[first + i] >>> Pairs.WEIGHT_BITS) & Tiles.MAX_VERTICES - 1);
+    }
+  }
+
+  /** The same, if the span begins there. */
+  static void farEnds(long[] entries, int first, int count, int base, int[] into) {
+    Hoist.arrays(entries, into);
+    for (int i = 0; i < count; i++) {
+      into[i] = base + ((int) (entries[first + i] >>> FAR_SHIFT) ^ HALF_SPAN);
+    }
+  }
+
+  static void weightBits(long[] entries, int first, int count, int[] into) {
+    Hoist.arrays(entries, into);
+    for (int i = 0; i < count; i++) {
+      into[i] = ((int) entries[first + i] & Pairs.WEIGHT_MASK) << Pairs.DROPPED_BITS;
+    }
+  }
+
   synchronized void add(long[] entries, int from, int to) {
     while (from < to) {
       int count = Math.min(to - from, Pages.LONGS - size);
@@ -56,12 +83,17 @@ final class Lane {
     return Math.toIntExact((long) full.size() * Pages.LONGS + size);
   }
 
-  /** Moves all entries to the start of an array, and frees their pages. */
-  synchronized void drain(long[] into) {
+  /**
+   * Shows all entries, some at a time at the start of an array, and frees their pages.
+   *
+   * @param room for a page, if the lane has that many entries
+   */
+  synchronized void drain(long[] room, ObjIntConsumer<long[]> reader) {
     for (int i = 0; i < full.size(); i++) {
-      pages.take(full.getInt(i), into, i * Pages.LONGS);
+      pages.take(full.getInt(i), room);
+      reader.accept(room, Pages.LONGS);
     }
-    System.arraycopy(last, 0, into, full.size() * Pages.LONGS, size);
+    reader.accept(last, size);
     full.clear();
     last = NONE;
     size = 0;

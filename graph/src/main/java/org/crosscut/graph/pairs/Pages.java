@@ -49,8 +49,8 @@ final class Pages {
   }
 
   /** Reads a full page and frees it. */
-  void take(int page, long[] into, int offset) {
-    load(page, MemorySegment.ofArray(into).asSlice((long) offset * Long.BYTES));
+  void take(int page, long[] into) {
+    load(page, MemorySegment.ofArray(into));
     free(page);
   }
 

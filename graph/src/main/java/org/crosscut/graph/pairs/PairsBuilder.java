@@ -3,6 +3,7 @@ package org.crosscut.graph.pairs;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
@@ -14,7 +15,9 @@ import org.crosscut.bsp.Team;
  */
 public final class PairsBuilder implements AutoCloseable {
   /** Entries that a writer collects for a lane before it takes the lane's lock. */
-  private static final int BATCH = 128;
+  private static final int BATCH = 256;
+
+  private static final int WAITING = 1 << 9;
 
   private final Tiles tiles;
   private final Pages pages = new Pages();
@@ -40,20 +43,87 @@ public final class PairsBuilder implements AutoCloseable {
   public final class Writer implements AutoCloseable {
     private final long[] batches = new long[lanes.length * BATCH];
     private final int[] sizes = new int[lanes.length];
+    private int[] code = {};
+
+    /** Pairs of rows that wait: one end, above the pair's place. */
+    private final long[] others = new long[WAITING + BATCH];
+
+    private int waiting;
 
     /** Ignores a loop, and a weight that is not positive. */
     public void add(int u, int v, float weight) {
-      if (u == v || !(weight > 0)) {
-        return;
-      }
+      if (weight > 0) addCoded(u, v, Pairs.codeOf(weight));
+    }
+
+    private void addCoded(int u, int v, int code) {
+      if (u == v) return;
       int low = Math.min(u, v);
       int high = Math.max(u, v);
-      int code = Pairs.codeOf(weight);
       int tile = tiles.tileOf(low);
       put(tile, low, high, code);
       if (high >= tiles.to(tile)) {
         put(tiles.tileOf(high), high, low, code);
       }
+    }
+
+    /**
+     * As {@link #add}, for rows of pairs. Row r has those from {@code start[r]} to {@code start[r +
+     * 1]}, which share the end {@code u[r]}. Their weights must be positive.
+     */
+    public void addRows(int rows, int[] u, int[] start, int[] v, float[] weight) {
+      int pairs = start[rows];
+      if (code.length < pairs) code = new int[weight.length];
+      Columns.toBits(pairs, weight, code);
+      toCodesInPlace(pairs, code);
+      for (int row = 0; row < rows; row++) {
+        int tile = tiles.tileOf(u[row]);
+        for (int from = start[row], end = start[row + 1]; from < end; ) {
+          from = addInside(tile, u[row], v, from, end);
+          if (waiting >= WAITING) addWaiting(v);
+        }
+      }
+      addWaiting(v);
+    }
+
+    private static void toCodesInPlace(int size, int[] bits) {
+      Hoist.arrays(bits, bits);
+      for (int i = 0; i < size; i++) bits[i] = Pairs.codeOfBits(bits[i]);
+    }
+
+    /**
+     * Most of a row belongs in one lane. This puts it there with no branch, as far as the batch has
+     * room, and lets the rest wait. Returns the first pair that it has not seen.
+     */
+    private int addInside(int tile, int u, int[] v, int from, int end) {
+      int first = tiles.from(tile);
+      int last = Math.min(tiles.to(tile) - 1, u | (1 << Lane.SPAN_BITS) - 1);
+      int lane = tile * spans + (u >> Lane.SPAN_BITS);
+      int to = Math.min(end, from + BATCH - sizes[lane]);
+      long[] entries = batches;
+      long[] list = others;
+      int[] codes = code;
+      Hoist.arrays(entries, list, codes, v);
+      int at = lane * BATCH + sizes[lane] - from + waiting;
+      int listed = waiting;
+      for (int i = from; i < to; i++) {
+        int low = Math.min(u, v[i]);
+        int high = u + v[i] - low;
+        entries[at + i - listed] = Lane.entry(low - first, high, codes[i]);
+        list[listed] = (long) u << Integer.SIZE | i;
+        listed += (low - first | last - high | high - low - 1) >>> 31;
+      }
+      sizes[lane] += to - from - listed + waiting;
+      waiting = listed;
+      if (sizes[lane] == BATCH) flush(lane);
+      return to;
+    }
+
+    private void addWaiting(int[] v) {
+      for (int i = 0, count = waiting; i < count; i++) {
+        int pair = (int) others[i];
+        addCoded((int) (others[i] >>> Integer.SIZE), v[pair], code[pair]);
+      }
+      waiting = 0;
     }
 
     /** Adds pairs between tiles to their far ends' tiles alone, where those are the near ends. */

@@ -36,6 +36,7 @@ public final class Tiles {
   private static final int LEAST_LOAD = 1 << 15;
   private static final int MOST_LOAD = 1 << 23;
 
+  private static final int GROUP = 1 << 12;
   private static final int INDEX_BITS = 14;
   private static final int SHARED_BYTES_A_STEP = 1 << 25;
 
@@ -88,22 +89,41 @@ public final class Tiles {
    */
   public static Tiles cut(
       Team team, int own, int vertices, IntUnaryOperator degree, IntPredicate beginsBlock) {
-    long total = 0;
-    for (int v = 0; v < vertices; v++) {
-      total += degree.applyAsInt(v);
-    }
+    long[] loads = new long[Math.ceilDiv(vertices, GROUP)];
+    boolean[] hasBeginning = new boolean[loads.length];
+    Parallel.forRange(
+        vertices,
+        GROUP,
+        (from, to) -> {
+          long load = 0;
+          boolean any = false;
+          for (int v = from; v < to; v++) load += degree.applyAsInt(v);
+          for (int v = from; v < Math.min(to, own); v++) any |= beginsBlock.test(v);
+          loads[from / GROUP] = load;
+          hasBeginning[from / GROUP] = any;
+        });
+    long total = Arrays.stream(loads).sum();
     long wanted = Math.clamp(total / WANTED_TILES, LEAST_LOAD, MOST_LOAD);
     long enough = Math.min(wanted, MOST_LOAD / 4);
     IntStream.Builder starts = IntStream.builder();
     long load = 0;
-    for (int v = 0, from = 0; v < vertices; v++) {
+    for (int v = 0, from = 0; v < vertices; ) {
       boolean isFull = load >= 2 * wanted || v - from == (v > own ? MOST_GHOSTS : MAX_VERTICES);
       if (v == 0 || v == own || isFull || (load >= enough && (v > own || beginsBlock.test(v)))) {
         starts.add(v);
         from = v;
         load = 0;
       }
-      load += degree.applyAsInt(v);
+      // A group in which no tile can end is taken whole.
+      boolean isWhole =
+          v % GROUP == 0
+              && (v >= own
+                  ? v - from <= MOST_GHOSTS - GROUP
+                  : Math.max(v - own, v - from - MAX_VERTICES) <= -GROUP)
+              && load + loads[v / GROUP]
+                  < (v >= own || hasBeginning[v / GROUP] ? enough : 2 * wanted);
+      load += isWhole ? loads[v / GROUP] : degree.applyAsInt(v);
+      v += isWhole ? Math.min(GROUP, vertices - v) : 1;
     }
     return new Tiles(team, own, starts.add(vertices).build().toArray());
   }

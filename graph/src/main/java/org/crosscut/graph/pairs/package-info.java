@@ -3,9 +3,9 @@
  *
  * <p>{@link org.crosscut.graph.pairs.Tiles} cut the vertices into ranges, and split those among
  * threads and ranks. A {@link org.crosscut.graph.pairs.PairsBuilder} collects each tile's pairs in
- * {@code Lane}s, which a {@code LaneSorter} sorts and a {@link org.crosscut.graph.pairs.TileWriter}
- * packs into {@code Pages}. The result is {@link org.crosscut.graph.pairs.Pairs}, whose passes read
- * a {@link org.crosscut.graph.pairs.Tile} in chunks, or as {@link
- * org.crosscut.graph.pairs.TileRows}. See journal/pairs-on-disk.md.
+ * {@code Lane}s, which a {@code LaneSorter} sorts by {@code Cells} and a {@link
+ * org.crosscut.graph.pairs.TileWriter} packs into {@code Pages}. The result is {@link
+ * org.crosscut.graph.pairs.Pairs}, whose passes read a {@link org.crosscut.graph.pairs.Tile} in
+ * chunks, or as {@link org.crosscut.graph.pairs.TileRows}. See journal/pairs-on-disk.md.
  */
 package org.crosscut.graph.pairs;

@@ -158,6 +158,49 @@ class PairsTest {
   }
 
   @Test
+  void rowsGiveWhatSinglePairsDoAlsoWhereATileCrossesASpan() {
+    int span = 1 << Lane.SPAN_BITS;
+    Tiles tiles = Tiles.cut(Team.SOLO, span + 600_000, span + 900_000, _ -> 1, v -> v % 999 == 0);
+    Tiles uneven = Tiles.cut(Team.SOLO, tiles.own(), tiles.vertices(), _ -> 9, v -> v % 999 == 0);
+    assertEquals(uneven.tileOf(span - 1), uneven.tileOf(span));
+    Random random = new Random(1);
+    int[] payer = random.ints(3000, span - 400, span + 400).toArray();
+    int[] start = new int[payer.length + 1];
+    EdgeList edges = new EdgeList();
+    for (int row = 0; row < payer.length; row++) {
+      for (int left = random.nextInt(row % 100 == 0 ? 5000 : 30); left > 0; left--) {
+        int reach = random.nextInt(4) == 0 ? 900_000 : 400;
+        edges.add(payer[row], span + random.nextInt(-reach, reach), 1 + random.nextFloat());
+      }
+      start[row + 1] = edges.size();
+    }
+    for (Tiles cut : List.of(tiles, uneven)) {
+      try (PairsBuilder builder = new PairsBuilder(cut)) {
+        try (PairsBuilder.Writer writer = builder.writer()) {
+          writer.addRows(payer.length, payer, start, edges.to(), edges.weight());
+        }
+        assertTrue(entries(Graphs.pairsOf(cut, List.of(edges))).equals(entries(builder.build())));
+      }
+    }
+  }
+
+  private static List<List<Integer>> entries(Pairs pairs) {
+    List<List<Integer>> entries = new ArrayList<>();
+    try (pairs) {
+      for (int index = 0; index < pairs.tiles().count(); index++) {
+        try (Tile tile = pairs.open(index)) {
+          while (tile.next()) {
+            for (int i = 0; i < tile.size(); i++) {
+              entries.add(List.of(tile.near[i], tile.far[i], tile.weightBits[i]));
+            }
+          }
+        }
+      }
+    }
+    return entries;
+  }
+
+  @Test
   void aPassBeginsWhereTheLastOneEnded() {
     List<Integer> order = new ArrayList<>();
     try (Pairs pairs = Graphs.pairsOf(Team.SOLO, 6, 9, 3, random(9, 30, 1))) {
