@@ -51,11 +51,10 @@ final class Opening implements AutoCloseable {
     progress.stage("names");
     long ids = brief.accounts();
     progress.expect(ShareMemory.guess(ids, ShareMemory.USUAL_PAIRS_AN_ID * ids).peakBytes());
-    Cut cut =
-        new Cut(
-            Directory.read(team, spec, bank, brief.greeting(), courier, voters, brief.accounts()));
-    KeptBlocks kept = new KeptBlocks(spec.round(), brief.blocks(), voters::file);
-    return BuiltShare.of(team, cut, kept, cut, progress);
+    try (Cut cut = new Cut()) {
+      KeptBlocks kept = new KeptBlocks(spec.round(), brief.blocks(), voters::file);
+      return BuiltShare.of(team, cut, kept, cut, progress);
+    }
   }
 
   /** Waits for the peers. What the alignment holds is then free before the sampler's peak. */
@@ -82,12 +81,25 @@ final class Opening implements AutoCloseable {
   }
 
   /** Lets the directory go once the vertices are numbered. */
-  private final class Cut implements ShareSource, BuiltShare.Listener {
+  private final class Cut implements ShareSource, BuiltShare.Listener, AutoCloseable {
     private final Pool<ShardReader> readers = new Pool<>(ShardReader::new);
     private @Nullable Directory directory;
+    private @Nullable Aside<Directory> naming =
+        new Aside<>(
+            "names",
+            () ->
+                Directory.read(
+                    team, spec, bank, brief.greeting(), courier, voters, brief.accounts()));
 
-    Cut(Directory directory) {
-      this.directory = directory;
+    @Override
+    public void awaitNames() {
+      directory = Objects.requireNonNull(naming).await();
+      naming = null;
+    }
+
+    @Override
+    public void close() {
+      if (naming != null) naming.close();
     }
 
     private Directory directory() {

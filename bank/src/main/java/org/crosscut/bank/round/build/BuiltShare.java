@@ -32,16 +32,7 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
     try (Payments payments = new Payments(team, source)) {
       // One array is each id's label, then its block and at last its vertex.
       int[] byId = new int[source.accounts()];
-      progress.stage("read");
-      Predicate<Payments> keptWillDo = kept.load(byId);
-      byte[] degree = Degrees.classes(payments, payments.read(byId));
-      progress.stage("build");
-      boolean resumes = keptWillDo.test(payments);
-      if (resumes) new Neighbourhoods(payments, degree, byId).resume();
-      else new Neighbourhoods(payments, degree, byId).find();
-      int blocks = Blocks.nameInPlace(source, degree, byId);
-      if (!resumes) listener.foundBlocks(kept.encode(payments, byId));
-      Numbering numbering = new Numbering(source, degree, byId, blocks);
+      Numbering numbering = number(payments, kept, byId, listener, progress);
       listener.numbered(
           byId,
           numbering.blockStarts(),
@@ -58,6 +49,32 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
     }
   }
 
+  private static Numbering number(
+      Payments payments, KeptBlocks kept, int[] byId, Listener listener, Progress progress) {
+    byte[] degree = new byte[byId.length];
+    boolean resumes = label(payments, kept, byId, degree, progress);
+    int blocks = Blocks.nameInPlace(payments.source(), degree, byId);
+    if (!resumes) listener.foundBlocks(kept.encode(payments, byId));
+    return new Numbering(payments.source(), degree, byId, blocks);
+  }
+
+  /** Returns whether the kept blocks did. The source may be making its hashes at first. */
+  private static boolean label(
+      Payments payments, KeptBlocks kept, int[] byId, byte[] degree, Progress progress) {
+    int[] counts = new int[byId.length];
+    Neighbourhoods neighbourhoods = new Neighbourhoods(payments, degree, byId, counts);
+    Predicate<Payments> keptWillDo = kept.load(byId);
+    payments.source().awaitNames();
+    progress.stage("read");
+    payments.read(byId, counts);
+    Degrees.classify(payments, counts, degree);
+    progress.stage("build");
+    boolean resumes = keptWillDo.test(payments);
+    if (resumes) neighbourhoods.resume();
+    else neighbourhoods.find();
+    return resumes;
+  }
+
   @Override
   public void close() {
     share.pairs().close();
@@ -67,11 +84,7 @@ public record BuiltShare(Share share, Residue residue) implements AutoCloseable 
     int[] payer = rows.ofAccounts(vertexOfId);
     rows.lookUpInPlace(vertexOfId);
     try (PairsBuilder.Writer writer = builder.writer()) {
-      for (int row = 0; row < payer.length; row++) {
-        for (int pair = rows.start[row], end = rows.start[row + 1]; pair < end; pair++) {
-          writer.add(payer[row], rows.target[pair], rows.weight[pair]);
-        }
-      }
+      writer.addRows(rows.rows, payer, rows.start, rows.target, rows.weight);
     }
   }
 }

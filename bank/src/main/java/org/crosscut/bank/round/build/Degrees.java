@@ -16,16 +16,15 @@ final class Degrees {
   private Degrees() {}
 
   /**
-   * By id, zero for an account with no pair, and else one more than the quarter octaves of their
-   * number. Collective.
+   * Gives by id zero for an account with no pair, and else one more than the quarter octaves of
+   * their number. Collective.
    *
    * @param counts by id, the payees of this rank's payers; this overwrites them
    */
-  static byte[] classes(Payments payments, int[] counts) {
+  static void classify(Payments payments, int[] counts, byte[] classes) {
     int oneIn = Math.clamp(payments.pairs() / FEWEST_SAMPLED, 1, PAIRS_A_SAMPLED_ONE);
     payments.forSample(1.0 / oneIn, rows -> count(rows, oneIn, counts));
     Combining.inPlace(payments.team(), counts, Integer::sum);
-    byte[] classes = new byte[counts.length];
     Parallel.forRange(
         counts.length,
         GRAIN,
@@ -34,7 +33,6 @@ final class Degrees {
             classes[id] = payments.isLive(id) ? classOf(counts[id]) : 0;
           }
         });
-    return classes;
   }
 
   private static void count(RowBatch rows, int each, int[] counts) {

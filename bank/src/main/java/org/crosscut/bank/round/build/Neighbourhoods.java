@@ -46,11 +46,15 @@ final class Neighbourhoods {
   private final byte[] degree;
   private final int[] label;
 
+  /** By id, the highest label among its payers. */
+  private final int[] highest;
+
   /** By id, whether it has voted or is a hub, and so need not join a payer. */
   private final boolean[] settled;
 
-  /** Either search leaves a label for each id in {@code label}. */
-  Neighbourhoods(Payments payments, byte[] degree, int[] label) {
+  /** Either search leaves a label for each id in {@code label}, and overwrites the last array. */
+  Neighbourhoods(Payments payments, byte[] degree, int[] label, int[] spareById) {
+    this.highest = spareById;
     this.payments = payments;
     this.source = payments.source();
     this.degree = degree;
@@ -73,7 +77,8 @@ final class Neighbourhoods {
       if (step >= STEPS_BEFORE_MERGING) lastSweep.add(moves);
     }
     lastSweep.forEach(moves -> move(moves, id -> degree[id] > hubs));
-    join(new int[label.length], body -> payments.forSample(1, body));
+    forIds((from, to) -> Arrays.fill(highest, from, to, NONE));
+    join(body -> payments.forSample(1, body));
   }
 
   /**
@@ -81,7 +86,6 @@ final class Neighbourhoods {
    * vote, once. Collective.
    */
   void resume() {
-    int[] highest = new int[label.length];
     forIds((from, to) -> {
       for (int id = from; id < to; id++) {
         highest[id] = Math.max(NONE, -label[id]);
@@ -97,7 +101,7 @@ final class Neighbourhoods {
       }
     });
     move(moves, _ -> true);
-    join(highest, payments::forNewcomers);
+    join(payments::forNewcomers);
   }
 
   private boolean isOwnVertex(int id) {
@@ -201,7 +205,7 @@ final class Neighbourhoods {
    *
    * @param others shows the rows that {@code highest} does not yet allow for
    */
-  private void join(int[] highest, Consumer<Consumer<RowBatch>> others) {
+  private void join(Consumer<Consumer<RowBatch>> others) {
     forIds((from, to) -> {
       for (int id = from; id < to; id++) highest[id] |= settled[id] ? Integer.MAX_VALUE : 0;
     });

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.crosscut.bank.round.build.Filing.Batch;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
 import org.crosscut.bsp.Collectives;
@@ -43,12 +44,12 @@ final class Payments implements AutoCloseable {
   }
 
   /**
-   * Reads this rank's shards, and returns by id how many payees each payer has. Collective.
+   * Reads this rank's shards. Collective.
    *
    * @param block by id, its state, which becomes its {@linkplain Filing#blockOf block}
+   * @param payees by id, zero, which becomes how many payees it has
    */
-  int[] read(int[] block) {
-    int[] payees = new int[block.length];
+  void read(int[] block, int[] payees) {
     int[] shards = BuiltShare.shardsOf(team);
     while (files.size() * SHARDS_A_FILE < shards.length) {
       files.add(new RowFile());
@@ -62,17 +63,30 @@ final class Payments implements AutoCloseable {
         block.length,
         GRAIN,
         (from, to) -> {
-          for (int id = from; id < to; id++) {
-            live[id >>> 6] |= (long) Integer.signum(payees[id] | block[id] & Filing.PAID) << id;
-            block[id] = Filing.blockOf(block[id]);
+          for (int id = from; id < to; id += Long.SIZE) {
+            live[id / Long.SIZE] = liveBits(block, payees, id, Math.min(Long.SIZE, to - id));
           }
+          toBlocksInPlace(block, from, to);
         });
     live = Collectives.reduce(team, live, (a, b) -> a | b);
     pairs =
         Collectives.sum(
             team, byShard.stream().flatMap(List::stream).mapToLong(b -> b.stored().pairs()).sum());
     readers.all().forEach(reader -> residue.add(reader.residue));
-    return payees;
+  }
+
+  private static long liveBits(int[] state, int[] payees, int from, int count) {
+    Hoist.arrays(state, payees);
+    long bits = 0;
+    for (int id = from + count - 1; id >= from; id--) {
+      bits = 2 * bits + (-(payees[id] | state[id] & Filing.PAID) >>> 31);
+    }
+    return bits;
+  }
+
+  private static void toBlocksInPlace(int[] state, int from, int to) {
+    Hoist.arrays(state, state);
+    for (int id = from; id < to; id++) state[id] = Filing.blockOf(state[id]);
   }
 
   Residue residue() {

@@ -21,6 +21,9 @@ public interface ShareSource {
   /** All ids are below this. */
   int accounts();
 
+  /** To be called before any of the following, which may have needed that time. */
+  default void awaitNames() {}
+
   /** The place of an account's bank, or -1 if that takes no part in the round. */
   int holder(int id);
 

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.Alignment;
 import org.crosscut.bank.align.Greeting;
+import org.crosscut.bank.align.HashBatch;
 import org.crosscut.bank.align.KeyedHash;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.bank.align.Roll;
@@ -15,6 +16,7 @@ import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.NamePage;
 import org.crosscut.protocol.Courier;
@@ -48,22 +50,26 @@ public final class Directory {
       RoundSpec spec,
       int bank,
       boolean speaks,
-      List<Greeting> greetings,
+      Greeting greeting,
       Courier courier,
       Voters voters,
       int accounts) {
     this.bank = bank;
     this.speaks = speaks;
-    this.greetings = greetings;
     this.courier = courier;
     this.voters = voters;
     this.holder = new short[accounts];
     this.hash = new long[accounts];
     this.check = new int[accounts];
+    // Only now, since fresh memory takes about as long as the peers.
+    this.greetings = greeting.withPeers(courier, bank, spec.hub());
     this.placeOfNumber = IntStream.range(0, 1 << Byte.SIZE).map(spec::placeOf).toArray();
     KeyedHash[] hashers = greetings.stream().map(Greeting::hasher).toArray(KeyedHash[]::new);
+    Pool<HashBatch> batches = new Pool<>(() -> new HashBatch(hash, check));
     this.hasStrangers =
-        Parallel.mapWithWaits(NamePage.count(accounts), page -> hashPage(page, hashers))
+        Parallel.mapWithWaits(
+                NamePage.count(accounts),
+                page -> batches.lend(batch -> hashPage(page, hashers, batch)))
             .contains(true);
   }
 
@@ -77,8 +83,7 @@ public final class Directory {
       Voters voters,
       int accounts) {
     if (team.rank() == 0) greeting.send(courier, bank, spec.hub());
-    List<Greeting> all = greeting.withPeers(courier, bank, spec.hub());
-    return new Directory(spec, bank, team.rank() == 0, all, courier, voters, accounts);
+    return new Directory(spec, bank, team.rank() == 0, greeting, courier, voters, accounts);
   }
 
   /** The dictionary's size. */
@@ -156,7 +161,7 @@ public final class Directory {
   }
 
   /** Returns whether any of the page's accounts is at a bank outside the round. */
-  private boolean hashPage(int page, KeyedHash[] hashers) {
+  private boolean hashPage(int page, KeyedHash[] hashers, HashBatch batch) {
     int firstId = page * NamePage.ACCOUNTS;
     NamePage names = new NamePage(voters.namePage(page));
     boolean found = false;
@@ -165,8 +170,9 @@ public final class Directory {
       int place = end == 0 ? -1 : placeOfNumber[names.bank()];
       holder[firstId + at] = (short) place;
       if (place < 0) found |= end > 0;
-      else hashers[place].hash(names.bytes(), NamePage.NAME_FROM, end, hash, check, firstId + at);
+      else batch.add(hashers[place], names.bytes(), NamePage.NAME_FROM, end, firstId + at);
     }
+    batch.flush();
     return found;
   }
 }

@@ -41,10 +41,21 @@ final class Rolls {
       for (int bank = 0; bank < banks; bank++) sizes[bank] += some[bank + 1];
     }
     this.first = sizes.clone();
-    this.ids = new int[Counts.toStartsInPlace(first)];
-    this.tags = new int[ids.length];
-    this.hashes = Parallel.map(banks, bank -> new long[sizes[bank]]).toArray(long[][]::new);
-    this.checks = Parallel.map(banks, bank -> new int[sizes[bank]]).toArray(int[][]::new);
+    int total = Counts.toStartsInPlace(first);
+    this.hashes = new long[banks][];
+    this.checks = new int[banks][];
+    int[][] columns = new int[2][];
+    // Fresh memory is slow, so all cores fetch it, the largest parts first.
+    Parallel.forEach(
+        columns.length + 2 * banks,
+        i -> {
+          int bank = Math.floorMod(self + i / 2 - 1, banks);
+          if (i < columns.length) columns[i] = new int[total];
+          else if (i % 2 == 0) hashes[bank] = new long[sizes[bank]];
+          else checks[bank] = new int[sizes[bank]];
+        });
+    this.ids = columns[0];
+    this.tags = columns[1];
     this.bins = Arrays.stream(sizes).map(size -> Math.ceilDiv(size, ACCOUNTS_A_BIN)).toArray();
     this.firstBin = bins.clone();
     int[] starts = new int[Counts.toStartsInPlace(firstBin) + 1];
