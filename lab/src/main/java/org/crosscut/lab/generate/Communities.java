@@ -22,9 +22,12 @@ final class Communities {
   /** Places start here, not at 0, which keeps the busiest account near its typical size. */
   private static final double FIRST_PLACE = 0.5;
 
-  private static final int MOVED_BITS = 1 << 18;
+  /** The draws of a community fall into so many equal ranges. */
+  private static final int RANGES = 256;
 
+  /** The ranges that may give an account that has moved. */
   private final BitSet moved = new BitSet();
+
   private final int[] start;
   private final double[] leastDraw;
   private final int[] home;
@@ -63,7 +66,7 @@ final class Communities {
       int step = 1 + Math.floorMod(Hashing.mix(seed, community, 0), Math.max(1, banks - 1));
       away[community] = (home[community] + step) % banks;
     }
-    stride = Integer.numberOfTrailingZeros(Integer.highestOneBit(accounts / count / 8 + 1));
+    stride = Integer.numberOfTrailingZeros(Integer.highestOneBit(accounts / count / 16 + 1));
     landmarks = new int[(accounts >> stride) + 1];
     for (int at = 0, community = 0; at < landmarks.length; at++) {
       while (community + 1 < count && start[community + 1] <= at << stride) community++;
@@ -84,14 +87,28 @@ final class Communities {
 
   /** Notes that an account is no longer at one of its community's two {@link #banks}. */
   void move(int account) {
-    moved.set(account % MOVED_BITS);
+    int community = of(account);
+    for (int range = 0; range < RANGES; range++) {
+      if (member(community, (double) range / RANGES) <= account && account <= member(community, (range + 1.0) / RANGES)) {
+        moved.set(bit(community, range));
+      }
+    }
   }
 
-  /** False only if the sink does not need the account's bank. It misses no cache. */
-  boolean mayConcern(Flow.Sink sink, int community, int account) {
+  /** False only if the sink does not need the bank of that draw's member. It misses no cache. */
+  boolean mayConcern(Flow.Sink sink, int community, double draw, double awayShare) {
     return sink.needs(home[community])
-        || sink.needs(away[community])
-        || moved.get(account % MOVED_BITS);
+        || moved.get(bit(community, (int) (draw * RANGES)))
+        || (sink.needs(away[community]) && isAway(member(community, draw), awayShare));
+  }
+
+  /** With very many communities, several share their bits. */
+  private static int bit(int community, int range) {
+    return (char) community * RANGES + range;
+  }
+
+  private boolean isAway(int account, double awayShare) {
+    return Hashing.unit(Hashing.mix(seed, account, 1)) < awayShare;
   }
 
   /** Each account's bank: its community's home, or for a share of them its one other bank. */
@@ -100,8 +117,7 @@ final class Communities {
     byte[] bankOf = new byte[start[count()] + roomForMore];
     for (int community = 0; community < count(); community++) {
       for (int account = start[community]; account < start[community + 1]; account++) {
-        boolean isAway = Hashing.unit(Hashing.mix(seed, account, 1)) < awayShare;
-        bankOf[account] = (byte) (isAway ? away[community] : home[community]);
+        bankOf[account] = (byte) (isAway(account, awayShare) ? away[community] : home[community]);
       }
     }
     return bankOf;
@@ -125,7 +141,15 @@ final class Communities {
 
   /** A member, in proportion to activity. */
   int member(int community, SplittableRandom random) {
-    double draw = random.nextDouble(leastDraw[community], 1);
+    return member(community, draw(community, random));
+  }
+
+  double draw(int community, SplittableRandom random) {
+    return random.nextDouble(leastDraw[community], 1);
+  }
+
+  /** It never falls as the draw rises. */
+  int member(int community, double draw) {
     // The inverse of the cumulative power is 2.25. Square roots are exact on every machine.
     double fraction = draw * draw * Math.sqrt(Math.sqrt(draw));
     int place = (int) (fraction * (size(community) + FIRST_PLACE) - FIRST_PLACE);

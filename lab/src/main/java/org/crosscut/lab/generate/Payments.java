@@ -239,12 +239,12 @@ public final class Payments {
     } else if (familySize > 1 && random.nextDouble() < FAMILY_SHARE) {
       to = communities.inSameFamily(from, familySize, random);
     }
-    int payer = communities.member(from, random);
-    int payee = communities.member(to, random);
+    double payer = communities.draw(from, random);
+ double payee = communities.draw(to, random);
     if (market.freeChoice() > 0
-        || communities.mayConcern(sink, from, payer)
-        || communities.mayConcern(sink, to, payee)) {
-      sink.transfer(payer, payee, amounts.draw(random));
+        || communities.mayConcern(sink, from, payer, awayShare)
+        || communities.mayConcern(sink, to, payee, awayShare)) {
+ sink.transfer(communities.member(from, payer), communities.member(to, payee), amounts.draw(random));
     } else {
       amounts.skip(random);
       sink.pass();

@@ -44,6 +44,7 @@ public final class Dictionary implements AutoCloseable {
   private final Prefixes prefixes = new Prefixes();
   private final Tidier saver = Tidier.urgent("ledger-ids-save", this::tidy);
   private final Pages pages;
+  private final MemoKeeper memos;
 
   /** Held while a page or a table is written. */
   private final Object saving = new Object();
@@ -66,6 +67,7 @@ public final class Dictionary implements AutoCloseable {
     this.recentRecords = recentRecords;
     index = new HashIndex(scratch, readers);
     pages = new Pages(scratch, readers, saver::wake);
+ memos = new MemoKeeper(recentRecords, readers, this::extent);
     free = new NumberSet(scratch, new BitSet());
   }
 
@@ -196,15 +198,27 @@ public final class Dictionary implements AutoCloseable {
   }
 
   /** The same on the calling thread alone, but a few known records get -1 too. */
-  public int[] findMost(byte[] source, int[] ranges, int count, Prefix among) {
+  public int[] findMost(byte[] source, int[] ranges, int count, Prefix prefix) {
+    return read(() -> {
+      // A prefix from before a sweep may reach further, into pages that still spell other records.
+      Extent now = extent;
+      Extent among = now.at(Math.min(prefix.cursor(), now.cursor()));
+      Memo.Finder inFiles = (some, size) -> findMost(source, some, size, among);
+      Memo memo = memos.lend(count, among);
+      return memo == null ? inFiles.find(ranges, count) : memo.find(source, ranges, count, among, inFiles);
+    });
+  }
+
+  private int[] findMost(byte[] source, int[] ranges, int count, Extent among) {
     long[] hashes = new long[count];
     int[] numbers = new int[count];
     hash(source, ranges, 0, count, hashes);
-    return read(() -> {
-      new Lookup(index.runs(), pages.all(), extent.at(among.cursor()), source, ranges)
-          .findMost(hashes, 0, count, numbers);
-      return numbers;
-    });
+    new Lookup(index.runs(), pages.all(), among, source, ranges).findMost(hashes, 0, count, numbers);
+    return numbers;
+  }
+
+  boolean hasMemo() {
+    return memos.lend(0, extent) != null;
   }
 
   /** All but the newest records. Any thread may ask. */
@@ -281,7 +295,8 @@ public final class Dictionary implements AutoCloseable {
       closed = true;
       pages.stop();
       readers.await();
-      saver.close();
+      memos.close();
+saver.close();
       index.close();
       pages.close();
     }

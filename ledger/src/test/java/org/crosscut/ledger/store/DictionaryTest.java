@@ -1,5 +1,8 @@
 package org.crosscut.ledger.store;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.HashMap;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -117,6 +120,64 @@ class DictionaryTest {
 
     dictionary.sweep(new BitSet(), new BitSet());
     assertTrue(Disk.bytesUnder(restore()) < 9L * dictionary.extent().size(), "only holes are left");
+  }
+
+  @Test
+  @Timeout(60)
+  void aMemoGivesTheFilesNumbersAndNoneFromBeforeASweep() {
+    Random random = new Random(3);
+    List<String> all = Stream.generate(() -> record(random)).distinct().limit(30_000).toList();
+    intern(all.subList(0, 20_000));
+    Prefix first = dictionary.prefix();
+    assertMemoAgrees(all, first);
+    assertMemoAgrees(all, new Prefix(100, 0));
+
+    BitSet inUse = new BitSet();
+    inUse.set(9_000, 20_000);
+    dictionary.sweep(inUse, new BitSet());
+    assertFalse(dictionary.hasMemo());
+    assertMemoAgrees(all, first);
+    intern(all.subList(20_000, 30_000));
+    assertMemoAgrees(all, dictionary.prefix());
+  }
+
+  private void assertMemoAgrees(List<String> records, Prefix prefix) {
+    int[] expected = find(records, Math.min(prefix.cursor(), dictionary.extent().cursor()));
+    byte[] bytes = bytes(records);
+    int[] ranges = ranges(records);
+    for (int withMemo = 0; withMemo < 3; withMemo += dictionary.hasMemo() ? 1 : 0) {
+      IntStream.range(0, 4)
+          .parallel()
+          .forEach(_ -> {
+            int[] found = dictionary.findMost(bytes, ranges, records.size(), prefix);
+            int[] others = IntStream.range(0, found.length).filter(i -> found[i] != expected[i]).map(i -> found[i]).toArray();
+            assertTrue(IntStream.of(others).allMatch(number -> number == -1));
+            assertTrue(others.length < found.length / 20);
+          });
+    }
+  }
+
+  @Test
+  void aFullMemoForgetsSomeRecordsAndConfusesNone() {
+    List<String> records = numbered(0, 4000);
+    int[] ranges = ranges(records);
+    Map<Integer, Integer> byStart = new HashMap<>();
+    for (int id = 0; id < records.size(); id++) byStart.put(ranges[2 * id], id);
+    List<Integer> asked = new ArrayList<>();
+    Memo.Finder finder =
+        (some, count) -> {
+          asked.add(count);
+          return IntStream.range(0, count).map(i -> byStart.getOrDefault(some[2 * i], -1)).toArray();
+        };
+    try (Memo memo = new Memo(2000 * Memo.ENTRY_BYTES, Holes.NONE)) {
+      for (int pass = 0; pass < 3; pass++) {
+        assertArrayEquals(
+            IntStream.range(0, 4000).toArray(),
+            memo.find(bytes(records), ranges, 4000, new Extent(Holes.NONE, 4000), finder));
+      }
+    }
+    assertEquals(4000, asked.getFirst());
+    assertEquals(2050, asked.getLast(), 50);
   }
 
   @Test
