@@ -30,7 +30,7 @@ public record LogConfig(
     LongSupplier freeBytes,
     BooleanSupplier patient) {
 
-  public static final long DEFAULT_FLOOR_BYTES = Disk.FLOOR_BYTES;
+
 
   public LogConfig {
     if (checkpointBytes <= 0 || floorBytes < 0 || electionTimeout.toMillis() < 10) {
@@ -49,7 +49,7 @@ public record LogConfig(
         Duration.ofMillis(850),
         64L << 20,
         Duration.ofSeconds(5),
-        DEFAULT_FLOOR_BYTES,
+        Disk.FLOOR_BYTES,
         folder.toFile()::getUsableSpace,
         () -> false);
   }

@@ -73,7 +73,7 @@ class ReplicatedLogTest {
   void aFullDiskRefusesDataThenControlAndRecovers() throws IOException {
     try (TestSite site = TestSite.started(folder, 1)) {
       Node node = site.nodes.getFirst();
-      node.freeBytes.set(LogConfig.DEFAULT_FLOOR_BYTES - 1);
+      node.freeBytes.set(Disk.FLOOR_BYTES - 1);
       assertTrue(
           TestSite.refusal(node.log().append(IdMachine.entry(1000, 8))).contains("nearly full"));
       node.log().appendControl(IdMachine.entry(1001, 8)).join();
@@ -95,7 +95,7 @@ class ReplicatedLogTest {
   @Test
   void aLeaderWithAFullDiskGivesWayOnceAnotherVoterHasRoom() throws Exception {
     try (TestSite site = TestSite.started(folder, 3)) {
-      site.nodes.forEach(node -> node.freeBytes.set(LogConfig.DEFAULT_FLOOR_BYTES - 1));
+      site.nodes.forEach(node -> node.freeBytes.set(Disk.FLOOR_BYTES - 1));
       List<Node> order = site.leaderFirst();
       assertTrue(
           TestSite.refusal(order.get(1).log().append(IdMachine.entry(1000, 8)))

@@ -1,5 +1,7 @@
 package org.crosscut.site.http;
 
+import org.crosscut.base.files.Disk;
+
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -33,7 +35,7 @@ final class DownloadSpool implements AutoCloseable {
         new FilterOutputStream(Channels.newOutputStream(file)) {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
-            if (freeBytes.getAsLong() - length < LogConfig.DEFAULT_FLOOR_BYTES) {
+            if (freeBytes.getAsLong() - length < Disk.FLOOR_BYTES) {
               throw new ApiError(
                   503, "this node has too little disk for a download over HTTP/1.0; use HTTP/1.1");
             }

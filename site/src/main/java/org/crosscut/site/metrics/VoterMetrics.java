@@ -1,5 +1,7 @@
 package org.crosscut.site.metrics;
 
+import org.crosscut.base.files.Disk;
+
 import java.io.File;
 import java.util.Map;
 import java.util.Optional;
@@ -107,7 +109,7 @@ public final class VoterMetrics {
     metrics.gauge(
         "disk_floor_bytes",
         "The free space below which ingest is refused.",
-        () -> Optional.of(LogConfig.DEFAULT_FLOOR_BYTES));
+        () -> Optional.of(Disk.FLOOR_BYTES));
   }
 
   private void addCertificates() {

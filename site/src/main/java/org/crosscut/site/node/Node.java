@@ -1,5 +1,7 @@
 package org.crosscut.site.node;
 
+import org.crosscut.base.files.Disk;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -85,7 +87,7 @@ public final class Node implements AutoCloseable {
                             Member::name, m -> new InetSocketAddress(m.host(), m.rpcPort()))),
                 credentials));
     long unreadBytes = Runtime.getRuntime().maxMemory() / UNREAD_SHARES;
-    mesh = new Mesh(rpc, path(SENT_FOLDER), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
+    mesh = new Mesh(rpc, path(SENT_FOLDER), Disk.FLOOR_BYTES, unreadBytes);
     members = new Members(config, rpc);
     routes = new Routes(rpc);
     engine = own(new Engine(launch, this::tooSmall));

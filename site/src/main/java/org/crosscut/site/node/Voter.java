@@ -1,5 +1,7 @@
 package org.crosscut.site.node;
 
+import org.crosscut.base.files.Disk;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,7 +87,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     seating = new Seating(node, this);
     Path folder = node.path("files");
     LongPredicate hasRoom =
-        bytes -> folder.toFile().getUsableSpace() - bytes >= LogConfig.DEFAULT_FLOOR_BYTES / 8;
+        bytes -> folder.toFile().getUsableSpace() - bytes >= Disk.FLOOR_BYTES / 8;
     files = node.own(new FileStore(folder, this::voterSet, node.rpc(), FILE_GRACE, hasRoom));
     gateway = node.own(new Gateway(node.gatewayConfig(), node.credentials()));
     newestServed = new NewestServed(node.path("served"));

@@ -1,5 +1,7 @@
 package org.crosscut.site.http;
 
+import org.crosscut.base.files.Disk;
+
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -23,7 +25,7 @@ class DownloadSpoolTest {
       spool.sendTo(sent);
       assertArrayEquals(reply, sent.toByteArray());
     }
-    try (DownloadSpool spool = new DownloadSpool(folder, () -> LogConfig.DEFAULT_FLOOR_BYTES)) {
+    try (DownloadSpool spool = new DownloadSpool(folder, () -> Disk.FLOOR_BYTES)) {
       assertThrows(ApiError.class, () -> spool.fill(out -> out.write(reply)));
     }
   }
