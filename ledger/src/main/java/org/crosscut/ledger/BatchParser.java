@@ -30,12 +30,10 @@ final class BatchParser {
   private static final int MAX_ENCODED_BYTES = 8_000_000;
 
   /** A file's batches name their currency in a header, and their rows say who paid. */
-  private static final Profile OF_FILES =
+  static final Profile OF_FILES =
       Profile.parse("{\"columns\": {\"currency\": \"\", \"direction\": \"\"}}");
 
-  /** Under these, five columns mean nothing but what they say. */
-  private static final List<Profile> PLAIN_PROFILES =
-      List.of(Profile.NONE, Terms.LITERAL_IDS, OF_FILES.with(Terms.LITERAL_IDS));
+
 
   /** A batch, the line of each of its rows, and the first line that names its currency. */
   record Parsed(Batch batch, IntList lines, long currencyLine) {
@@ -85,7 +83,7 @@ final class BatchParser {
     hasLeft = new boolean[members.names().size()];
     members.left().forEach(bank -> hasLeft[bank] = true);
     bankNames = new BankIndex(members.names());
-    profile = (terms.file() == null ? stored : OF_FILES).with(terms.declared());
+    
     row = new CsvScanner(csv);
     encoded = new ByteWriter(csv.length / 2);
     if (!nextRow()) {
@@ -97,25 +95,17 @@ final class BatchParser {
     if (!nextRow()) {
       refuseIfOneLine(header, headerLine);
     }
-    layout = new Layout(header, headerLine, profile, Medium.BATCH, true);
+    Heading heading = Heading.of(header, headerLine, terms.file() == null ? stored : OF_FILES, terms.declared());
+profile = heading.profile;
+layout = heading.layout;
     meaning = new Meaning(layout, members.names().get(members.self()));
-    currencies.see(layout.currencyOfHeading(), headerLine);
+    currencies.see(heading.currency, headerLine);
     way = wayOf(terms);
     named = !way.equals(Way.KEYS);
     names = new RowNames(way, terms.source(), profile.idScope());
     fileColumns = new FileColumns(terms.file() == null ? List.of() : header);
-    neededFields =
-        1
-            + List.of(
-                    Column.FROM_BANK,
-                    Column.FROM_ACCOUNT,
-                    Column.TO_BANK,
-                    Column.TO_ACCOUNT,
-                    Column.AMOUNT)
-                .stream()
-                .mapToInt(layout::field)
-                .reduce(0, Math::max);
-    isPlain = header.size() == 5 + fileColumns.counters() && PLAIN_PROFILES.contains(profile);
+neededFields = heading.neededFields;
+    isPlain = header.size() == 5 + fileColumns.counters() && heading.hasPlainProfile;
     skips = !profile.skip().isEmpty();
   }
 

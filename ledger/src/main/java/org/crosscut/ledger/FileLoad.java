@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import java.util.regex.Pattern;
+
 /**
  * Says that a batch is part of a file. As text, it is {@code ID BASIS NOTE}.
  *
@@ -11,12 +13,13 @@ package org.crosscut.ledger;
  * @param note the sender's own; the bank keeps it, and does not read it
  */
 public record FileLoad(String id, String basis, String note) {
+private static final Pattern FORM = Pattern.compile("(\\S{1,%d} ){2}\\S{1,%d}".formatted(Load.MAX_ID_CHARS, Load.MAX_NOTE_CHARS));
+
   /**
    * @throws BadBatch if the text is not of that form
    */
   public static FileLoad parse(String text) {
-    String form = "(\\S{1,%d} ){2}\\S{1,%d}".formatted(Load.MAX_ID_CHARS, Load.MAX_NOTE_CHARS);
-    if (!text.matches(form)) {
+    if (!FORM.matcher(text).matches()) {
       throw new BadBatch("the header File is ID BASIS NOTE");
     }
     String[] words = text.split(" ");

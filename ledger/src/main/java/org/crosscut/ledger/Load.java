@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import java.util.regex.Pattern;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.crosscut.base.codec.ByteReader;
@@ -40,12 +42,13 @@ public record Load(String id, String note, long beganMillis, long position, List
 
   /** A batch's place in a stream. As text, it is {@code ID FIRST LAST}, and perhaps a note. */
   public record Part(String id, Rows rows, String note) {
+private static final Pattern FORM = Pattern.compile("\\S{1,%d}( \\d{1,18}){2}( \\S{1,%d})?".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS));
+
     /**
      * @throws BadBatch if the text is not of that form
      */
     public static Part parse(String text) {
-      String form = "\\S{1,%d}( \\d{1,18}){2}( \\S{1,%d})?".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS);
-      if (!text.matches(form)) {
+      if (!FORM.matcher(text).matches()) {
         throw new BadBatch(
             "a batch's place in a stream is given as ID FIRST LAST, or ID FIRST LAST NOTE");
       }

@@ -127,7 +127,7 @@ final class Follower {
     } else if (due
         || probing
         || nextIndex <= leader.lastIndexFor(name)
-        || sentCommittedIndex < entries.committedIndex()) {
+        || leader.owesNews(sentCommittedIndex)) {
       append(entries);
     }
   }
@@ -153,18 +153,19 @@ final class Follower {
 
   private void send(long serial, Position previous, List<Entry> batch) {
     if (serial != appends || !leader.leads(this)) return;
-    sentCommittedIndex = replica.entries().committedIndex();
+    long committedIndex = replica.entries().committedIndex();
+sentCommittedIndex = leader.announcedIndex();
     Append append = new Append(leader.term(), previous, batch, sentCommittedIndex);
     Duration timeout = batch.isEmpty() ? patience() : BATCH_TIMEOUT;
     call(
         append,
         timeout,
         reply -> {
-          if (serial == appends) onStored(append, reply);
+          if (serial == appends) onStored(append, committedIndex, reply);
         });
   }
 
-  private void onStored(Append append, Message reply) {
+  private void onStored(Append append, long committedIndex, Message reply) {
     appending = false;
     if (!(reply instanceof Stored stored)) {
       forget();
@@ -178,7 +179,7 @@ final class Follower {
       if (stored.durableIndex() > matchIndex) leader.doubtThoseSilentSince(appendedNanos);
       nextIndex = stored.nextIndex();
       matchIndex = stored.durableIndex();
-      keptUp = matchIndex >= append.committedIndex();
+      keptUp = matchIndex >= committedIndex;
     } else {
       probing = true;
       nextIndex = stored.nextIndex();

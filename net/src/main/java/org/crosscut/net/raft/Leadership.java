@@ -30,6 +30,7 @@ final class Leadership {
   private static final String COMMITTING = "a change of the voters is being committed";
   private static final int MOST_PENDING_BYTES = 64 << 20;
   private static final int LEAST_COST_BYTES = 16 << 10;
+private static final int MOST_UNHURRIED_BYTES = 256 << 10;
 
   private record Pending(long index, int costBytes, CompletableFuture<byte[]> reply) {}
 
@@ -54,6 +55,13 @@ final class Leadership {
   /** How far a majority of the established voters has stored the log. */
   private long storedIndex = Position.NONE.index();
 
+  /** Commits up to this entry are announced at once. */
+  private long urgentIndex;
+
+  private long unhurriedBytes;
+  private long announcedIndex = Position.NONE.index();
+  private long announceNanos;
+private long streamsUntilNanos;
   private long seatedIndex;
   private long pendingBytes;
   private long round;
@@ -69,6 +77,8 @@ final class Leadership {
     term = replica.term();
     firstIndex = entries.lastIndex() + 1;
     beganNanos = run.nanos();
+announceNanos = beganNanos;
+streamsUntilNanos = beganNanos;
   }
 
   UUID id() {
@@ -96,6 +106,24 @@ final class Leadership {
     return replica.voters().established().contains(voter)
         ? entries.lastIndex()
         : Math.max(storedIndex, entries.committedIndex());
+  }
+
+  /**
+   * What the followers are told is committed. Unless somebody waits for it there, it moves once a
+   * heartbeat, so that a stream of small entries takes one call each, and they are applied together.
+   */
+  long announcedIndex() {
+    long committed = entries.committedIndex();
+    if (committed > announcedIndex && (announcedIndex < urgentIndex || run.isPast(announceNanos))) {
+      announcedIndex = committed;
+      announceNanos = run.after(config.heartbeat());
+    }
+    return announcedIndex;
+  }
+
+  /** Whether a follower that was last told of that index needs a call only to hear of more. */
+  boolean owesNews(long toldIndex) {
+    return toldIndex < Math.min(urgentIndex, entries.committedIndex());
   }
 
   /** Entries of earlier terms are committed only by one of its own. */
@@ -133,8 +161,12 @@ final class Leadership {
     return followers.stream().collect(Collectors.toMap(Follower::name, Follower::matchIndex));
   }
 
-  /** Gives the machine's reply, or fails with {@link NotSubmitted} or {@link Unavailable}. */
-  void submit(byte[] data, CompletableFuture<byte[]> reply) {
+  /**
+   * Gives the machine's reply, or fails with {@link NotSubmitted} or {@link Unavailable}.
+   *
+   * @param urgent whether to announce its commit at once
+   */
+  void submit(byte[] data, boolean urgent, CompletableFuture<byte[]> reply) {
     int costBytes = Math.max(data.length, LEAST_COST_BYTES);
     if (!isInCharge() || handover != null) {
       reply.completeExceptionally(new NotSubmitted(config.self() + " does not lead"));
@@ -147,6 +179,13 @@ final class Leadership {
     Pending request = new Pending(entries.lastIndex() + 1, costBytes, reply);
     pending.add(request);
     pendingBytes += costBytes;
+    unhurriedBytes += data.length;
+    boolean isAlone = run.isPast(streamsUntilNanos);
+    streamsUntilNanos = run.after(config.heartbeat());
+    if (urgent || isAlone || unhurriedBytes > MOST_UNHURRIED_BYTES) {
+      urgentIndex = request.index;
+      unhurriedBytes = 0;
+    }
     entries.put(List.of(new Entry(term, request.index, id, data)));
     followers.forEach(Follower::advance);
   }
@@ -197,6 +236,7 @@ final class Leadership {
   private void seat(@Nullable VoterSet next) {
     if (next != null) LOG.info("{} logs {}", config.self(), next);
     seatedIndex = entries.lastIndex() + 1;
+urgentIndex = seatedIndex;
     replica.put(List.of(Entry.seating(term, seatedIndex, next)));
     followers =
         replica.voters().allBut(config.self()).stream()
@@ -221,7 +261,8 @@ final class Leadership {
       reply.accept(new Failed(config.self() + " does not lead"));
       return;
     }
-    reads.add(new Read(++round, entries.committedIndex(), reply));
+    urgentIndex = Math.max(urgentIndex, entries.committedIndex());
+reads.add(new Read(++round, entries.committedIndex(), reply));
     onProgress();
   }
 

@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import org.jspecify.annotations.Nullable;
+
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,12 +29,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Host} of a real voter: a lock for its turns, a thread for each lane, and the site's
- * calls.
+ * calls. Waking a thread costs more than a small entry's work, so a thread that has nothing else to do
+ * may stand in for a lane's.
  */
 final class LiveHost implements Host {
   private static final Logger LOG = LoggerFactory.getLogger(LiveHost.class);
 
-  private final Peers peers;
+  private static final Runnable NOTHING = () -> {};
+
+private final Peers peers;
   private final RandomGenerator random = new SecureRandom();
   private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
   private final ReentrantLock lock = new ReentrantLock();
@@ -42,6 +47,16 @@ final class LiveHost implements Host {
   private List<Runnable> afterTurn = new ArrayList<>();
 
   private Consumer<Throwable> onBrokenTurn = _ -> {};
+
+  /** By lane, the work whose callback has yet to come. */
+  private final int[] unfinished = new int[Lane.values().length];
+
+  /** The lane that the thread of this turn offers to stand in for, and the work that it got. */
+  private @Nullable Lane offered;
+
+  private Runnable taken = NOTHING;
+  private int standIns;
+  private boolean finishing;
 
   /** Starts all its threads now, so that a voter never needs another. */
   LiveHost(String self, Peers peers) {
@@ -69,9 +84,16 @@ final class LiveHost implements Host {
 
   /** Lets the voter act. */
   void turn(Runnable action) {
+    turn(null, action);
+  }
+
+  /** The same. If that gives the lane work while it is idle, this thread then does it. */
+  void turn(@Nullable Lane lane, Runnable action) {
     List<Runnable> later;
+    Runnable work;
     lock.lock();
     try {
+      offered = lane;
       try {
         action.run();
       } catch (RuntimeException | Error e) {
@@ -80,11 +102,23 @@ final class LiveHost implements Host {
       }
       later = afterTurn;
       afterTurn = new ArrayList<>();
+      work = taken;
+      taken = NOTHING;
       changed.signalAll();
     } finally {
       lock.unlock();
     }
-    later.forEach(Runnable::run);
+    try {
+      later.forEach(Runnable::run);
+    } finally {
+      work.run();
+    }
+  }
+
+  /** Runs a task that never waits on this thread, but not within a turn. */
+  void outsideTurn(Runnable task) {
+    if (lock.isHeldByCurrentThread()) afterTurn.add(task);
+    else task.run();
   }
 
   /** Looks at the voter between two turns. */
@@ -124,35 +158,57 @@ final class LiveHost implements Host {
   @Override
   public void call(String voter, Message request, Duration timeout, Consumer<Message> onReply) {
     afterTurn.add(() -> {
-      var _ =
+Thread caller = Thread.currentThread();
+ var _ =
           send(voter, request, timeout)
               .thenApply(MessageFormat::decode)
               .exceptionally(LiveHost::asFailed)
-              .thenAccept(reply -> turn(() -> onReply.accept(reply)));
+              .thenAccept(reply -> {
+  // A quick reply comes to the caller, who has more to do.
+  boolean isFree = !Thread.currentThread().equals(caller);
+  turn(isFree ? Lane.APPLIES : null, () -> onReply.accept(reply));
+});
     });
   }
 
   @Override
   public <T> void work(
       Lane lane, Callable<T> work, Consumer<T> onDone, Consumer<Throwable> onFailure) {
-    Objects.requireNonNull(lanes.get(lane))
-        .execute(() -> {
-          T result;
-          try {
-            result = work.call();
-          } catch (Exception | Error e) {
-            Errors.outlive(e);
-            turn(() -> onFailure.accept(e));
-            return;
-          }
-          turn(() -> onDone.accept(result));
-        });
+    boolean standsIn = lane == offered && unfinished[lane.ordinal()] == 0 && !finishing;
+    Runnable job =
+        () -> {
+          Runnable callback = outcome(work, onDone, onFailure);
+          turn(() -> {
+            unfinished[lane.ordinal()]--;
+            if (standsIn) standIns--;
+            callback.run();
+          });
+        };
+    if (standsIn) {
+      taken = job;
+      standIns++;
+    } else {
+      Objects.requireNonNull(lanes.get(lane)).execute(job);
+    }
+    unfinished[lane.ordinal()]++;
+  }
+
+  private static <T> Runnable outcome(Callable<T> work, Consumer<T> onDone, Consumer<Throwable> onFailure) {
+    try {
+      T result = work.call();
+      return () -> onDone.accept(result);
+    } catch (Exception | Error e) {
+      Errors.outlive(e);
+      return () -> onFailure.accept(e);
+    }
   }
 
   /** Waits for the work that was begun. An interrupt would close the files that it is using. */
   void finish() {
+    turn(() -> finishing = true);
     lanes.values().forEach(ExecutorService::shutdown);
     try {
+      while (!await(() -> standIns == 0, Duration.ofMinutes(1))) LOG.warn("still waiting for the disk");
       for (ExecutorService lane : lanes.values()) {
         while (!lane.awaitTermination(1, TimeUnit.MINUTES)) LOG.warn("still waiting for the disk");
       }
@@ -163,7 +219,7 @@ final class LiveHost implements Host {
 
   private CompletableFuture<byte[]> send(String voter, Message request, Duration timeout) {
     try {
-      return peers.call(voter, MessageFormat.METHOD, MessageFormat.encode(request), timeout);
+      return peers.callDirectly(voter, MessageFormat.METHOD, MessageFormat.encode(request), timeout);
     } catch (RuntimeException | Error e) {
       return CompletableFuture.failedFuture(e);
     }

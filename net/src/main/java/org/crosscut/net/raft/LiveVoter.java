@@ -80,6 +80,11 @@ final class LiveVoter implements Closeable {
     host.turn(() -> action.accept(voter));
   }
 
+  /** See {@link LiveHost#outsideTurn}. */
+  void outsideTurn(Runnable task) {
+    host.outsideTurn(task);
+  }
+
   /** Waits until this holds, and says whether it came to that. */
   boolean await(Predicate<Voter> condition, Duration limit) throws InterruptedException {
     return host.await(() -> condition.test(voter), limit);
@@ -139,13 +144,12 @@ final class LiveVoter implements Closeable {
   private byte[] answer(String from, byte[] body)
       throws ExecutionException, InterruptedException, TimeoutException {
     Message call = MessageFormat.decode(body);
+    boolean hasEntries = call instanceof Stamped(var _, Append append) && !append.entries().isEmpty();
     // Asked here, since a disk may hang on that question too.
-    boolean hasRoom =
-        !(call instanceof Stamped(var _, Append append))
-            || append.entries().isEmpty()
-            || config.hasRoomForControl(body.length);
+    boolean hasRoom = !hasEntries || config.hasRoomForControl(body.length);
     CompletableFuture<Message> reply = new CompletableFuture<>();
-    tell(own -> own.onCall(from, call, hasRoom, reply::complete));
+    // The reply waits for the write anyway.
+    host.turn(hasEntries ? Host.Lane.WRITES : null, () -> voter.onCall(from, call, hasRoom, reply::complete));
     return MessageFormat.encode(reply.get(ANSWER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
   }
 

@@ -27,6 +27,9 @@ final class LogWriter implements Closeable {
   /** A sync within a file's length need not write its metadata. */
   private static final int GROWTH_BYTES = 64 << 10;
 
+  /** A stream of small entries grows it by more, so that far fewer than one sync in 100 is slow. */
+  private static final int MOST_GROWTH_BYTES = 1 << 20;
+
   private static final int BUFFER_BYTES = 256 << 10;
 
   private final Path folder;
@@ -39,7 +42,8 @@ final class LogWriter implements Closeable {
   private @Nullable FileChannel open;
   private long lastIndex;
   private long writtenBytes;
-  private long fileBytes;
+  private long syncedBytes;
+private long fileBytes;
   private boolean unsynced;
 
   LogWriter(LogConfig config) throws IOException {
@@ -104,7 +108,8 @@ final class LogWriter implements Closeable {
     open = FileChannel.open(segment.file(), CREATE_NEW, WRITE);
     segments.put(firstIndex, segment);
     writtenBytes = 0;
-    fileBytes = 0;
+    syncedBytes = 0;
+fileBytes = 0;
     put(Segment.header());
     Disk.sync(folder);
   }
@@ -168,11 +173,14 @@ final class LogWriter implements Closeable {
     if (channel == null || !unsynced) return;
     drain();
     if (writtenBytes > fileBytes) {
-      fileBytes = Math.ceilDiv(writtenBytes, GROWTH_BYTES) * GROWTH_BYTES;
+      boolean isSmall = writtenBytes - syncedBytes < GROWTH_BYTES;
+      long spareBytes = isSmall ? Math.min(fileBytes, MOST_GROWTH_BYTES) : 0;
+      fileBytes = Math.ceilDiv(writtenBytes + spareBytes, GROWTH_BYTES) * GROWTH_BYTES;
       ByteBuffer zeros = ByteBuffer.allocate(Math.toIntExact(fileBytes - writtenBytes));
       while (zeros.hasRemaining()) channel.write(zeros, writtenBytes + zeros.position());
     }
     channel.force(false);
+syncedBytes = writtenBytes;
     unsynced = false;
   }
 

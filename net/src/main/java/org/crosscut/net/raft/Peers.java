@@ -31,6 +31,10 @@ record Peers(Rpc rpc, List<String> voters) {
     return rpc.call(voter, method, body, timeout);
   }
 
+  CompletableFuture<byte[]> callDirectly(String voter, String method, byte[] body, Duration timeout) {
+    return rpc.callDirectly(voter, method, body, timeout);
+  }
+
   /** Calls and waits. */
   byte[] ask(String voter, String method, byte[] body, Duration timeout) throws IOException {
     return await(voter, call(voter, method, body, timeout));

@@ -1,5 +1,8 @@
 package org.crosscut.net.raft;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -35,13 +38,18 @@ final class Requests {
 
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
-  private final LogConfig config;
+  private record Open(CompletableFuture<byte[]> sent, String leader, long deadlineNanos) {}
+
+ private final LogConfig config;
   private final LiveVoter voter;
   private final Forwarder forwarder;
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
-  Requests(LogConfig config, Peers peers, LiveVoter voter) {
+  /** Guarded by this. A look at them is due whenever there are any. */
+private List<Open> watched = new ArrayList<>();
+
+Requests(LogConfig config, Peers peers, LiveVoter voter) {
     this.config = config;
     this.voter = voter;
     forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
@@ -93,9 +101,8 @@ final class Requests {
                   } else {
                     result.completeExceptionally(unavailable(Peers.causeOf(failure)));
                   }
-                },
-                Threads.POOL);
-  }
+                }, kind == Kind.DATA ? voter::outsideTurn : Threads.POOL);
+}
 
   private CompletableFuture<byte[]> send(Kind kind, byte[] body, boolean mayForward) {
     try {
@@ -108,7 +115,7 @@ final class Requests {
       if (!leader.equals(config.self()) && !mayForward) throw notLeading();
       CompletableFuture<byte[]> sent =
           leader.equals(config.self()) ? lead(kind, body) : forwarder.forward(leader, kind, body);
-      watch(sent, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos());
+      watch(new Open(sent, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos()));
       return sent;
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
@@ -127,7 +134,7 @@ final class Requests {
           } else if (kind == Kind.VOTERS) {
             result.complete(leader.pursue(VoterChange.decode(body)).orElse("").getBytes(UTF_8));
           } else {
-            leader.submit(body, result);
+            leader.submit(body, kind == Kind.CONTROL, result);
           }
         };
     // A barrier's caller may be a round or a read, whose threads can be refused memory at any
@@ -163,23 +170,32 @@ final class Requests {
     if (!room) throw new Unavailable("the disk of " + config.self() + " is nearly full");
   }
 
-  /** Gives a request up once its leader is gone. A paused one would keep the connection open. */
-  private void watch(CompletableFuture<byte[]> sent, String leader, long deadlineNanos) {
-    Runnable check =
-        () -> {
-          if (sent.isDone()) return;
-          if (!voter
-              .ask(own -> own.replica().flatMap(Replica::leader))
-              .equals(Optional.of(leader))) {
-            sent.completeExceptionally(new Unavailable("the leader was lost before it answered"));
-          } else if (System.nanoTime() - deadlineNanos > 0) {
-            sent.completeExceptionally(new Unavailable("the leader could not commit in time"));
-          } else {
-            watch(sent, leader, deadlineNanos);
-          }
-        };
-    CompletableFuture.delayedExecutor(config.heartbeat().toNanos(), NANOSECONDS, Runnable::run)
-        .execute(check);
+  private synchronized void watch(Open request) {
+    if (watched.isEmpty()) {
+      CompletableFuture.delayedExecutor(config.heartbeat().toNanos(), NANOSECONDS, Threads.POOL)
+          .execute(this::look);
+    }
+    watched.add(request);
+  }
+
+  /** Gives requests up once their leader is gone. A paused one would keep the connection open. */
+  private void look() {
+    List<Open> all;
+    synchronized (this) {
+      all = watched;
+      watched = new ArrayList<>();
+    }
+    Optional<String> leader = voter.ask(own -> own.replica().flatMap(Replica::leader));
+    for (Open each : all) {
+      if (each.sent.isDone()) continue;
+      if (!leader.equals(Optional.of(each.leader))) {
+        each.sent.completeExceptionally(new Unavailable("the leader was lost before it answered"));
+      } else if (System.nanoTime() - each.deadlineNanos > 0) {
+        each.sent.completeExceptionally(new Unavailable("the leader could not commit in time"));
+      } else {
+        watch(each);
+      }
+    }
   }
 
   private boolean canRetry(Kind kind, Throwable failure) {

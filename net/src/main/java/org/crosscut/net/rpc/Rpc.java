@@ -1,5 +1,8 @@
 package org.crosscut.net.rpc;
 
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -44,6 +47,9 @@ public final class Rpc implements AutoCloseable {
   private static final int MAX_CHANNELS = 8192;
   private static final int MAX_RETIRED_BODY_BYTES = 64 << 10;
 
+  /** An idle socket takes so much without waiting, so the caller's own thread writes it. */
+  private static final int MAX_DIRECT_BYTES = 12 << 10;
+
   /** Answers calls. It runs on the connection's own thread, so it may block. */
   public interface Handler {
     byte[] handle(String from, byte[] body) throws Exception;
@@ -62,6 +68,7 @@ public final class Rpc implements AutoCloseable {
   private final String self;
   private final Credentials credentials;
   private final Listener listener;
+private final Timeouts timeouts;
   private final Map<String, InetSocketAddress> addresses;
   private final Map<String, TaggedHandler> handlers = new ConcurrentHashMap<>();
   private final Map<String, BulkCall.Service> bulk = new ConcurrentHashMap<>();
@@ -87,7 +94,8 @@ public final class Rpc implements AutoCloseable {
     addresses = new ConcurrentHashMap<>(nodes);
     listener = new Listener(bindAddress);
     addresses.putIfAbsent(self, listener.address());
-    listener.start(Threads.POOL, this::serve);
+    timeouts = new Timeouts();
+listener.start(Threads.POOL, this::serve);
   }
 
   /** This node's name. */
@@ -173,7 +181,19 @@ public final class Rpc implements AutoCloseable {
   /** The same, with a tag of up to 60 kB. A call to this node itself copies nothing. */
   public CompletableFuture<byte[]> call(
       String node, String method, String tag, byte[] body, Duration timeout) {
-    RpcHead head = RpcHead.call(method, tag);
+    return call(node, RpcHead.call(method, tag), body, timeout, false);
+  }
+
+  /**
+   * The same with no thread to wake on the way: a small call is written by the caller, and the
+   * connection's reader completes the result. The connection is out of the pool until whatever is
+   * chained on has returned.
+   */
+  public CompletableFuture<byte[]> callDirectly(String node, String method, byte[] body, Duration timeout) {
+    return call(node, RpcHead.call(method, ""), body, timeout, true);
+  }
+
+  private CompletableFuture<byte[]> call(String node, RpcHead head, byte[] body, Duration timeout, boolean direct) {
     if (node.equals(self) && !closed) return callSelf(head, body, timeout);
     Channel channel;
     try {
@@ -183,6 +203,7 @@ public final class Rpc implements AutoCloseable {
     }
     // Whoever takes this first decides whether the call is sent: its writer, or its end.
     AtomicBoolean undecided = new AtomicBoolean(true);
+    Executor writer = direct && body.length <= MAX_DIRECT_BYTES ? Runnable::run : Threads.POOL;
     CompletableFuture<byte[]> reply =
         channel
             .connected()
@@ -191,24 +212,30 @@ public final class Rpc implements AutoCloseable {
                     undecided.getAndSet(false)
                         ? channel.call(head, body)
                         : new CompletableFuture<byte[]>(),
-                Threads.POOL)
-            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+                writer);
+    timeouts.limit(reply, timeout);
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    var _ = result.whenComplete((_, _) -> reply.completeExceptionally(new TimeoutException()));
-    // Asynchronously, so that what the caller chains on never runs on a reader or the timer.
+    var _ = result.whenComplete((_, _) -> {
+      if (!reply.isDone()) reply.completeExceptionally(new TimeoutException());
+    });
+    Consumer<byte[]> deliver =
+        value -> {
+          if (!direct) giveBack(channel);
+          result.complete(value);
+          if (direct) giveBack(channel);
+        };
+    // Otherwise, what the caller chains on never runs on a reader or the timer.
+    var _ = direct ? reply.thenAccept(deliver) : reply.thenAcceptAsync(deliver, Threads.POOL);
     var _ =
-        reply.whenCompleteAsync(
-            (value, failure) -> {
-              if (failure == null) {
-                giveBack(channel);
-                result.complete(value);
-                return;
-              }
-              Throwable cause = unwrap(failure);
-              recycle(channel, cause, undecided.getAndSet(false));
-              result.completeExceptionally(explain(node, method, timeout, cause));
-            },
-            Threads.POOL);
+        reply.exceptionally(
+            failure -> {
+              Threads.POOL.execute(() -> {
+                Throwable cause = unwrap(failure);
+                recycle(channel, cause, undecided.getAndSet(false));
+                result.completeExceptionally(explain(node, head.method(), timeout, cause));
+              });
+              return null;
+            });
     return result;
   }
 
@@ -268,6 +295,7 @@ public final class Rpc implements AutoCloseable {
     closed = true;
     listener.close();
     channels.forEach(Channel::close);
+timeouts.close();
   }
 
   /**
