@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import java.io.Closeable;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -254,6 +256,15 @@ public final class Ledger implements AutoCloseable {
    */
   public void onDamage(Consumer<Throwable> listener) {
     onDamage = listener;
+  }
+
+  /**
+   * Does, while entries are still applied, much of the next {@link #checkpoint} into that folder.
+   * Closing the result afterwards completes it.
+   */
+  public Closeable prepareCheckpoint(Path folder) throws IOException {
+    compact();
+    return state.scratch.prepare(folder);
   }
 
   /** Links or writes immutable files into the folder. Making them durable is the caller's job. */

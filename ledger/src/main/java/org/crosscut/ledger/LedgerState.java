@@ -29,7 +29,8 @@ final class LedgerState implements AutoCloseable {
   /** A second of the apply thread. A file's batches that are sent in order stay far below it. */
   private static final long MOST_COPIES = 16_000_000;
 
-  final Books books;
+  final Scratch scratch;
+final Books books;
   final Peers peers;
   final KeyTable keys;
   final SavedNames names;
@@ -44,7 +45,8 @@ final class LedgerState implements AutoCloseable {
   volatile @Nullable Members seated;
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
-    books = new Books(members.names(), members.self(), scratch, memtableRows);
+    this.scratch = scratch;
+books = new Books(members.names(), members.self(), scratch, memtableRows);
     peers = new Peers(members);
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());
     names = new SavedNames(scratch, memtableRows, books);

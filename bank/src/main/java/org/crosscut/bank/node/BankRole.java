@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import java.io.Closeable;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -152,6 +154,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     } else if (!SharedCurrency.isWish(entry)) {
       Ledger.checkFormat(entry);
     }
+  }
+
+  @Override
+  public Closeable prepareCheckpoint(Path emptyFolder) throws IOException {
+    return upgrade.isWaiting() ? () -> {} : ledger.prepareCheckpoint(emptyFolder);
   }
 
   @Override

@@ -95,7 +95,7 @@ final class HashIndex implements AutoCloseable {
   synchronized void checkpoint(Path folder, ByteWriter manifest) throws IOException {
     manifest.writeVarInt(unswept).writeVarInt(files().size());
     for (HashFile file : files()) {
-      manifest.writeString(Scratch.share(file.path(), folder));
+      manifest.writeString(scratch.share(file.path(), folder));
     }
   }
 

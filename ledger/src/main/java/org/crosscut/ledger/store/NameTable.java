@@ -150,7 +150,7 @@ public final class NameTable implements AutoCloseable {
     List<NameFile> held = files.hold();
     try {
       manifest.writeBytes(forgotten.toByteArray()).writeVarInt(held.size());
-      for (NameFile file : held) manifest.writeString(Scratch.share(file.path(), folder));
+      for (NameFile file : held) manifest.writeString(scratch.share(file.path(), folder));
     } finally {
       held.forEach(NameFile::release);
     }

@@ -36,6 +36,9 @@ public final class NumberSet {
 
   private @Nullable Path file;
 
+/** Whether it has changed since the last checkpoint, and so is likely to again. */
+private boolean isBusy;
+
   /** It keeps {@code numbers}. */
   public NumberSet(Scratch scratch, BitSet numbers) {
     this.scratch = scratch;
@@ -56,7 +59,8 @@ public final class NumberSet {
   public BitSet change() {
     BitSet numbers = read();
     changed = numbers;
-    return numbers;
+isBusy = true;
+return numbers;
   }
 
   /** Not to be changed. */
@@ -79,24 +83,35 @@ public final class NumberSet {
     }
   }
 
-  /** It then holds no heap. */
+  /** It then holds no heap, unless it is busy. */
   public void checkpoint(Path folder, ByteWriter manifest) throws IOException {
+    Prepared prepared = isBusy ? scratch.preparedIn(folder) : null;
+    isBusy = false;
+    if (prepared != null) {
+      long[] words = read().toLongArray();
+      Path name = scratch.newFile(EXTENSION).getFileName();
+      prepared.writeLater(() -> write(BitSet.valueOf(words), folder.resolve(name)));
+      manifest.writeString(name.toString());
+      delete();
+      file = null;
+      return;
+    }
     if (changed != null) {
-      byte[] bytes = encode(changed);
-      Path written =
-          MappedFile.write(
-              scratch.newFile(EXTENSION),
-              out -> BlockFile.write(FORMAT, VERSION, 1, _ -> bytes, out));
+Path written = write(changed, scratch.newFile(EXTENSION));
       delete();
       file = written;
       changed = null;
     }
-    manifest.writeString(Scratch.share(requireNonNull(file), folder));
+    manifest.writeString(scratch.share(requireNonNull(file), folder));
   }
 
   public void delete() {
     Path old = file;
     if (old != null) Tidier.attempt("delete a set of accounts", () -> Files.deleteIfExists(old));
+  }
+
+  private static Path write(BitSet numbers, Path into) throws IOException {
+    return MappedFile.write(into, out -> BlockFile.write(FORMAT, VERSION, 1, _ -> encode(numbers), out));
   }
 
   private static byte[] encode(BitSet numbers) {

@@ -126,7 +126,7 @@ final class Pages implements AutoCloseable {
       // A purge that found no room is tried again.
       if (!stale.isEmpty()) purger.wake();
     }
-    for (Page page : all) manifest.writeString(Scratch.share(page.save(scratch), folder));
+    for (Page page : all) manifest.writeString(scratch.share(page.save(scratch), folder));
   }
 
   void restore(Path folder, ByteReader manifest, Holes left) throws IOException {

@@ -198,7 +198,7 @@ public final class PairStore implements AutoCloseable {
       }
       manifest.writeVarInt(used.size());
       for (Segment segment : used) {
-        manifest.writeString(Scratch.share(segment.save(), folder));
+        manifest.writeString(scratch.share(segment.save(), folder));
       }
       manifest.writeRaw(lists.toArray(), 0, lists.size());
     }

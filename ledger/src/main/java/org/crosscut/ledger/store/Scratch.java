@@ -1,5 +1,8 @@
 package org.crosscut.ledger.store;
 
+import org.jspecify.annotations.Nullable;
+import java.io.Closeable;
+
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
@@ -31,6 +34,7 @@ public final class Scratch {
   private final Path folder;
   private final LongSupplier freeBytes;
   private volatile Consumer<Throwable> onDamage = _ -> {};
+private volatile @Nullable Prepared prepared;
 
   /** Makes a new folder within this one, beside those of earlier states. */
   public Scratch(Path parent) throws IOException {
@@ -138,9 +142,26 @@ public final class Scratch {
   }
 
   /** Links a file into a checkpoint and returns its name there. */
-  static String share(Path file, Path checkpoint) throws IOException {
+  String share(Path file, Path checkpoint) throws IOException {
     String name = file.getFileName().toString();
-    Files.createLink(checkpoint.resolve(name), file);
+    Path link = checkpoint.resolve(name);
+    Prepared ready = preparedIn(checkpoint);
+    if (ready == null || !ready.claim(link)) Files.createLink(link, file);
     return name;
+  }
+
+  /** Has the next checkpoint in that folder {@link Prepared}. It is whole once this is closed. */
+  public Closeable prepare(Path checkpoint) throws IOException {
+    Prepared ready = new Prepared(Disk.list(folder), checkpoint);
+    prepared = ready;
+    return () -> {
+      prepared = null;
+      ready.finish();
+    };
+  }
+
+  @Nullable Prepared preparedIn(Path checkpoint) {
+    Prepared ready = prepared;
+    return ready != null && ready.folder.equals(checkpoint) ? ready : null;
   }
 }

@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import java.io.Closeable;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.ReentrantLock;
@@ -74,7 +76,8 @@ final class Applier {
   void checkpointInto(Checkpoints checkpoints) throws IOException {
     Path draft = checkpoints.startDraft();
     History taken;
-    machineLock.lock();
+try (Closeable _ = machine.prepareCheckpoint(draft)) {
+machineLock.lock();
     try {
       if (broken) return;
       taken = applied;
@@ -83,6 +86,7 @@ final class Applier {
     } finally {
       machineLock.unlock();
     }
-    checkpoints.publishDraft(checkpoints.describeDraft(taken, machine));
+    }
+checkpoints.publishDraft(checkpoints.describeDraft(taken, machine));
   }
 }

@@ -37,7 +37,10 @@ final class Checkpoints {
   /** A sync has failed, perhaps of a file that the machine still has. No later one writes it. */
   private boolean syncFailed;
 
-  private boolean loaded;
+  /** Whether this process has made the latest durable. One that it found may be a fresh copy. */
+private boolean isLatestSynced;
+
+private boolean loaded;
   private final List<Checkpoint.Part> unchecked = new ArrayList<>();
 
   Checkpoints(Path voterFolder) throws IOException {
@@ -79,6 +82,7 @@ final class Checkpoints {
     latest = null;
     long leftBytes = loaded ? Long.MAX_VALUE : quickBytes;
     loaded = true;
+isLatestSynced = false;
     List<Path> found =
         Disk.list(folder).stream()
             .filter(child -> String.valueOf(child.getFileName()).matches("\\d{19}"))
@@ -149,6 +153,19 @@ final class Checkpoints {
    * the latest checkpoint are not read again.
    */
   Checkpoint describeDraft(History history, Machine machine) throws IOException {
+Map<Path, String> known = linkedFromLatest();
+Path files = draft.resolve("files");
+    List<Checkpoint.Part> parts = new ArrayList<>();
+    for (Path file : tree(files)) {
+      if (Files.isDirectory(file)) continue;
+      String name = known.containsKey(file) ? known.get(file) : nameIfSound(file, machine);
+      parts.add(new Checkpoint.Part(files.relativize(file).toString(), Files.size(file), name));
+    }
+    return new Checkpoint(history, List.copyOf(parts));
+  }
+
+  /** The files that the draft shares with the latest checkpoint, and their content names. */
+private Map<Path, String> linkedFromLatest() throws IOException {
     Map<Path, String> known = new HashMap<>();
     Checkpoint previous = latest;
     Path files = draft.resolve("files");
@@ -161,16 +178,10 @@ final class Checkpoints {
         }
       }
     }
-    List<Checkpoint.Part> parts = new ArrayList<>();
-    for (Path file : tree(files)) {
-      if (Files.isDirectory(file)) continue;
-      String name = known.containsKey(file) ? known.get(file) : nameIfSound(file, machine);
-      parts.add(new Checkpoint.Part(files.relativize(file).toString(), Files.size(file), name));
-    }
-    return new Checkpoint(history, List.copyOf(parts));
-  }
+return known;
+}
 
-  /** The name is taken first, so that damage at any moment fails one check or the other. */
+/** The name is taken first, so that damage at any moment fails one check or the other. */
   private static String nameIfSound(Path file, Machine machine) throws IOException {
     String name = ContentName.of(file);
     try {
@@ -184,11 +195,15 @@ final class Checkpoints {
   /** Makes the draft durable, and then the latest checkpoint. */
   void publishDraft(Checkpoint checkpoint) throws IOException {
     Files.write(draft.resolve("manifest"), checkpoint.encode());
-    for (Path path : tree(draft)) sync(path);
+    Map<Path, String> durable = isLatestSynced && !syncFailed ? linkedFromLatest() : Map.of();
+    for (Path path : tree(draft)) {
+      if (!durable.containsKey(path)) sync(path);
+    }
     // Only a checkpoint that is lost or damaged is ever taken again.
     Disk.deleteTree(folderOf(checkpoint));
     Disk.publish(draft, folderOf(checkpoint));
-    latest = checkpoint;
+latest = checkpoint;
+isLatestSynced = true;
   }
 
   private void sync(Path path) throws IOException {

@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import java.io.Closeable;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -30,6 +32,14 @@ public interface Machine {
    * log checksums and fsyncs them later, while entries are applied again.
    */
   void checkpoint(Path emptyFolder) throws IOException;
+
+  /**
+   * May come just before a {@link #checkpoint} into that folder, and the result is then closed just
+   * after, on the same thread. Entries are applied during both, so slow work belongs there.
+   */
+  default Closeable prepareCheckpoint(Path emptyFolder) throws IOException {
+    return () -> {};
+  }
 
   /**
    * Throws if a file that {@link #checkpoint} gave has gone bad since it was written. The log's own

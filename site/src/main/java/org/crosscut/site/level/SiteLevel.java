@@ -1,5 +1,7 @@
 package org.crosscut.site.level;
 
+import java.io.Closeable;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +105,11 @@ public final class SiteLevel implements Machine {
     } else {
       machine.checkFormat(entry);
     }
+  }
+
+  @Override
+  public Closeable prepareCheckpoint(Path emptyFolder) throws IOException {
+    return machine.prepareCheckpoint(emptyFolder);
   }
 
   @Override
