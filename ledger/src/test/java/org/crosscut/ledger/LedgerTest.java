@@ -1,5 +1,8 @@
 package org.crosscut.ledger;
 
+import java.io.Closeable;
+import org.crosscut.ledger.store.Scratch;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -259,6 +262,25 @@ class LedgerTest {
       assertEquals(Map.of("x>a:y", 1f), amounts(bank.cut(1, 0)));
       bank.ledger.restore(null);
       assertEquals(Map.of(), amounts(bank.cut(1, 0)));
+    }
+  }
+
+  @Test
+  void aPreparedCheckpointHoldsItsOwnMomentAndNoOtherFile() throws IOException {
+    try (Replica bank = new Replica(folder, 10)) {
+      bank.add(rows(75, row -> "a,x,a,y,1"));
+      Path scratch = Disk.list(folder.resolve("ledger-scratch")).getFirst();
+      Files.write(scratch.resolve("half-written.ids"), new byte[9]);
+      Path checkpoint = Files.createDirectory(folder.resolve("prepared"));
+      try (Closeable _ = bank.ledger.prepareCheckpoint(checkpoint)) {
+        bank.add(rows(75, row -> "a,x,a,z,1"));
+        bank.ledger.checkpoint(checkpoint);
+        bank.add(rows(75, row -> "a,p,a,q,1"));
+      }
+      for (Path file : Disk.list(checkpoint)) Scratch.verify(file);
+      bank.ledger.restore(checkpoint);
+      assertEquals(3, bank.ledger.accounts());
+      assertEquals(Map.of("x>a:y", 75f, "x>a:z", 75f), amounts(bank.cut(1, 0)));
     }
   }
 

@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import java.io.Closeable;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -183,7 +185,9 @@ final class Replica implements AutoCloseable {
 
   Path checkpoint() throws IOException {
     Path checkpoint = Files.createTempDirectory(folder, "checkpoint");
-    ledger.checkpoint(checkpoint);
+    try (Closeable _ = position % 2 == 0 ? ledger.prepareCheckpoint(checkpoint) : () -> {}) {
+ledger.checkpoint(checkpoint);
+}
     return checkpoint;
   }
 

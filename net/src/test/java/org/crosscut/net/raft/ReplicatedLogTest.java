@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import org.junit.jupiter.api.Timeout;
+
 import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -44,6 +46,19 @@ class ReplicatedLogTest {
       order.getFirst().stop();
       site.append(order.get(2), 10, 100);
       site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void followersApplyTheEndOfAStreamThatNobodyAsksThemFor() throws Exception {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node leader = site.leaderFirst().getFirst();
+      site.append(leader, 300, 2000);
+      while (!site.nodes.stream().allMatch(node -> site.acknowledgedButMissingAt(node) == 0)) {
+        Thread.sleep(10);
+      }
+      site.assertNothingLost();
     }
   }
 
