@@ -11,7 +11,6 @@ import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Meaning;
-import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile;
@@ -32,8 +31,6 @@ final class BatchParser {
   /** A file's batches name their currency in a header, and their rows say who paid. */
   static final Profile OF_FILES =
       Profile.parse("{\"columns\": {\"currency\": \"\", \"direction\": \"\"}}");
-
-
 
   /** A batch, the line of each of its rows, and the first line that names its currency. */
   record Parsed(Batch batch, IntList lines, long currencyLine) {
@@ -83,7 +80,7 @@ final class BatchParser {
     hasLeft = new boolean[members.names().size()];
     members.left().forEach(bank -> hasLeft[bank] = true);
     bankNames = new BankIndex(members.names());
-    
+
     row = new CsvScanner(csv);
     encoded = new ByteWriter(csv.length / 2);
     if (!nextRow()) {
@@ -95,16 +92,17 @@ final class BatchParser {
     if (!nextRow()) {
       refuseIfOneLine(header, headerLine);
     }
-    Heading heading = Heading.of(header, headerLine, terms.file() == null ? stored : OF_FILES, terms.declared());
-profile = heading.profile;
-layout = heading.layout;
+    Heading heading =
+        Heading.of(header, headerLine, terms.file() == null ? stored : OF_FILES, terms.declared());
+    profile = heading.profile;
+    layout = heading.layout;
     meaning = new Meaning(layout, members.names().get(members.self()));
     currencies.see(heading.currency, headerLine);
     way = wayOf(terms);
     named = !way.equals(Way.KEYS);
     names = new RowNames(way, terms.source(), profile.idScope());
     fileColumns = new FileColumns(terms.file() == null ? List.of() : header);
-neededFields = heading.neededFields;
+    neededFields = heading.neededFields;
     isPlain = header.size() == 5 + fileColumns.counters() && heading.hasPlainProfile;
     skips = !profile.skip().isEmpty();
   }

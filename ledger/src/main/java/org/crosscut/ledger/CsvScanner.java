@@ -46,7 +46,8 @@ final class CsvScanner implements Row {
   private static void requireUtf8(byte[] csv) {
     long allBits = 0;
     int words = csv.length / Long.BYTES;
-    for (int word = 0; word < words; word++) allBits |= (long) Packed.LONGS.get(csv, word * Long.BYTES);
+    for (int word = 0; word < words; word++)
+      allBits |= (long) Packed.LONGS.get(csv, word * Long.BYTES);
     for (int at = words * Long.BYTES; at < csv.length; at++) allBits |= csv[at];
     if ((allBits & HIGH_BITS) == 0) {
       return;

@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
  * @param note the sender's own; the bank keeps it, and does not read it
  */
 public record FileLoad(String id, String basis, String note) {
-private static final Pattern FORM = Pattern.compile("(\\S{1,%d} ){2}\\S{1,%d}".formatted(Load.MAX_ID_CHARS, Load.MAX_NOTE_CHARS));
+  private static final Pattern FORM =
+      Pattern.compile("(\\S{1,%d} ){2}\\S{1,%d}".formatted(Load.MAX_ID_CHARS, Load.MAX_NOTE_CHARS));
 
   /**
    * @throws BadBatch if the text is not of that form

@@ -1,11 +1,11 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.rows.Column;
-import org.crosscut.ledger.rows.Layout;
-import org.crosscut.ledger.rows.Medium;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import org.crosscut.ledger.rows.Column;
+import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,11 @@ final class Heading {
     profile = stored.with(declared);
     layout = new Layout(header, line, profile, Medium.BATCH, true);
     currency = layout.currencyOfHeading();
-    neededFields = 1 + EnumSet.range(Column.FROM_BANK, Column.AMOUNT).stream().mapToInt(layout::field).reduce(0, Math::max);
+    neededFields =
+        1
+            + EnumSet.range(Column.FROM_BANK, Column.AMOUNT).stream()
+                .mapToInt(layout::field)
+                .reduce(0, Math::max);
     hasPlainProfile = PLAIN_PROFILES.contains(profile);
   }
 

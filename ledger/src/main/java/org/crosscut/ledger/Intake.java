@@ -36,6 +36,7 @@ public final class Intake {
   private final Ledger ledger;
   private final GroupCommit log;
   private final Semaphore room = new Semaphore(ROOM_BYTES);
+  private final ColdStart coldStart = new ColdStart();
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable confirmMembers = () -> {};
   private volatile Consumer<String> agree = _ -> {};
@@ -196,7 +197,9 @@ public final class Intake {
               .formatted(terms.source()));
     }
     if (source.profile().outsiders() || terms.declared().outsiders()) confirmMembers.run();
-    return BatchParser.parse(ledger.members(), key, csv, terms, source, known);
+    Members members = ledger.members();
+    return coldStart.parse(
+        csv.length, () -> BatchParser.parse(members, key, csv, terms, source, known));
   }
 
   private Receipt commit(String key, byte[] csv, Terms terms) {

@@ -1,7 +1,6 @@
 package org.crosscut.ledger;
 
 import java.io.Closeable;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -30,7 +30,7 @@ final class LedgerState implements AutoCloseable {
   private static final long MOST_COPIES = 16_000_000;
 
   final Scratch scratch;
-final Books books;
+  final Books books;
   final Peers peers;
   final KeyTable keys;
   final SavedNames names;
@@ -46,7 +46,7 @@ final Books books;
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
     this.scratch = scratch;
-books = new Books(members.names(), members.self(), scratch, memtableRows);
+    books = new Books(members.names(), members.self(), scratch, memtableRows);
     peers = new Peers(members);
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());
     names = new SavedNames(scratch, memtableRows, books);

@@ -1,9 +1,8 @@
 package org.crosscut.ledger;
 
-import java.util.regex.Pattern;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
@@ -42,7 +41,9 @@ public record Load(String id, String note, long beganMillis, long position, List
 
   /** A batch's place in a stream. As text, it is {@code ID FIRST LAST}, and perhaps a note. */
   public record Part(String id, Rows rows, String note) {
-private static final Pattern FORM = Pattern.compile("\\S{1,%d}( \\d{1,18}){2}( \\S{1,%d})?".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS));
+    private static final Pattern FORM =
+        Pattern.compile(
+            "\\S{1,%d}( \\d{1,18}){2}( \\S{1,%d})?".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS));
 
     /**
      * @throws BadBatch if the text is not of that form

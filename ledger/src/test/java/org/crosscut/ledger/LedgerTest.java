@@ -1,14 +1,12 @@
 package org.crosscut.ledger;
 
-import java.io.Closeable;
-import org.crosscut.ledger.store.Scratch;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +21,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.files.Disk;
+import org.crosscut.ledger.store.Scratch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

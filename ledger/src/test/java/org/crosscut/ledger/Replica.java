@@ -1,9 +1,8 @@
 package org.crosscut.ledger;
 
-import java.io.Closeable;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -186,8 +185,8 @@ final class Replica implements AutoCloseable {
   Path checkpoint() throws IOException {
     Path checkpoint = Files.createTempDirectory(folder, "checkpoint");
     try (Closeable _ = position % 2 == 0 ? ledger.prepareCheckpoint(checkpoint) : () -> {}) {
-ledger.checkpoint(checkpoint);
-}
+      ledger.checkpoint(checkpoint);
+    }
     return checkpoint;
   }
 

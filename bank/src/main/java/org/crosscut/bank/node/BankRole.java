@@ -1,7 +1,6 @@
 package org.crosscut.bank.node;
 
 import java.io.Closeable;
-
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;

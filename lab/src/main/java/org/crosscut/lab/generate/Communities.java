@@ -89,7 +89,8 @@ final class Communities {
   void move(int account) {
     int community = of(account);
     for (int range = 0; range < RANGES; range++) {
-      if (member(community, (double) range / RANGES) <= account && account <= member(community, (range + 1.0) / RANGES)) {
+      if (member(community, (double) range / RANGES) <= account
+          && account <= member(community, (range + 1.0) / RANGES)) {
         moved.set(bit(community, range));
       }
     }

@@ -240,11 +240,12 @@ public final class Payments {
       to = communities.inSameFamily(from, familySize, random);
     }
     double payer = communities.draw(from, random);
- double payee = communities.draw(to, random);
+    double payee = communities.draw(to, random);
     if (market.freeChoice() > 0
         || communities.mayConcern(sink, from, payer, awayShare)
         || communities.mayConcern(sink, to, payee, awayShare)) {
- sink.transfer(communities.member(from, payer), communities.member(to, payee), amounts.draw(random));
+      sink.transfer(
+          communities.member(from, payer), communities.member(to, payee), amounts.draw(random));
     } else {
       amounts.skip(random);
       sink.pass();

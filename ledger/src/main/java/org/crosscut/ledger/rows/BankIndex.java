@@ -2,6 +2,7 @@ package org.crosscut.ledger.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.ledger.store.ByteHash;
@@ -12,13 +13,17 @@ public final class BankIndex {
 
   private final byte[][] names;
   private final int[] slots;
+  private final long[] keys;
 
   public BankIndex(List<String> banks) {
     names = banks.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
     slots = new int[8 * Integer.highestOneBit(names.length + 1)];
+    keys = new long[slots.length];
     Arrays.fill(slots, NONE);
     for (int bank = names.length - 1; bank >= 0; bank--) {
-      slots[slotOf(names[bank], 0, names[bank].length)] = bank;
+      int slot = slotOf(names[bank], 0, names[bank].length);
+      slots[slot] = bank;
+      keys[slot] = key(names[bank], 0, names[bank].length);
     }
   }
 
@@ -28,12 +33,23 @@ public final class BankIndex {
   }
 
   private int slotOf(byte[] text, int from, int to) {
-    for (int slot = (int) ByteHash.of(0, text, from, to); ; slot++) {
+    long key = key(text, from, to);
+    for (int slot = (int) HashCommon.mix(key); ; slot++) {
       slot &= slots.length - 1;
       int bank = slots[slot];
-      if (bank == NONE || Arrays.equals(text, from, to, names[bank], 0, names[bank].length)) {
+      if (bank == NONE
+          || (keys[slot] == key
+              && (key >= 0 || Arrays.equals(text, from, to, names[bank], 0, names[bank].length)))) {
         return slot;
       }
     }
+  }
+
+  /** A short name itself, or else a negative hash. */
+  private static long key(byte[] text, int from, int to) {
+    if (to - from >= Long.BYTES) return ByteHash.of(0, text, from, to) | Long.MIN_VALUE;
+    long key = 1;
+    for (int at = from; at < to; at++) key = key << Byte.SIZE | (text[at] & 0xff);
+    return key;
   }
 }

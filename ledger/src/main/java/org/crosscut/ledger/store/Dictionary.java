@@ -67,7 +67,7 @@ public final class Dictionary implements AutoCloseable {
     this.recentRecords = recentRecords;
     index = new HashIndex(scratch, readers);
     pages = new Pages(scratch, readers, saver::wake);
- memos = new MemoKeeper(recentRecords, readers, this::extent);
+    memos = new MemoKeeper(recentRecords, readers, this::extent);
     free = new NumberSet(scratch, new BitSet());
   }
 
@@ -205,7 +205,9 @@ public final class Dictionary implements AutoCloseable {
       Extent among = now.at(Math.min(prefix.cursor(), now.cursor()));
       Memo.Finder inFiles = (some, size) -> findMost(source, some, size, among);
       Memo memo = memos.lend(count, among);
-      return memo == null ? inFiles.find(ranges, count) : memo.find(source, ranges, count, among, inFiles);
+      return memo == null
+          ? inFiles.find(ranges, count)
+          : memo.find(source, ranges, count, among, inFiles);
     });
   }
 
@@ -213,7 +215,8 @@ public final class Dictionary implements AutoCloseable {
     long[] hashes = new long[count];
     int[] numbers = new int[count];
     hash(source, ranges, 0, count, hashes);
-    new Lookup(index.runs(), pages.all(), among, source, ranges).findMost(hashes, 0, count, numbers);
+    new Lookup(index.runs(), pages.all(), among, source, ranges)
+        .findMost(hashes, 0, count, numbers);
     return numbers;
   }
 
@@ -296,7 +299,7 @@ public final class Dictionary implements AutoCloseable {
       pages.stop();
       readers.await();
       memos.close();
-saver.close();
+      saver.close();
       index.close();
       pages.close();
     }

@@ -29,7 +29,7 @@ final class MemoKeeper implements AutoCloseable {
 
   MemoKeeper(int largeRecords, Readers readers, Supplier<Extent> extent) {
     this.largeRecords = largeRecords;
-    this.busyLookups = largeRecords / 8 + 1;
+    this.busyLookups = largeRecords / 8 + 1L;
     this.readers = readers;
     this.extent = extent;
   }

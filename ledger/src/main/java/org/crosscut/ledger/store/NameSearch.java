@@ -9,7 +9,8 @@ import org.crosscut.base.codec.ByteWriter;
 
 /**
  * Some names that are sought in a {@link NameTable}, from its newest records to its oldest. They
- * are in order, so each file is read from front to back. One thread at a time works on a search.
+ * are nearly in order, so each file is read from front to back. One thread at a time works on a
+ * search.
  */
 final class NameSearch {
   private final int[] indexes;
@@ -31,17 +32,28 @@ final class NameSearch {
 
   /** Divides the names among several searches, each of one stretch of every file. */
   static List<NameSearch> divide(int[] highs, long[] lows, int count, int parts) {
-    long[] keys = new long[count];
-    Arrays.setAll(keys, index -> (lows[index] ^ Long.MIN_VALUE) & -1L << Integer.SIZE | index);
-    Arrays.sort(keys);
+    int[] order = nearlySorted(lows, count);
     return IntStream.range(0, parts)
         .mapToObj(part -> {
           int from = (int) ((long) count * part / parts);
-          int[] indexes = new int[(int) ((long) count * (part + 1) / parts) - from];
-          Arrays.setAll(indexes, name -> (int) keys[from + name]);
-          return new NameSearch(highs, lows, indexes);
+          int to = (int) ((long) count * (part + 1) / parts);
+          return new NameSearch(highs, lows, Arrays.copyOfRange(order, from, to));
         })
         .toList();
+  }
+
+  /** A counting sort by so many first bits that about one name has each value. */
+  private static int[] nearlySorted(long[] lows, int count) {
+    int[] next = new int[count + 1];
+    for (int name = 0; name < count; name++) next[1 + share(lows[name], count)]++;
+    for (int share = 0; share < count; share++) next[share + 1] += next[share];
+    int[] order = new int[count];
+    for (int name = 0; name < count; name++) order[next[share(lows[name], count)]++] = name;
+    return order;
+  }
+
+  private static int share(long lead, int shares) {
+    return (int) ((lead >>> Integer.SIZE) * shares >>> Integer.SIZE);
   }
 
   int count() {

@@ -36,8 +36,8 @@ public final class NumberSet {
 
   private @Nullable Path file;
 
-/** Whether it has changed since the last checkpoint, and so is likely to again. */
-private boolean isBusy;
+  /** Whether it has changed since the last checkpoint, and so is likely to again. */
+  private boolean isBusy;
 
   /** It keeps {@code numbers}. */
   public NumberSet(Scratch scratch, BitSet numbers) {
@@ -59,8 +59,8 @@ private boolean isBusy;
   public BitSet change() {
     BitSet numbers = read();
     changed = numbers;
-isBusy = true;
-return numbers;
+    isBusy = true;
+    return numbers;
   }
 
   /** Not to be changed. */
@@ -97,7 +97,7 @@ return numbers;
       return;
     }
     if (changed != null) {
-Path written = write(changed, scratch.newFile(EXTENSION));
+      Path written = write(changed, scratch.newFile(EXTENSION));
       delete();
       file = written;
       changed = null;
@@ -111,7 +111,8 @@ Path written = write(changed, scratch.newFile(EXTENSION));
   }
 
   private static Path write(BitSet numbers, Path into) throws IOException {
-    return MappedFile.write(into, out -> BlockFile.write(FORMAT, VERSION, 1, _ -> encode(numbers), out));
+    return MappedFile.write(
+        into, out -> BlockFile.write(FORMAT, VERSION, 1, _ -> encode(numbers), out));
   }
 
   private static byte[] encode(BitSet numbers) {

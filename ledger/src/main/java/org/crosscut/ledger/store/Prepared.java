@@ -1,13 +1,13 @@
 package org.crosscut.ledger.store;
 
-import java.nio.file.Path;
-import java.util.HashSet;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
-import java.util.Set;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Moves most of a checkpoint's work out of the time in which batches wait. Every file that it may

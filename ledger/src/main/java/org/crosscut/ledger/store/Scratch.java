@@ -1,8 +1,6 @@
 package org.crosscut.ledger.store;
 
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
-
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
@@ -16,6 +14,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A flat folder of files that are written once. Nothing in it outlives the process: the state that
@@ -34,7 +33,7 @@ public final class Scratch {
   private final Path folder;
   private final LongSupplier freeBytes;
   private volatile Consumer<Throwable> onDamage = _ -> {};
-private volatile @Nullable Prepared prepared;
+  private volatile @Nullable Prepared prepared;
 
   /** Makes a new folder within this one, beside those of earlier states. */
   public Scratch(Path parent) throws IOException {

@@ -13,7 +13,8 @@
  * <p>{@link org.crosscut.ledger.store.Dictionary} numbers byte strings in {@code Page}s: an {@code
  * OpenPage} in the heap, and then a {@code PageFile}. A {@code Lookup} finds them through the
  * {@code HashIndex}, whose {@code HashRun}s are a {@code HashTable} in the heap and a few {@code
- * HashFile}s. During a bulk load, a {@code MemoKeeper} puts a {@code Memo} before them. A {@link org.crosscut.ledger.store.PageImage} shows a page to a {@code Visitor}.
+ * HashFile}s. During a bulk load, a {@code MemoKeeper} puts a {@code Memo} before them. A {@link
+ * org.crosscut.ledger.store.PageImage} shows a page to a {@code Visitor}.
  *
  * <p>{@link org.crosscut.ledger.store.NameTable} finds a name among billions, in {@code NameFile}s.
  *

@@ -1,8 +1,5 @@
 package org.crosscut.ledger.store;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.HashMap;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +32,7 @@ import org.crosscut.base.files.Disk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +149,11 @@ class DictionaryTest {
           .parallel()
           .forEach(_ -> {
             int[] found = dictionary.findMost(bytes, ranges, records.size(), prefix);
-            int[] others = IntStream.range(0, found.length).filter(i -> found[i] != expected[i]).map(i -> found[i]).toArray();
+            int[] others =
+                IntStream.range(0, found.length)
+                    .filter(i -> found[i] != expected[i])
+                    .map(i -> found[i])
+                    .toArray();
             assertTrue(IntStream.of(others).allMatch(number -> number == -1));
             assertTrue(others.length < found.length / 20);
           });
@@ -167,7 +170,9 @@ class DictionaryTest {
     Memo.Finder finder =
         (some, count) -> {
           asked.add(count);
-          return IntStream.range(0, count).map(i -> byStart.getOrDefault(some[2 * i], -1)).toArray();
+          return IntStream.range(0, count)
+              .map(i -> byStart.getOrDefault(some[2 * i], -1))
+              .toArray();
         };
     try (Memo memo = new Memo(2000 * Memo.ENTRY_BYTES, Holes.NONE)) {
       for (int pass = 0; pass < 3; pass++) {

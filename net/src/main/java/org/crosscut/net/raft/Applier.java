@@ -1,7 +1,6 @@
 package org.crosscut.net.raft;
 
 import java.io.Closeable;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.ReentrantLock;
@@ -76,17 +75,17 @@ final class Applier {
   void checkpointInto(Checkpoints checkpoints) throws IOException {
     Path draft = checkpoints.startDraft();
     History taken;
-try (Closeable _ = machine.prepareCheckpoint(draft)) {
-machineLock.lock();
-    try {
-      if (broken) return;
-      taken = applied;
-      machine.checkpoint(draft);
-      backlogBytes = 0;
-    } finally {
-      machineLock.unlock();
+    try (Closeable _ = machine.prepareCheckpoint(draft)) {
+      machineLock.lock();
+      try {
+        if (broken) return;
+        taken = applied;
+        machine.checkpoint(draft);
+        backlogBytes = 0;
+      } finally {
+        machineLock.unlock();
+      }
     }
-    }
-checkpoints.publishDraft(checkpoints.describeDraft(taken, machine));
+    checkpoints.publishDraft(checkpoints.describeDraft(taken, machine));
   }
 }

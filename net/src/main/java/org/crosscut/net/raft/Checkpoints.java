@@ -38,9 +38,9 @@ final class Checkpoints {
   private boolean syncFailed;
 
   /** Whether this process has made the latest durable. One that it found may be a fresh copy. */
-private boolean isLatestSynced;
+  private boolean isLatestSynced;
 
-private boolean loaded;
+  private boolean loaded;
   private final List<Checkpoint.Part> unchecked = new ArrayList<>();
 
   Checkpoints(Path voterFolder) throws IOException {
@@ -82,7 +82,7 @@ private boolean loaded;
     latest = null;
     long leftBytes = loaded ? Long.MAX_VALUE : quickBytes;
     loaded = true;
-isLatestSynced = false;
+    isLatestSynced = false;
     List<Path> found =
         Disk.list(folder).stream()
             .filter(child -> String.valueOf(child.getFileName()).matches("\\d{19}"))
@@ -153,8 +153,8 @@ isLatestSynced = false;
    * the latest checkpoint are not read again.
    */
   Checkpoint describeDraft(History history, Machine machine) throws IOException {
-Map<Path, String> known = linkedFromLatest();
-Path files = draft.resolve("files");
+    Map<Path, String> known = linkedFromLatest();
+    Path files = draft.resolve("files");
     List<Checkpoint.Part> parts = new ArrayList<>();
     for (Path file : tree(files)) {
       if (Files.isDirectory(file)) continue;
@@ -165,7 +165,7 @@ Path files = draft.resolve("files");
   }
 
   /** The files that the draft shares with the latest checkpoint, and their content names. */
-private Map<Path, String> linkedFromLatest() throws IOException {
+  private Map<Path, String> linkedFromLatest() throws IOException {
     Map<Path, String> known = new HashMap<>();
     Checkpoint previous = latest;
     Path files = draft.resolve("files");
@@ -178,10 +178,10 @@ private Map<Path, String> linkedFromLatest() throws IOException {
         }
       }
     }
-return known;
-}
+    return known;
+  }
 
-/** The name is taken first, so that damage at any moment fails one check or the other. */
+  /** The name is taken first, so that damage at any moment fails one check or the other. */
   private static String nameIfSound(Path file, Machine machine) throws IOException {
     String name = ContentName.of(file);
     try {
@@ -202,8 +202,8 @@ return known;
     // Only a checkpoint that is lost or damaged is ever taken again.
     Disk.deleteTree(folderOf(checkpoint));
     Disk.publish(draft, folderOf(checkpoint));
-latest = checkpoint;
-isLatestSynced = true;
+    latest = checkpoint;
+    isLatestSynced = true;
   }
 
   private void sync(Path path) throws IOException {

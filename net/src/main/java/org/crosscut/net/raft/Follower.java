@@ -154,7 +154,7 @@ final class Follower {
   private void send(long serial, Position previous, List<Entry> batch) {
     if (serial != appends || !leader.leads(this)) return;
     long committedIndex = replica.entries().committedIndex();
-sentCommittedIndex = leader.announcedIndex();
+    sentCommittedIndex = leader.announcedIndex();
     Append append = new Append(leader.term(), previous, batch, sentCommittedIndex);
     Duration timeout = batch.isEmpty() ? patience() : BATCH_TIMEOUT;
     call(

@@ -30,7 +30,7 @@ final class Leadership {
   private static final String COMMITTING = "a change of the voters is being committed";
   private static final int MOST_PENDING_BYTES = 64 << 20;
   private static final int LEAST_COST_BYTES = 16 << 10;
-private static final int MOST_UNHURRIED_BYTES = 256 << 10;
+  private static final int MOST_UNHURRIED_BYTES = 256 << 10;
 
   private record Pending(long index, int costBytes, CompletableFuture<byte[]> reply) {}
 
@@ -61,7 +61,7 @@ private static final int MOST_UNHURRIED_BYTES = 256 << 10;
   private long unhurriedBytes;
   private long announcedIndex = Position.NONE.index();
   private long announceNanos;
-private long streamsUntilNanos;
+  private long streamsUntilNanos;
   private long seatedIndex;
   private long pendingBytes;
   private long round;
@@ -77,8 +77,8 @@ private long streamsUntilNanos;
     term = replica.term();
     firstIndex = entries.lastIndex() + 1;
     beganNanos = run.nanos();
-announceNanos = beganNanos;
-streamsUntilNanos = beganNanos;
+    announceNanos = beganNanos;
+    streamsUntilNanos = beganNanos;
   }
 
   UUID id() {
@@ -110,7 +110,8 @@ streamsUntilNanos = beganNanos;
 
   /**
    * What the followers are told is committed. Unless somebody waits for it there, it moves once a
-   * heartbeat, so that a stream of small entries takes one call each, and they are applied together.
+   * heartbeat, so that a stream of small entries takes one call each, and they are applied
+   * together.
    */
   long announcedIndex() {
     long committed = entries.committedIndex();
@@ -236,7 +237,7 @@ streamsUntilNanos = beganNanos;
   private void seat(@Nullable VoterSet next) {
     if (next != null) LOG.info("{} logs {}", config.self(), next);
     seatedIndex = entries.lastIndex() + 1;
-urgentIndex = seatedIndex;
+    urgentIndex = seatedIndex;
     replica.put(List.of(Entry.seating(term, seatedIndex, next)));
     followers =
         replica.voters().allBut(config.self()).stream()
@@ -262,7 +263,7 @@ urgentIndex = seatedIndex;
       return;
     }
     urgentIndex = Math.max(urgentIndex, entries.committedIndex());
-reads.add(new Read(++round, entries.committedIndex(), reply));
+    reads.add(new Read(++round, entries.committedIndex(), reply));
     onProgress();
   }
 

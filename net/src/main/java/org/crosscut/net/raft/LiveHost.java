@@ -1,7 +1,5 @@
 package org.crosscut.net.raft;
 
-import org.jspecify.annotations.Nullable;
-
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,20 +22,21 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.crosscut.base.Errors;
 import org.crosscut.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Host} of a real voter: a lock for its turns, a thread for each lane, and the site's
- * calls. Waking a thread costs more than a small entry's work, so a thread that has nothing else to do
- * may stand in for a lane's.
+ * calls. Waking a thread costs more than a small entry's work, so a thread that has nothing else to
+ * do may stand in for a lane's.
  */
 final class LiveHost implements Host {
   private static final Logger LOG = LoggerFactory.getLogger(LiveHost.class);
 
   private static final Runnable NOTHING = () -> {};
 
-private final Peers peers;
+  private final Peers peers;
   private final RandomGenerator random = new SecureRandom();
   private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
   private final ReentrantLock lock = new ReentrantLock();
@@ -158,16 +157,16 @@ private final Peers peers;
   @Override
   public void call(String voter, Message request, Duration timeout, Consumer<Message> onReply) {
     afterTurn.add(() -> {
-Thread caller = Thread.currentThread();
- var _ =
+      Thread caller = Thread.currentThread();
+      var _ =
           send(voter, request, timeout)
               .thenApply(MessageFormat::decode)
               .exceptionally(LiveHost::asFailed)
               .thenAccept(reply -> {
-  // A quick reply comes to the caller, who has more to do.
-  boolean isFree = !Thread.currentThread().equals(caller);
-  turn(isFree ? Lane.APPLIES : null, () -> onReply.accept(reply));
-});
+                // A quick reply comes to the caller, who has more to do.
+                boolean isFree = !Thread.currentThread().equals(caller);
+                turn(isFree ? Lane.APPLIES : null, () -> onReply.accept(reply));
+              });
     });
   }
 
@@ -193,7 +192,8 @@ Thread caller = Thread.currentThread();
     unfinished[lane.ordinal()]++;
   }
 
-  private static <T> Runnable outcome(Callable<T> work, Consumer<T> onDone, Consumer<Throwable> onFailure) {
+  private static <T> Runnable outcome(
+      Callable<T> work, Consumer<T> onDone, Consumer<Throwable> onFailure) {
     try {
       T result = work.call();
       return () -> onDone.accept(result);
@@ -208,7 +208,8 @@ Thread caller = Thread.currentThread();
     turn(() -> finishing = true);
     lanes.values().forEach(ExecutorService::shutdown);
     try {
-      while (!await(() -> standIns == 0, Duration.ofMinutes(1))) LOG.warn("still waiting for the disk");
+      while (!await(() -> standIns == 0, Duration.ofMinutes(1)))
+        LOG.warn("still waiting for the disk");
       for (ExecutorService lane : lanes.values()) {
         while (!lane.awaitTermination(1, TimeUnit.MINUTES)) LOG.warn("still waiting for the disk");
       }
@@ -219,7 +220,8 @@ Thread caller = Thread.currentThread();
 
   private CompletableFuture<byte[]> send(String voter, Message request, Duration timeout) {
     try {
-      return peers.callDirectly(voter, MessageFormat.METHOD, MessageFormat.encode(request), timeout);
+      return peers.callDirectly(
+          voter, MessageFormat.METHOD, MessageFormat.encode(request), timeout);
     } catch (RuntimeException | Error e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -144,12 +144,15 @@ final class LiveVoter implements Closeable {
   private byte[] answer(String from, byte[] body)
       throws ExecutionException, InterruptedException, TimeoutException {
     Message call = MessageFormat.decode(body);
-    boolean hasEntries = call instanceof Stamped(var _, Append append) && !append.entries().isEmpty();
+    boolean hasEntries =
+        call instanceof Stamped(var _, Append append) && !append.entries().isEmpty();
     // Asked here, since a disk may hang on that question too.
     boolean hasRoom = !hasEntries || config.hasRoomForControl(body.length);
     CompletableFuture<Message> reply = new CompletableFuture<>();
     // The reply waits for the write anyway.
-    host.turn(hasEntries ? Host.Lane.WRITES : null, () -> voter.onCall(from, call, hasRoom, reply::complete));
+    host.turn(
+        hasEntries ? Host.Lane.WRITES : null,
+        () -> voter.onCall(from, call, hasRoom, reply::complete));
     return MessageFormat.encode(reply.get(ANSWER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
   }
 

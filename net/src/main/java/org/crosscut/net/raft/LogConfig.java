@@ -30,8 +30,6 @@ public record LogConfig(
     LongSupplier freeBytes,
     BooleanSupplier patient) {
 
-
-
   public LogConfig {
     if (checkpointBytes <= 0 || floorBytes < 0 || electionTimeout.toMillis() < 10) {
       throw new IllegalArgumentException(

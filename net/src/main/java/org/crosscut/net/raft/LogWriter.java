@@ -43,7 +43,7 @@ final class LogWriter implements Closeable {
   private long lastIndex;
   private long writtenBytes;
   private long syncedBytes;
-private long fileBytes;
+  private long fileBytes;
   private boolean unsynced;
 
   LogWriter(LogConfig config) throws IOException {
@@ -109,7 +109,7 @@ private long fileBytes;
     segments.put(firstIndex, segment);
     writtenBytes = 0;
     syncedBytes = 0;
-fileBytes = 0;
+    fileBytes = 0;
     put(Segment.header());
     Disk.sync(folder);
   }
@@ -180,7 +180,7 @@ fileBytes = 0;
       while (zeros.hasRemaining()) channel.write(zeros, writtenBytes + zeros.position());
     }
     channel.force(false);
-syncedBytes = writtenBytes;
+    syncedBytes = writtenBytes;
     unsynced = false;
   }
 

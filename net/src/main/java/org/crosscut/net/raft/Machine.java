@@ -1,7 +1,6 @@
 package org.crosscut.net.raft;
 
 import java.io.Closeable;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -31,7 +31,8 @@ record Peers(Rpc rpc, List<String> voters) {
     return rpc.call(voter, method, body, timeout);
   }
 
-  CompletableFuture<byte[]> callDirectly(String voter, String method, byte[] body, Duration timeout) {
+  CompletableFuture<byte[]> callDirectly(
+      String voter, String method, byte[] body, Duration timeout) {
     return rpc.callDirectly(voter, method, body, timeout);
   }
 

@@ -70,7 +70,9 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /**
    * Appends an entry, from any voter, and gives the machine's reply as applied on the leader. The
-   * array must not change afterwards. Entries whose calls overlap may be in any order. Whatever is chained on the result must not wait. Followers may apply a stream of entries two heartbeats late.
+   * array must not change afterwards. Entries whose calls overlap may be in any order. Whatever is
+   * chained on the result must not wait. Followers may apply a stream of entries two heartbeats
+   * late.
    *
    * <p>The result fails with {@link Unavailable} without a quorum, or when this disk or the
    * leader's is below the floor. The entry is then in the log at most once.
@@ -79,7 +81,10 @@ public final class ReplicatedLog implements AutoCloseable {
     return submit(Requests.Kind.DATA, entry);
   }
 
-  /** Like {@link #append}, but may use the reserve below the floor, so that rounds still run. Followers apply it at once. */
+  /**
+   * Like {@link #append}, but may use the reserve below the floor, so that rounds still run.
+   * Followers apply it at once.
+   */
   public CompletableFuture<byte[]> appendControl(byte[] entry) {
     return submit(Requests.Kind.CONTROL, entry);
   }

@@ -1,12 +1,11 @@
 package org.crosscut.net.raft;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,16 +39,16 @@ final class Requests {
 
   private record Open(CompletableFuture<byte[]> sent, String leader, long deadlineNanos) {}
 
- private final LogConfig config;
+  private final LogConfig config;
   private final LiveVoter voter;
   private final Forwarder forwarder;
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
   /** Guarded by this. A look at them is due whenever there are any. */
-private List<Open> watched = new ArrayList<>();
+  private List<Open> watched = new ArrayList<>();
 
-Requests(LogConfig config, Peers peers, LiveVoter voter) {
+  Requests(LogConfig config, Peers peers, LiveVoter voter) {
     this.config = config;
     this.voter = voter;
     forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
@@ -101,8 +100,9 @@ Requests(LogConfig config, Peers peers, LiveVoter voter) {
                   } else {
                     result.completeExceptionally(unavailable(Peers.causeOf(failure)));
                   }
-                }, kind == Kind.DATA ? voter::outsideTurn : Threads.POOL);
-}
+                },
+                kind == Kind.DATA ? voter::outsideTurn : Threads.POOL);
+  }
 
   private CompletableFuture<byte[]> send(Kind kind, byte[] body, boolean mayForward) {
     try {

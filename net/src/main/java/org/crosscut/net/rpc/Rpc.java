@@ -1,8 +1,5 @@
 package org.crosscut.net.rpc;
 
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -18,11 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosscut.base.Errors;
 import org.crosscut.base.NoRoom;
@@ -68,7 +67,7 @@ public final class Rpc implements AutoCloseable {
   private final String self;
   private final Credentials credentials;
   private final Listener listener;
-private final Timeouts timeouts;
+  private final Timeouts timeouts;
   private final Map<String, InetSocketAddress> addresses;
   private final Map<String, TaggedHandler> handlers = new ConcurrentHashMap<>();
   private final Map<String, BulkCall.Service> bulk = new ConcurrentHashMap<>();
@@ -95,7 +94,7 @@ private final Timeouts timeouts;
     listener = new Listener(bindAddress);
     addresses.putIfAbsent(self, listener.address());
     timeouts = new Timeouts();
-listener.start(Threads.POOL, this::serve);
+    listener.start(Threads.POOL, this::serve);
   }
 
   /** This node's name. */
@@ -189,11 +188,13 @@ listener.start(Threads.POOL, this::serve);
    * connection's reader completes the result. The connection is out of the pool until whatever is
    * chained on has returned.
    */
-  public CompletableFuture<byte[]> callDirectly(String node, String method, byte[] body, Duration timeout) {
+  public CompletableFuture<byte[]> callDirectly(
+      String node, String method, byte[] body, Duration timeout) {
     return call(node, RpcHead.call(method, ""), body, timeout, true);
   }
 
-  private CompletableFuture<byte[]> call(String node, RpcHead head, byte[] body, Duration timeout, boolean direct) {
+  private CompletableFuture<byte[]> call(
+      String node, RpcHead head, byte[] body, Duration timeout, boolean direct) {
     if (node.equals(self) && !closed) return callSelf(head, body, timeout);
     Channel channel;
     try {
@@ -215,9 +216,10 @@ listener.start(Threads.POOL, this::serve);
                 writer);
     timeouts.limit(reply, timeout);
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    var _ = result.whenComplete((_, _) -> {
-      if (!reply.isDone()) reply.completeExceptionally(new TimeoutException());
-    });
+    var _ =
+        result.whenComplete((_, _) -> {
+          if (!reply.isDone()) reply.completeExceptionally(new TimeoutException());
+        });
     Consumer<byte[]> deliver =
         value -> {
           if (!direct) giveBack(channel);
@@ -227,15 +229,14 @@ listener.start(Threads.POOL, this::serve);
     // Otherwise, what the caller chains on never runs on a reader or the timer.
     var _ = direct ? reply.thenAccept(deliver) : reply.thenAcceptAsync(deliver, Threads.POOL);
     var _ =
-        reply.exceptionally(
-            failure -> {
-              Threads.POOL.execute(() -> {
-                Throwable cause = unwrap(failure);
-                recycle(channel, cause, undecided.getAndSet(false));
-                result.completeExceptionally(explain(node, head.method(), timeout, cause));
-              });
-              return null;
-            });
+        reply.exceptionally(failure -> {
+          Threads.POOL.execute(() -> {
+            Throwable cause = unwrap(failure);
+            recycle(channel, cause, undecided.getAndSet(false));
+            result.completeExceptionally(explain(node, head.method(), timeout, cause));
+          });
+          return null;
+        });
     return result;
   }
 
@@ -295,7 +296,7 @@ listener.start(Threads.POOL, this::serve);
     closed = true;
     listener.close();
     channels.forEach(Channel::close);
-timeouts.close();
+    timeouts.close();
   }
 
   /**

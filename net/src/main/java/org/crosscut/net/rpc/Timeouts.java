@@ -1,17 +1,14 @@
 package org.crosscut.net.rpc;
 
-import java.util.concurrent.ThreadPoolExecutor;
-
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.crosscut.net.socket.Threads;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeoutException;
 
 /**
  * As {@link CompletableFuture#orTimeout}, which wakes its timer twice for each future. A timer
@@ -21,7 +18,10 @@ final class Timeouts implements AutoCloseable {
   private static final long SOON_MILLIS = 500;
 
   private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("net-timer").factory(), new ThreadPoolExecutor.DiscardPolicy());
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("net-timer").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   Timeouts() {
     timer.setRemoveOnCancelPolicy(true);
@@ -30,7 +30,10 @@ final class Timeouts implements AutoCloseable {
 
   void limit(CompletableFuture<?> future, Duration timeout) {
     Future<?> alarm =
-        timer.schedule(() -> future.completeExceptionally(new TimeoutException()), timeout.toNanos(), NANOSECONDS);
+        timer.schedule(
+            () -> future.completeExceptionally(new TimeoutException()),
+            timeout.toNanos(),
+            NANOSECONDS);
     var _ = future.whenComplete((_, _) -> alarm.cancel(false));
   }
 

@@ -1,7 +1,5 @@
 package org.crosscut.net.raft;
 
-import org.junit.jupiter.api.Timeout;
-
 import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -21,6 +19,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.raft.TestSite.Node;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;

@@ -265,6 +265,9 @@ final class Simulation {
   private void request(Leadership leader, long id) {
     if (random.nextInt(4) == 0) leader.confirm(promises.beginRead());
     else
-      leader.submit(ByteBuffer.allocate(Long.BYTES).putLong(id).array(), id % 8 == 0, promises.beginWrite(id));
+      leader.submit(
+          ByteBuffer.allocate(Long.BYTES).putLong(id).array(),
+          id % 8 == 0,
+          promises.beginWrite(id));
   }
 }

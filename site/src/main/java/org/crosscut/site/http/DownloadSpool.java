@@ -1,7 +1,5 @@
 package org.crosscut.site.http;
 
-import org.crosscut.base.files.Disk;
-
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -16,7 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.function.LongSupplier;
-import org.crosscut.net.raft.LogConfig;
+import org.crosscut.base.files.Disk;
 
 /** Holds a reply in a nameless file to learn its length, in room that the log can spare. */
 final class DownloadSpool implements AutoCloseable {

@@ -1,7 +1,6 @@
 package org.crosscut.site.level;
 
 import java.io.Closeable;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,14 +1,12 @@
 package org.crosscut.site.metrics;
 
-import org.crosscut.base.files.Disk;
-
 import java.io.File;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
-import org.crosscut.net.raft.LogConfig;
+import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Health;

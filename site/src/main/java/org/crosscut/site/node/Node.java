@@ -1,7 +1,5 @@
 package org.crosscut.site.node;
 
-import org.crosscut.base.files.Disk;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -17,9 +15,9 @@ import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.ThreadSupply;
 import org.crosscut.base.Troubles;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.mesh.Mesh;
-import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;

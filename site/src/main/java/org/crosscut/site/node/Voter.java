@@ -1,7 +1,5 @@
 package org.crosscut.site.node;
 
-import org.crosscut.base.files.Disk;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +17,7 @@ import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Sha256;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.raft.FolderUse;
 import org.crosscut.net.raft.LogConfig;
