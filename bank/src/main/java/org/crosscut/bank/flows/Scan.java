@@ -5,15 +5,26 @@ import java.util.Arrays;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.DaySums;
+import org.crosscut.ledger.ShardSource;
 import org.crosscut.ledger.Snapshot;
 
-/** The search's one pass over the cut. */
-record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) {
+/**
+ * The search's one pass over the cut. It fetches as the rest of the round does, but has shards of
+ * its own, since the round is searching those that it has marked.
+ */
+record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) implements ShardSource {
   private static final int SAMPLED_PAIRS = 4096;
   private static final int SAMPLED_PAIRS_A_SHARD = 1024;
 
-  /** So many share one thread's scratch space. */
-  private static final int SHARDS_A_TASK = 8;
+  @Override
+  public byte[] answer(int shard, byte[] request) {
+    return voters.answer(shard, request);
+  }
+
+  @Override
+  public byte[] head(int partition) {
+    return voters.head(partition);
+  }
 
   /** Fills the pool, and scores its links. */
   Halves run() {
@@ -23,13 +34,8 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) {
 
   private Habits read(double usualSum) {
     Habits habits = new Habits(directory.own(), usualSum);
-    Parallel.forRange(
-        Snapshot.SHARDS,
-        SHARDS_A_TASK,
-        (from, to) -> {
-          Reader reader = new Reader(this, habits.new Adder());
-          for (int shard = from; shard < to; shard++) reader.read(shard);
-        });
+    var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, habits.new Adder()));
+    Parallel.forEach(Snapshot.SHARDS, shard -> readers.use(reader -> reader.read(shard)));
     return habits;
   }
 
@@ -39,8 +45,8 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) {
     DaySums sums = new DaySums();
     PairDays days = new PairDays(brief.newestDay());
     for (int shard = 0; shard < Snapshot.SHARDS && sample.size() < SAMPLED_PAIRS; shard++) {
-      sums.readOwned(voters.shard(shard), sampler(sums, days, sample));
-      sums.readMirrors(voters.mirrors(shard), sampler(sums, days, sample));
+      sums.readOwned(shard(shard), sampler(sums, days, sample));
+      sums.readMirrors(mirrors(shard), sampler(sums, days, sample));
     }
     double[] sorted = sample.toDoubleArray();
     Arrays.sort(sorted);
@@ -74,9 +80,9 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) {
     }
 
     void read(int shard) {
-      sums.readOwned(scan.voters.shard(shard), this::owned);
-      sums.readMirrors(scan.voters.mirrors(shard), this::mirrors);
-      sums.readOutside(scan.voters.outside(shard), this::outside);
+      sums.readOwned(scan.shard(shard), this::owned);
+      sums.readMirrors(scan.mirrors(shard), this::mirrors);
+      sums.readOutside(scan.outside(shard), this::outside);
       habits.flush();
       links.finish(shard, directory);
     }

@@ -39,7 +39,7 @@ public record BankRound(RoundSpec spec, int bank) {
       Sparsifying.upload(built.share(), post, progress, spec, bank);
       SpareMemory.OF_PROCESS.reclaimHeap();
       try (FlowSearch flows =
-          new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, given)) {
+          new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, voters)) {
         Optional<BankResult> result =
             new Closing(built, post, voters, progress).run(brief.earlier());
         List<String> blocks = opening.blockFiles();
