@@ -52,6 +52,17 @@ public final class DaySums {
     return line * Snapshot.SHARDS + shard;
   }
 
+  /** Gives each pair's {@link #account}. */
+  public void copyAccounts(int[] into) {
+    for (int pair = 0, end = pairs; pair < end; pair++) into[pair] = account(pair);
+  }
+
+  /** Gives each owned pair's {@link #other} end. */
+  public void copyPayees(int[] into) {
+    long[] keys = totals.keys();
+    for (int pair = 0, end = pairs; pair < end; pair++) into[pair] = Run.minor(keys[pair]);
+  }
+
   /** Whether {@link #account} is the payee. */
   public boolean isIncoming(int pair) {
     return kind == Shards.MIRRORS || (kind == Shards.OUTSIDE && totals.keys()[pair] % 2 == 1);

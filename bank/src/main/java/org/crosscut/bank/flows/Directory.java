@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Books;
 import org.crosscut.ledger.NamePage;
@@ -20,6 +21,8 @@ import org.crosscut.protocol.RoundSpec;
 /** Each account of the ledger's dictionary, by its number there: its bank, and a tag of its id. */
 final class Directory {
   private static final int BANK_NUMBERS = 256;
+  private static final int SHARD_BITS = Integer.numberOfTrailingZeros(Snapshot.SHARDS);
+  private static final int WORD_BITS = Integer.numberOfTrailingZeros(Integer.SIZE);
 
   private final Voters voters;
   private final int bank;
@@ -65,7 +68,7 @@ final class Directory {
 
   /** Its place in the tables. They go by shard, as the pairs and the links do. */
   private int cell(int account) {
-    return (account & Snapshot.SHARDS - 1) * lines + account / Snapshot.SHARDS;
+    return (account & Snapshot.SHARDS - 1) * lines + (account >>> SHARD_BITS);
   }
 
   private void read(int number) {
@@ -116,9 +119,15 @@ final class Directory {
   /** Its place among this bank's own accounts. All others share the place after those. */
   int slot(int account) {
     int cell = cell(account);
-    long word = ownBits[cell / Integer.SIZE];
+    long word = ownBits[cell >>> WORD_BITS];
     int slot = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ~(-1 << cell));
     return own + (slot - own & -((int) word >>> cell & 1));
+  }
+
+  /** Replaces so many accounts by their slots. */
+  void toSlots(int count, int[] accounts) {
+    Hoist.arrays(accounts, ownBits);
+    for (int i = 0; i < count; i++) accounts[i] = slot(accounts[i]);
   }
 
   /** The same at every bank that knows the account, and all that a mirror keeps of its payer. */

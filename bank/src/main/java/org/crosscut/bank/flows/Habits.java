@@ -1,5 +1,7 @@
 package org.crosscut.bank.flows;
 
+import org.crosscut.base.Hoist;
+
 /**
  * What each of the bank's accounts, by its {@linkplain Directory#slot slot}, did before the window:
  * with how many pairs, and how much it paid and received. The sums are whole numbers that stop at a
@@ -21,7 +23,9 @@ final class Habits {
   private static final int SUM_BITS = 25;
   private static final long MOST_SUM = (1L << SUM_BITS - 1) - 1;
   private static final int PAIRS_AT = 2 * SUM_BITS;
-  private static final long MOST_PAIRS = (1L << 10) - 1;
+  private static final int PAIRS_BITS = 11;
+  private static final long MOST_PAIRS = (1L << PAIRS_BITS - 1) - 1;
+  private static final long LOWEST = 1 | 1L << SUM_BITS | 1L << PAIRS_AT;
   private static final long CARRIES =
       MOST_SUM + 1 | MOST_SUM + 1 << SUM_BITS | MOST_PAIRS + 1 << PAIRS_AT;
   private static final long ACTIVE = Long.MIN_VALUE;
@@ -35,50 +39,39 @@ final class Habits {
     unitsAnAmount = UNITS_A_USUAL_SUM / usualSum;
   }
 
-  /** One thread's additions. They are made in batches, so that their cache misses overlap. */
-  final class Adder {
-    private final int[] accounts = new int[1 << 10];
-    private final long[] additions = new long[accounts.length];
-    private int size;
-
-    /**
-     * What a pair adds at its payer, if it paid so much before the window. Payments with
-     * non-members alone make no account active.
-     */
-    long of(double before, boolean isWithMember) {
-      long sum = Math.min((long) (before * unitsAnAmount), MOST_SUM - 1) + 1;
-      long ifAny = -Double.doubleToRawLongBits(before) >> (Long.SIZE - 1);
-      return (isWithMember ? ACTIVE : 0) | (1L << PAIRS_AT | sum) & ifAny;
-    }
-
-    void add(int account, long atPayer, boolean isPayee) {
-      accounts[size] = account;
-      additions[size++] =
-          isPayee ? atPayer & ~MOST_SUM | (atPayer & MOST_SUM) << SUM_BITS : atPayer;
-      if (size == accounts.length) flush();
-    }
-
-    void flush() {
-      synchronized (habits) {
-        for (int i = 0; i < size; i++) {
-          long habit = habits[accounts[i]] + (additions[i] & ~ACTIVE) | additions[i] & ACTIVE;
-          habits[accounts[i]] = (habit & CARRIES) == 0 ? habit : limited(habit);
-        }
-        habits[habits.length - 1] = 0;
-      }
-      size = 0;
-    }
+  /**
+   * What a pair adds at its payer, if it paid so much before the window. Any money with members
+   * makes an account active. Neither amount is negative.
+   */
+  long of(double before, double withMembers) {
+    long sum = Math.min((long) (before * unitsAnAmount), MOST_SUM - 1) + 1;
+    long ifAny = -Double.doubleToRawLongBits(before) >> (Long.SIZE - 1);
+    return -Double.doubleToRawLongBits(withMembers) & ACTIVE | (1L << PAIRS_AT | sum) & ifAny;
   }
 
-  private static long limited(long habit) {
-    return habit & ACTIVE
-        | field(habit, 0, MOST_SUM)
-        | field(habit, SUM_BITS, MOST_SUM) << SUM_BITS
-        | field(habit, PAIRS_AT, MOST_PAIRS) << PAIRS_AT;
+  /** The same at its payee. */
+  static long atPayee(long atPayer) {
+    return atPayer & ~MOST_SUM | (atPayer & MOST_SUM) << SUM_BITS;
+  }
+
+  /**
+   * Any thread may add a batch. The loop has no branch, so that its cache misses overlap, though
+   * many payees are at a limit.
+   */
+  synchronized void add(int size, int[] accounts, long[] additions) {
+    long[] all = habits;
+    Hoist.arrays(all, accounts, additions);
+    for (int i = 0; i < size; i++) {
+      long habit = all[accounts[i]] + (additions[i] & ~ACTIVE) | additions[i] & ACTIVE;
+      long carries = habit & CARRIES;
+      long lowest = (carries >>> SUM_BITS - 1 | carries >>> PAIRS_BITS - 1) & LOWEST;
+      all[accounts[i]] = habit ^ carries | carries - lowest;
+    }
+    all[all.length - 1] = 0;
   }
 
   private static long field(long habit, int at, long most) {
-    return Math.min(most, habit >>> at & 2 * most + 1);
+    return habit >>> at & most;
   }
 
   /** Whether it has any pair, in the window or before. */

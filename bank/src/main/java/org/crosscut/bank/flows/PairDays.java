@@ -160,6 +160,14 @@ final class PairDays {
     return totals[pair];
   }
 
+  /** Gives what each of so many pairs adds at its payer. */
+  void copyHabits(int pairs, Habits habits, long[] into) {
+    double[] before = befores;
+    double[] total = totals;
+    Hoist.arrays(before, total, into, habits);
+    for (int pair = 0; pair < pairs; pair++) into[pair] = habits.of(before[pair], total[pair]);
+  }
+
   /** Writes the pair's exact sums from the window's first day on, for {@link #readPayments}. */
   void writePayments(DaySums batch, int pair, ByteWriter out) {
     for (int at = batch.firstSum(pair), end = batch.firstSum(pair + 1); at < end; at++) {

@@ -34,7 +34,7 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
 
   private Habits read(double usualSum) {
     Habits habits = new Habits(directory.own(), usualSum);
-    var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, habits.new Adder()));
+    var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, habits));
     Parallel.forEach(Snapshot.SHARDS, shard -> readers.use(reader -> reader.read(shard)));
     return habits;
   }
@@ -66,12 +66,16 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
   private static final class Reader {
     private final Scan scan;
     private final Directory directory;
-    private final Habits.Adder habits;
+    private final Habits habits;
     private final DaySums sums = new DaySums();
     private final PairDays days;
     private final Pool.Filler links;
 
-    Reader(Scan scan, Habits.Adder habits) {
+    // By pair of the batch.
+    private int[] slots = {};
+    private long[] additions = {};
+
+    Reader(Scan scan, Habits habits) {
       this.scan = scan;
       this.directory = scan.directory;
       this.habits = habits;
@@ -83,27 +87,46 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
       sums.readOwned(scan.shard(shard), this::owned);
       sums.readMirrors(scan.mirrors(shard), this::mirrors);
       sums.readOutside(scan.outside(shard), this::outside);
-      habits.flush();
       links.finish(shard, directory);
     }
 
-    private void owned() {
+    /** Takes a batch's links, and what each pair adds at its payer. Returns how many links. */
+    private int readBatch() {
       int found = days.read(sums);
-      for (int pair = 0; pair < sums.pairs(); pair++) {
-        if (days.total(pair) <= 0) continue;
-        long habit = habits.of(days.before(pair), true);
-        habits.add(directory.slot(sums.account(pair)), habit, false);
-        habits.add(directory.slot(sums.other(pair)), habit, true);
+      int pairs = sums.pairs();
+      if (slots.length < pairs) {
+        slots = new int[pairs + pairs / 2];
+        additions = new long[slots.length];
       }
+      days.copyHabits(pairs, habits, additions);
+      sums.copyAccounts(slots);
+      directory.toSlots(pairs, slots);
+      return found;
+    }
+
+    private void addAtPayees() {
+      long[] all = additions;
+      for (int pair = 0, end = sums.pairs(); pair < end; pair++) {
+        all[pair] = Habits.atPayee(all[pair]);
+      }
+      habits.add(sums.pairs(), slots, all);
+    }
+
+    private void owned() {
+      int found = readBatch();
+      habits.add(sums.pairs(), slots, additions);
+      sums.copyPayees(slots);
+      directory.toSlots(sums.pairs(), slots);
+      addAtPayees();
       for (int link = 0; link < found; link++) offer(link, -1);
     }
 
     private void mirrors() {
-      int found = days.read(sums);
+      int found = readBatch();
       for (int pair = 0; pair < sums.pairs(); pair++) {
-        if (days.total(pair) <= 0 || directory.placeOf(sums.payerBank(pair)) < 0) continue;
-        habits.add(directory.slot(sums.account(pair)), habits.of(days.before(pair), true), true);
+        if (directory.placeOf(sums.payerBank(pair)) < 0) additions[pair] = 0;
       }
+      addAtPayees();
       for (int link = 0; link < found; link++) {
         int payerBank = directory.placeOf(sums.payerBank(days.pair(link)));
         if (payerBank >= 0) offer(link, payerBank);
@@ -111,11 +134,12 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
     }
 
     private void outside() {
-      days.read(sums);
+      var _ = readBatch();
       for (int pair = 0; pair < sums.pairs(); pair++) {
-        long habit = habits.of(days.before(pair), false);
-        habits.add(directory.slot(sums.account(pair)), habit, sums.isIncoming(pair));
+        long habit = habits.of(days.before(pair), 0);
+        additions[pair] = sums.isIncoming(pair) ? Habits.atPayee(habit) : habit;
       }
+      habits.add(sums.pairs(), slots, additions);
     }
 
     /** {@code payerBank} is the place of a mirror's, and else -1. */
