@@ -24,11 +24,17 @@ final class Jetty {
   private Jetty() {}
 
   static void configure(JavalinConfig config, Node node, Bodies bodies) {
+    config.jetty.addConnector((server, http) -> connector(node, server, http));
+    wrap(config, bodies);
+  }
+
+  /** Sets up all that a request meets outside its route. */
+  static void wrap(JavalinConfig config, Bodies bodies) {
     FirstRequest first = new FirstRequest();
     bodies.getTail().setHandler(first);
     config.routes.before(_ -> first.pass());
     config.jetty.modifyServer(server -> server.setHandler(bodies));
-    config.jetty.addConnector((server, http) -> connector(node, server, http));
+
     config.jetty.modifyServer(server -> server.setErrorHandler(Jetty::refuse));
     config.jetty.modifyServletContextHandler(
         context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
@@ -69,17 +75,21 @@ final class Jetty {
     return connector;
   }
 
-  /** Answers what no route could, such as a malformed request, in JSON like every other error. */
+  /**
+   * Answers what no route could, such as a malformed request, in JSON like every other error.
+   * Routes answer their own failures, so any other is the server's, and is worth another try.
+   */
   private static boolean refuse(Request request, Response response, Callback done) {
     int status = response.getStatus();
-    String detail =
-        switch (status) {
-          case Problem.UNEXPECTED -> "the node failed; see its log";
-          case HttpStatus.SERVICE_UNAVAILABLE_503 ->
-              "the node is busy; send the request again shortly";
-          default -> "cannot read the request: " + HttpStatus.getMessage(status);
-        };
-    Problem problem = new Problem(status, detail);
+    Problem problem =
+        new Problem(status, "cannot read the request: " + HttpStatus.getMessage(status));
+    if (status == Problem.UNEXPECTED
+        || status == 503
+        || !request.getConnectionMetaData().getConnector().getServer().isStarted()) {
+      problem = new Problem(503, "the node is busy or restarting; send the request again shortly");
+      response.setStatus(problem.status());
+      response.getHeaders().put(HttpHeader.RETRY_AFTER, 1);
+    }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, Api.JSON);
     response.write(true, ByteBuffer.wrap(problem.body()), done);
     return true;

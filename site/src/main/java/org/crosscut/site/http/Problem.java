@@ -3,6 +3,7 @@ package org.crosscut.site.http;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import java.util.Map;
+import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
 import org.crosscut.protocol.Json;
 
@@ -15,7 +16,8 @@ record Problem(int status, String detail) {
     return switch (failure) {
       case ApiError e -> new Problem(e.status(), message);
       case HttpResponseException e -> new Problem(e.getStatus(), message);
-      case Unavailable _, CatchingUp _ -> new Problem(503, message);
+      case Unavailable _, CatchingUp _, Aborted _, InterruptedException _ ->
+          new Problem(503, message);
       default ->
           new Problem(
               UNEXPECTED,
