@@ -112,3 +112,12 @@ Three more tries at the cold engine gained nothing, each in one run beside its c
 | An ahead-of-time cache recorded in a real round, for the engines of a `run` on 600,000 accounts. With the Vector API's incubator module the JVM does not archive the module graph. | 95 | 90 |
 | The usual speculation, in `bench hub` at 20 million | 90 | 91 |
 | The usual speculation and inlining | 102 | 91 |
+
+## The question for the third run
+
+The second run's logs showed waits that one machine hides: thousands of small messages through one gateway, a disk search with idle cores, page faults on one thread, and slow machines.
+Each has a change since, as have the reading, the sampler, the upload and the solver. Three things need the real machines:
+
+1. Which stage is the bottleneck now that the link, the measurement and the hub overlap?
+2. Does a rehearsal's CPU time tell a fast voter from a slow one?
+3. Are huge pages cheaper there? On one machine a fresh gigabyte cost 0.6 s in small pages, and anything from 0.2 to 2.4 s in huge ones.
