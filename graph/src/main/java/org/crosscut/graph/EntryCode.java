@@ -90,6 +90,12 @@ public final class EntryCode {
     for (int i = from; i < to; i++) {
       any |= code[i];
     }
+    if (any >>> BITS != 0 && to - from > 2 * Long.SIZE) {
+      // Sums are rare, and only they need the slow loop.
+      weights(code, from, (from + to) >>> 1, weight);
+      weights(code, (from + to) >>> 1, to, weight);
+      return;
+    }
     if (any >>> BITS != 0) {
       for (int i = from; i < to; i++) {
         weight[i] = WEIGHTS[code[i] >>> 1 & STEP_MASK] + WEIGHTS[code[i] >>> BITS & STEP_MASK];

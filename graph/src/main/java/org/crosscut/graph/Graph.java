@@ -1,5 +1,7 @@
 package org.crosscut.graph;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -374,6 +376,22 @@ public final class Graph {
   /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */
   public void refresh(float[] bySlot, int width) {
     halo.refresh(BySlot.of(bySlot, width));
+  }
+
+  /** A bit for each slot, given one for each owned vertex. Collective. */
+  public long[] withHalo(long[] marks) {
+    long[] bySlot = Arrays.copyOf(marks, Math.ceilDiv(slots(), Long.SIZE));
+    halo.refreshChanged(BySlot.ofMarks(bySlot), marks);
+    return bySlot;
+  }
+
+  /** The same for a few owned vertices with values. */
+  public Int2IntMap withHalo(Int2IntMap values) {
+    long[] marks = new long[Math.ceilDiv(owned(), Long.SIZE)];
+    values.keySet().forEach(v -> marks[v / Long.SIZE] |= 1L << v);
+    Int2IntMap bySlot = new Int2IntOpenHashMap(values);
+    halo.refreshChanged(BySlot.of(values, bySlot), marks);
+    return bySlot;
   }
 
   /** The same edges with other weights, which the caller keeps symmetric. */

@@ -7,6 +7,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.multilevel.Multilevel;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.tuning.Effort;
 import org.crosscut.spectral.tuning.Tuning;
 
@@ -27,25 +28,20 @@ public final class Solver {
    * is impossible, throws {@link Refusal} on every rank. Collective.
    */
   public static Solution solve(Graph graph, int k, Method method, long seed, Progress progress) {
-    return solve(graph, islands(graph, k, progress), k, method, seed, progress);
+    progress.stage("components");
+    return solve(graph, Survey.begin(graph), k, method, seed, progress);
   }
 
-  /** Refuses an empty graph. Collective. */
-  public static Islands islands(Graph graph, int k, Progress progress) {
+  /** The same, for a caller that has {@linkplain Survey#begin begun} the survey, and that stage. */
+  public static Solution solve(
+      Graph graph, Survey survey, int k, Method method, long seed, Progress progress) {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, got " + k);
     }
     if (graph.partition().total() == 0) {
       throw new Refusal("there is nothing to cluster: no pair of accounts has a positive weight");
     }
-    progress.stage("components");
-    return Islands.split(graph, k);
-  }
-
-  /** Solves a graph whose islands are known. */
-  public static Solution solve(
-      Graph graph, Islands islands, int k, Method method, long seed, Progress progress) {
-
+    Islands islands = Islands.split(graph, survey, k, () -> survey.share(graph));
     if (islands.clusteredVertices() < k) {
       throw new Refusal(whyTooFew(graph, islands, k));
     }
@@ -61,7 +57,8 @@ public final class Solver {
               islands.count());
     } else {
       solution =
-          Multilevel.cluster(graph, islands, k, seed, Tuning.DEFAULT, Effort.DEFAULT, progress);
+          Multilevel.cluster(
+              graph, survey, islands, k, seed, Tuning.DEFAULT, Effort.DEFAULT, progress);
     }
     islands.labelInPlace(graph, solution.label(), k);
 

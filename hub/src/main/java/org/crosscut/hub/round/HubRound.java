@@ -80,14 +80,15 @@ public final class HubRound {
     int vertices = graph.partition().total();
     int k = spec.k();
     progress.stage("lasting ids");
-    Solution solution = history.carryOn(solved.fresh(), spec);
+    Solution solution = history.carryOn(solved.fresh().solution(), spec);
     int limit = k + solution.islands();
 
     progress.stage("labels");
     LabelPost post = new LabelPost(merged, solution.label(), k, limit);
     ClusterTotals sent = post.send(courier);
     progress.stage("refine at banks");
-    Shortlist found = new Screening(merged, courier).run(solution.label(), limit);
+    Shortlist found =
+        new Screening(merged, courier).run(solved.fresh().survey(), solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
     int[] refined = post.receiveChanges(courier);
     RingPost rings = proposing.finish();

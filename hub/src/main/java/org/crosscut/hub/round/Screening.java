@@ -13,6 +13,7 @@ import org.crosscut.hub.analysis.Shortlist;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.rings.Group;
 
 /**
@@ -36,11 +37,11 @@ final class Screening {
   }
 
   /** Empty except at rank 0. Collective. */
-  Shortlist run(int[] label, int limit) {
+  Shortlist run(Survey survey, int[] label, int limit) {
     Team team = merged.graph().team();
     int[] asked = Collectives.broadcast(team, team.rank() == 0 ? withNonMembers() : new int[0]);
     int most = Shortlist.places(banks.total()) * (asked.length == 0 ? 1 : GROUPS_A_PLACE);
-    List<Group> found = Shortlist.search(banks, most).find(merged.graph(), label, limit);
+    List<Group> found = Shortlist.search(banks, most).find(merged.graph(), survey, label, limit);
     return Shortlist.of(team.rank() == 0 && asked.length > 0 ? screen(found, asked) : found, banks);
   }
 

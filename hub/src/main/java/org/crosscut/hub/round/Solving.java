@@ -10,6 +10,7 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.RosterPage;
@@ -17,6 +18,7 @@ import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
+import org.crosscut.spectral.pass.Survey;
 
 /**
  * From the banks' uploads to a first solution.
@@ -29,12 +31,15 @@ import org.crosscut.spectral.Solver;
  */
 final class Solving {
   /** The graph of the uploads, its solution, and what the banks said of both. */
-  record Solved(List<Upload> uploads, Merged merged, Solution fresh, History history) {}
+  record Solved(List<Upload> uploads, Merged merged, Fresh fresh, History history) {}
+
+  /** The search for rings needs the survey again. */
+  record Fresh(Solution solution, Survey survey) {}
 
   private final RoundSpec spec;
   private final Team team;
   private final Kept<Merged> keptMerged = new Kept<>();
-  private final Kept<Solution> keptSolution = new Kept<>();
+  private final Kept<Fresh> keptSolution = new Kept<>();
 
   Solving(RoundSpec spec, Team team) {
     this.spec = spec;
@@ -66,11 +71,7 @@ final class Solving {
       Courier courier, Delivery delivery, Supplier<List<Upload>> indexes, Progress progress) {
     Merged merged = merge(delivery, indexes, progress);
     try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-      Solution fresh =
-          keptSolution.get(
-              team,
-              null,
-              () -> Solver.solve(merged.graph(), spec.k(), spec.method(), spec.seed(), progress));
+      Fresh fresh = keptSolution.get(team, null, () -> cluster(merged.graph(), progress));
       List<Upload> passed = confirm(courier, merged.layout(), indexes.get());
       Solved solved = new Solved(passed, merged, fresh, history.await());
       boolean stands = passed.equals(indexes.get()) || merged.isOf(passed);
@@ -93,6 +94,13 @@ final class Solving {
     }
     Promises.checkUploads(spec, passed, IntStream.of(layout.rows()).sum());
     return passed;
+  }
+
+  private Fresh cluster(Graph graph, Progress progress) {
+    progress.stage("components");
+    Survey survey = Survey.begin(graph);
+    return new Fresh(
+        Solver.solve(graph, survey, spec.k(), spec.method(), spec.seed(), progress), survey);
   }
 
   private List<Upload> admit(Courier courier, Layout layout) {

@@ -2,35 +2,24 @@ package org.crosscut.spectral.components;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Rows;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
-import org.crosscut.spectral.pass.Vertices;
 
 /**
  * Joins the components that the ranks have found among their own vertices.
  *
- * <p>Nearly all vertices are in their rank's giant, and the giants touch each other. A sample of
- * the rows shows that, and makes them the <em>core</em>, which is not looked at again. It absorbs
- * what lies beside it. The few edges that are then left go to every rank, and each finishes alone.
- * While they are many, every other component hooks onto its lowest neighbour, the core being lowest
- * of all, and the trees are flattened by pointer jumping (Shiloach and Vishkin). So a long chain
- * takes a logarithmic number of exchanges.
+ * <p>Nearly all vertices are in the giant, or <em>core</em>, which is not looked at again. The few
+ * edges that are left go to every rank, and each finishes alone. While they are many, every other
+ * component hooks onto its lowest neighbour, the core being lowest of all, and the trees are
+ * flattened by pointer jumping (Shiloach and Vishkin). So a long chain takes a logarithmic number
+ * of exchanges.
  */
 final class AcrossRanks {
   private static final int CORE = Components.GIANT;
-
-  /** A contact that the sample misses is found by hooking, which only takes longer. */
-  private static final int SAMPLED_VERTICES = 1 << 12;
-
-  /** Each takes one exchange, and leaves few of a payments graph's open vertices. */
-  private static final int ABSORPTIONS = 2;
 
   /** So few edges are cheaper to send to every rank than to hook in several exchanges. */
   static final int FEW_EDGES = 1 << 16;
@@ -42,33 +31,24 @@ final class AcrossRanks {
   /** The owned vertices that are not known to be in the core. */
   private int[] open;
 
-  /** Those that were open at first. */
-  private int[] outside;
-
-  private AcrossRanks(Graph graph, Components own) {
+  private AcrossRanks(Graph graph, int[] root, int[] open) {
     this.graph = graph;
     this.team = graph.team();
-    this.root = own.root();
-    this.open = own.outside();
-    this.outside = open;
+    this.root = root;
+    this.open = open;
   }
 
   /**
-   * Turns components within this rank, which are used up, into those of the whole graph.
+   * Turns the roots of the owned vertices outside the core into those of the whole graph.
    * Collective.
    */
-  static Components join(Graph graph, Components own) {
-    AcrossRanks search = new AcrossRanks(graph, own);
-    search.markCore(own.giant());
-    for (int i = 0; i < ABSORPTIONS; i++) {
-      search.absorbNeighboursOfCore();
-      search.tellHalos();
-    }
+  static void join(Graph graph, int[] root, int[] outside) {
+    AcrossRanks search = new AcrossRanks(graph, root, outside);
+    search.tellHalos();
     while (!search.finishIfFew()) {
       search.hook();
       search.tellHalos();
     }
-    return new Components(own.root(), search.outsideCore(search.outside), search.nameCore());
   }
 
   private void tellHalos() {
@@ -78,22 +58,26 @@ final class AcrossRanks {
 
   /** Joins all components at once, if few edges lie between them. */
   private boolean finishIfFew() {
-    IntArrayList ends = new IntArrayList();
-    Rows row = graph.rows();
-    for (int i = 0; i < open.length && ends.size() <= 2 * FEW_EDGES; i++) {
-      int v = open[i];
-      row.read(v, v + 1);
-      for (int e = 0; e < row.size(); e++) {
-        if (row.weight()[e] > 0 && root[row.target()[e]] < root[v]) {
-          ends.add(root[v]);
-          ends.add(root[row.target()[e]]);
-        }
-      }
-    }
-    if (Collectives.sum(team, (long) ends.size()) > 2 * FEW_EDGES) {
+    int[] ends =
+        Neighbours.collect(
+            graph,
+            Marks.of(graph.owned(), open),
+            (rows, list) -> {
+              int[] theirs = rows.lookUp(root);
+              for (int i = 0; i < rows.count() && list.size() <= 2 * FEW_EDGES; i++) {
+                int own = root[rows.vertices()[i]];
+                for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
+                  if (theirs[e] < own) {
+                    list.add(own);
+                    list.add(theirs[e]);
+                  }
+                }
+              }
+            });
+    if (Collectives.sum(team, (long) ends.length) > 2 * FEW_EDGES) {
       return false;
     }
-    Int2IntMap joined = lowestRoots(Collectives.allGather(team, ends.toIntArray()));
+    Int2IntMap joined = lowestRoots(Collectives.allGather(team, ends));
     for (int v : open) {
       root[v] = joined.getOrDefault(root[v], root[v]);
     }
@@ -114,69 +98,6 @@ final class AcrossRanks {
     return lowest;
   }
 
-  private void markCore(int giant) {
-    tellHalos();
-    boolean[] isCore = ranksOfCore();
-    if (!isCore[team.rank()]) {
-      Vertices.setAll(root, graph.owned(), v -> root[v] == CORE ? 1 + giant : root[v]);
-      outside = Vertices.map(graph.owned(), v -> v);
-      open = outside;
-    }
-    if (IntStream.range(0, isCore.length).anyMatch(rank -> !isCore[rank])) {
-      tellHalos();
-    }
-  }
-
-  /** Of the sets of ranks whose giants are seen to be connected, the one that owns most. */
-  private boolean[] ranksOfCore() {
-    Rows row = graph.rows();
-    int ranks = team.size();
-    int words = Math.ceilDiv(ranks, Long.SIZE);
-    long[] touches = new long[ranks * words];
-    for (long at = 0; at < graph.owned(); at += 1 + graph.owned() / SAMPLED_VERTICES) {
-      int v = (int) at;
-      row.read(v, v + 1);
-      for (int e = 0; root[v] == CORE && e < row.size(); e++) {
-        if (root[row.target()[e]] == CORE && row.weight()[e] > 0) {
-          int other = graph.partition().owner(graph.globalId(row.target()[e]));
-          touches[team.rank() * words + other / Long.SIZE] |= 1L << other;
-        }
-      }
-    }
-    long[] all = Collectives.reduce(team, touches, (a, b) -> a | b);
-    DisjointSets sets = new DisjointSets(ranks);
-    for (int rank = 0; rank < ranks; rank++) {
-      for (int other = 0; other < ranks; other++) {
-        if ((all[rank * words + other / Long.SIZE] & 1L << other) != 0) {
-          sets.union(rank, other);
-        }
-      }
-    }
-    int[] owned = new int[ranks];
-    int core = 0;
-    for (int rank = 0; rank < ranks; rank++) {
-      owned[sets.find(rank)] += graph.partition().count(rank);
-      core = owned[sets.find(rank)] > owned[core] ? sets.find(rank) : core;
-    }
-    boolean[] isCore = new boolean[ranks];
-    for (int rank = 0; rank < ranks; rank++) {
-      isCore[rank] = sets.find(rank) == core;
-    }
-    return isCore;
-  }
-
-  /** Every root is still this rank's own, so this hook needs no exchange of its own. */
-  private void absorbNeighboursOfCore() {
-    int[] lowest = lowestNeighbours();
-    boolean[] joins = new boolean[graph.owned()];
-    for (int i = 0; i < open.length; i++) {
-      joins[root[open[i]] - 1 - graph.first()] |= lowest[i] == CORE;
-    }
-    for (int v : open) {
-      root[v] = joins[root[v] - 1 - graph.first()] ? CORE : root[v];
-    }
-  }
-
   /** For each open vertex, the lowest root among its own and its neighbours'. */
   private int[] lowestNeighbours() {
     return Neighbours.collect(
@@ -184,11 +105,11 @@ final class AcrossRanks {
         Marks.of(graph.owned(), open),
         (rows, lowest) -> {
           int[] theirs = rows.lookUp(root);
-          float[] weight = rows.weight();
+
           for (int i = 0; i < rows.count(); i++) {
             int least = root[rows.vertices()[i]];
             for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
-              least = weight[e] > 0 ? Math.min(least, theirs[e]) : least;
+              least = Math.min(least, theirs[e]);
             }
             lowest.add(least);
           }
@@ -211,20 +132,7 @@ final class AcrossRanks {
    * A vertex with no edge is a component by itself, and its neighbours need hear that only once.
    */
   private int[] unsettled() {
-    return Neighbours.collect(
-        graph,
-        Marks.of(graph.owned(), outsideCore(open)),
-        (rows, list) -> {
-          float[] weight = rows.weight();
-          for (int i = 0; i < rows.count(); i++) {
-            for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
-              if (weight[e] > 0) {
-                list.add(rows.vertices()[i]);
-                break;
-              }
-            }
-          }
-        });
+    return Arrays.stream(outsideCore(open)).filter(v -> graph.length(v) > 0).toArray();
   }
 
   private int[] outsideCore(int[] vertices) {
@@ -233,13 +141,5 @@ final class AcrossRanks {
 
   private boolean anywhere(boolean here) {
     return Collectives.max(team, here ? 1L : 0L) > 0;
-  }
-
-  private int nameCore() {
-    long lowest = Integer.MAX_VALUE;
-    for (int v = 0; v < graph.owned() && lowest == Integer.MAX_VALUE; v++) {
-      lowest = root[v] == CORE ? graph.globalId(v) : lowest;
-    }
-    return (int) -Collectives.max(team, -lowest);
   }
 }

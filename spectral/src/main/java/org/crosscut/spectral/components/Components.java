@@ -1,16 +1,16 @@
 package org.crosscut.spectral.components;
 
-import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
+import java.util.Arrays;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.pass.Vertices;
 
 /**
- * Connected components, in which an edge of weight zero joins nothing. Each rank first joins its
- * own vertices, by a {@link Flood} and union-find for what that leaves. {@link AcrossRanks} does
- * the rest.
+ * Connected components, in which an edge of weight zero joins nothing. {@link Giant} finds most of
+ * one. Each rank joins its other vertices by union-find, and {@link AcrossRanks} does the rest.
  *
  * @param root by owned vertex: one more than the lowest global id in its component, or {@link
  *     #GIANT}
@@ -25,60 +25,69 @@ public record Components(int[] root, int[] outside, int giant) {
 
   /** For each slot, the lowest global id in its component. Collective. */
   public static int[] of(Graph graph) {
-    Components found = find(graph);
+    Components found = find(graph, Survey.ofOwned(graph), () -> {});
     return Vertices.spread(graph, v -> found.root[v] == GIANT ? found.giant : found.root[v] - 1);
   }
 
-  /** Collective. */
-  static Components find(Graph graph) {
-    Components own = withinRank(graph);
-    return graph.team().size() == 1 ? own : AcrossRanks.join(graph, own);
+  /** {@code meanwhile} is as in {@link Giant#others}. Collective. */
+  static Components find(Graph graph, Survey survey, Runnable meanwhile) {
+    if (!survey.mayHaveZeros()) {
+      return find(graph, meanwhile);
+    }
+    Graph positive = graph.excerpt(Marks.all(graph.owned()), (_, _, _, _) -> {});
+    try {
+      return find(positive, meanwhile);
+    } finally {
+      positive.discard();
+    }
   }
 
-  private static Components withinRank(Graph graph) {
-    int owned = graph.owned();
+  private static Components find(Graph graph, Runnable meanwhile) {
+    long[] dry = Giant.others(graph, meanwhile);
     int[] root = new int[graph.slots()];
-    if (owned == 0) {
-      return new Components(root, new int[0], graph.first());
+    int[] outside = withinRank(graph, dry, root);
+    if (graph.team().size() > 1) {
+      AcrossRanks.join(graph, root, outside);
     }
-    long[] flooded = Flood.of(graph);
-    int first = BitSet.valueOf(flooded).nextSetBit(0);
-    IntUnaryOperator standIn = v -> Marks.has(flooded, v) ? first : v;
-    long[] dry = Marks.others(flooded, owned);
-    DisjointSets sets = new DisjointSets(owned);
-    // An edge that leaves the flood is still seen, from its other end.
+    return new Components(
+        root,
+        Arrays.stream(outside).filter(v -> root[v] != GIANT).toArray(),
+        lowestOfGiant(graph, root));
+  }
+
+  /** Lists the owned vertices that this rank cannot join to the giant, and gives them roots. */
+  private static int[] withinRank(Graph graph, long[] dry, int[] root) {
+    int[] open = Marks.list(Marks.below(dry, graph.owned()));
+    // Meanwhile a root is a member of the sets, of which the giant is the first.
+    for (int i = 0; i < open.length; i++) {
+      root[open[i]] = 1 + i;
+    }
+    DisjointSets sets = new DisjointSets(1 + open.length);
     Neighbours.forEach(
         graph,
-        dry,
+        Marks.below(dry, graph.owned()),
         rows -> {
           int[] target = rows.target();
-          float[] weight = rows.weight();
           for (int i = 0; i < rows.count(); i++) {
             for (int e = rows.start()[i]; e < rows.start()[i + 1]; e++) {
-              if (target[e] < owned && weight[e] > 0) {
-                sets.union(rows.vertices()[i], standIn.applyAsInt(target[e]));
+              if (target[e] < graph.owned() || !Marks.has(dry, target[e])) {
+                sets.union(root[rows.vertices()[i]], root[target[e]]);
               }
             }
           }
         });
-    IntUnaryOperator lowest = v -> sets.find(standIn.applyAsInt(v));
-    int giant = commonRoot(lowest, owned);
-    long[] outside =
-        Marks.filter(
-            giant == sets.find(first) ? dry : Marks.all(owned), v -> lowest.applyAsInt(v) != giant);
-    Marks.forEach(outside, v -> root[v] = 1 + graph.first() + lowest.applyAsInt(v));
-    return new Components(root, Marks.list(outside), graph.first() + giant);
+    for (int v : open) {
+      int lowest = sets.find(root[v]);
+      root[v] = lowest == GIANT ? GIANT : 1 + graph.first() + open[lowest - 1];
+    }
+    return Arrays.stream(open).filter(v -> root[v] != GIANT).toArray();
   }
 
-  /** Boyer and Moore's vote on a sample: the root of the majority if there is one, else any. */
-  private static int commonRoot(IntUnaryOperator rootOf, int count) {
-    int candidate = 0;
-    int lead = 0;
-    for (long at = 0; at < count; at += 1 + count / 1024) {
-      int root = rootOf.applyAsInt((int) at);
-      candidate = lead == 0 ? root : candidate;
-      lead += root == candidate ? 1 : -1;
+  private static int lowestOfGiant(Graph graph, int[] root) {
+    long lowest = Integer.MAX_VALUE;
+    for (int v = 0; v < graph.owned() && lowest == Integer.MAX_VALUE; v++) {
+      lowest = root[v] == GIANT ? graph.globalId(v) : lowest;
     }
-    return candidate;
+    return (int) -Collectives.max(graph.team(), -lowest);
   }
 }

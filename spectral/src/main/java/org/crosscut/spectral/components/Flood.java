@@ -2,87 +2,61 @@ package org.crosscut.spectral.components;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
 import org.crosscut.spectral.pass.Marks;
-import org.crosscut.spectral.pass.Neighbours;
 
 /**
- * Marks most of a rank's giant component, in one pass that looks at few entries. A row that is not
- * marked yet joins if a neighbour is, and then marks its near neighbours.
+ * Marks most of a rank's part of the giant component, in one pass that looks at few entries. A row
+ * that is not marked yet joins if a neighbour is, and then marks its neighbours in its stripe.
  *
- * <p>Threads may lose each other's marks, so the set varies from run to run. It is always
- * connected.
+ * <p>Stripes are read in growing waves, and each sees of the others only what earlier waves have
+ * marked. So the set does not depend on threads, as nothing may that a rank sends.
+ *
+ * @param known the marks before this wave
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Flood(long[] marks, int owned) {
-  /** They are read one by one until the marks have spread. */
-  private static final int STRIPES = 64;
-
-  /** Marks further away would miss the cache, and get in other threads' way. */
-  private static final int REACH = 1 << 18;
-
+record Flood(long[] marks, long[] known, int first, int end, int owned) {
+  private static final int STRIPE_BITS = 6;
+  private static final int STRIPES = 1 << STRIPE_BITS;
+  private static final int GROWTH = 4;
   private static final int FIRST_ROWS = 256;
 
-  /** Marks some of the owned vertices, and at least one, which are connected among themselves. */
+  /** Marks some owned vertices that are connected among themselves, and one if there is any. */
   static long[] of(Graph graph) {
-    long[] marks = Marks.none(graph.owned());
-
-    Flood flood = new Flood(marks, graph.owned());
-    flood.spring(graph.rows());
-    int chunks = Math.ceilDiv(graph.owned(), Graph.ROWS_A_CHUNK);
-    Partition stripes = Partition.even(chunks, STRIPES);
-    IntConsumer stripe =
-        place -> {
-          Rows rows = graph.rows();
-          for (int i = stripes.first(place); i < stripes.first(place + 1); i++) {
-            int from = i * Graph.ROWS_A_CHUNK;
-            int to = from + Math.min(graph.owned() - from, Graph.ROWS_A_CHUNK);
-            rows.read(from, to);
-            for (int first = from; first < to; first += Long.SIZE) {
-              long inRange = -1L >>> -Math.min(Long.SIZE, to - first);
-              for (long dry = ~marks[first >>> 6] & inRange; dry != 0; dry &= dry - 1) {
-                int v = first + Long.numberOfTrailingZeros(dry);
-                flood.join(
-                    v,
-                    rows.target(),
-                    rows.weight(),
-                    rows.start()[v - from],
-                    rows.start()[v - from + 1]);
-              }
-            }
-          }
-        };
-    int alone = 0;
-    while (alone < STRIPES && Marks.count(marks) < graph.owned() / STRIPES / 2) {
-      stripe.accept(alone++);
+    int owned = graph.owned();
+    long[] marks = Marks.none(owned);
+    if (owned == 0) {
+      return marks;
     }
-    Parallel.forEach(STRIPES - alone, place -> stripe.accept(STRIPES - 1 - place));
-    // Some rows were read before any of their neighbours had a mark.
-    Neighbours.forEach(
-        graph,
-        Marks.others(marks, graph.owned()),
-        rows -> {
-          for (int i = 0; i < rows.count(); i++) {
-            flood.join(
-                rows.vertices()[i],
-                rows.target(),
-                rows.weight(),
-                rows.start()[i],
-                rows.start()[i + 1]);
-          }
-        });
+    Partition stripes = Partition.even(marks.length, STRIPES);
+    int source = stripes.owner(spring(graph, marks) / Long.SIZE);
+    for (int done = 0, wave = 1; done < STRIPES; done += wave, wave *= GROWTH) {
+      long[] known = marks.clone();
+      int before = done;
+      Parallel.forEach(
+          Math.min(wave, STRIPES - done),
+          i -> {
+            // A wave is spread over all rows.
+            int stripe = (source + (Integer.reverse(before + i) >>> -STRIPE_BITS)) % STRIPES;
+            int end = (int) Math.min(owned, (long) stripes.first(stripe + 1) * Long.SIZE);
+            new Flood(marks, known, stripes.first(stripe) * Long.SIZE, end, owned)
+                .run(graph.rows());
+          });
+    }
     return marks;
   }
 
   /**
-   * Marks the first vertices, breadth first from the one of a sample with most owned neighbours.
+   * Marks the first vertices, breadth first from the one of a sample with most owned neighbours,
+   * and returns that.
    */
-  private void spring(Rows row) {
+  private static int spring(Graph graph, long[] marks) {
+    Rows row = graph.rows();
+    int owned = graph.owned();
     IntArrayList queue = new IntArrayList();
     queue.add(0);
     for (long at = 0, most = 0; at < owned; at += 1 + owned / STRIPES) {
@@ -96,34 +70,52 @@ record Flood(long[] marks, int owned) {
       row.read(queue.getInt(at), queue.getInt(at) + 1);
       for (int e = 0; e < row.size(); e++) {
         int u = row.target()[e];
-        if (u < owned && row.weight()[e] > 0 && !Marks.has(marks, u)) {
+        if (u < owned && !Marks.has(marks, u)) {
           Marks.set(marks, u);
           queue.add(u);
         }
       }
     }
+    return queue.getInt(0);
   }
 
-  private void join(int v, int[] target, float[] weight, int from, int to) {
-    Hoist.arrays(target, weight, marks);
+  private void run(Rows rows) {
+    for (int from = first, to; from < end; from = to) {
+      to = from + Math.min(end - from, Graph.ROWS_A_CHUNK);
+      rows.read(from, to);
+      int[] start = rows.start();
+      int[] target = rows.target();
+      for (int word = from; word < to; word += Long.SIZE) {
+        long inRange = -1L >>> -Math.min(Long.SIZE, to - word);
+        for (long dry = ~marks[word >>> 6] & inRange; dry != 0; dry &= dry - 1) {
+          int v = word + Long.numberOfTrailingZeros(dry);
+          join(v, target, start[v - from], start[v - from + 1]);
+        }
+      }
+    }
+  }
+
+  private void join(int v, int[] target, int from, int to) {
+    Hoist.arrays(target, known, marks);
     // The middle of a row is near its vertex, and in the cache.
     for (int i = from, e = (from + to) >>> 1; i < to; i++, e = e + 1 < to ? e + 1 : from) {
-      if (target[e] < owned && Marks.has(marks, target[e]) && weight[e] > 0) {
-        mark(v, target, weight, from, to);
+      int u = target[e];
+      if (u < owned && Marks.has(outside(u) == 0 ? marks : known, u)) {
+        mark(v, target, from, to);
         return;
       }
     }
   }
 
-  private void mark(int v, int[] target, float[] weight, int from, int to) {
+  private void mark(int v, int[] target, int from, int to) {
     Marks.set(marks, v);
     for (int e = from; e < to; e++) {
-      int counts =
-          ((target[e] - owned)
-                  & (Math.abs(target[e] - v) - REACH)
-                  & -Float.floatToRawIntBits(weight[e]))
-              >> 31;
-      Marks.set(marks, (target[e] & counts) | (v & ~counts));
+      Marks.set(marks, target[e] + ((v - target[e]) & outside(target[e])));
     }
+  }
+
+  /** -1 or 0. */
+  private int outside(int slot) {
+    return ((slot - first) | (end - 1 - slot)) >> 31;
   }
 }

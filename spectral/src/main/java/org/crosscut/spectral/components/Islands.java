@@ -10,6 +10,7 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Survey;
 
 /**
  * The components that are published whole: those with fewer than n / (10 k) accounts, and those not
@@ -27,8 +28,13 @@ public record Islands(
 
   /** Finds the islands. Collective. */
   public static Islands split(Graph graph, int k) {
+    return split(graph, Survey.ofOwned(graph), k, () -> {});
+  }
+
+  /** The same. {@code meanwhile} may use the team, while other threads read the rows. */
+  public static Islands split(Graph graph, Survey survey, int k, Runnable meanwhile) {
     Team team = graph.team();
-    Components components = Components.find(graph);
+    Components components = Components.find(graph, survey, meanwhile);
     int[] root = components.root();
     int giant = components.giant();
     Roots rest = Roots.of(graph, root, components.outside());

@@ -3,6 +3,7 @@
  *
  * <ul>
  *   <li>{@link org.crosscut.spectral.components.Components}: the components of a partitioned graph.
+ *   <li>{@code Giant}: finds most of one component, in bits.
  *   <li>{@code Flood}: marks most of a rank's giant cheaply.
  *   <li>{@code AcrossRanks}: joins what each rank has found alone.
  *   <li>{@link org.crosscut.spectral.components.Islands}: those that are published whole.

@@ -41,7 +41,7 @@ public final class LastingIds {
   /** A cluster with under this share of the mean accounts is cheap to take, and may be a ring. */
   private static final double SMALL_SHARE = 0.25;
 
-  /** The fresh solution is fitted to this sample of the edges; one sweep evens that out. */
+  /** Both partitions are fitted to this sample of the edges by so many, before they are judged. */
   private static final int SWEEPS = 1;
 
   private LastingIds() {}
@@ -80,7 +80,9 @@ public final class LastingIds {
     int[] old = fresh.clone();
     Vertices.setAll(old, graph.owned(), v -> Marks.has(moved, v) ? earlier[v] : fresh[v]);
     graph.refreshChanged(old, moved);
-    Standing today = Standing.measure(graph, fresh, k);
+    int[] fitted = fresh.clone();
+    Refinement.refineInPlace(graph, fitted, k, SWEEPS, 0, seed);
+    Standing today = Standing.measure(graph, fitted, k);
     boolean[] tight = newlyTight(graph, fresh, today.conductance(), old);
     // The earlier holders of a tight cluster's id make way by taking today's labels too.
     Arrays.parallelSetAll(

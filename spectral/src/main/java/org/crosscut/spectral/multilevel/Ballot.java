@@ -79,7 +79,7 @@ final class Ballot {
 
   /**
    * From now on a free vertex with a free neighbour stays so, unless one region has this share of
-   * the votes in play.
+   * the votes in play. The regions are taken for whole, so one that joins firmly votes no more.
    */
   void demand(float share) {
     quorum = share;
@@ -120,16 +120,14 @@ final class Ballot {
     long[] due =
         together ? unsettled : Marks.halfInRuns(unsettled, graph, salt, turn % TURNS_A_SWEEP);
     together = false;
-    Parallel.forRange(
-        free.length,
-        WORDS_A_TASK,
-        (from, to) -> {
+    long[] voters = everyone ? Marks.union(free, due) : free;
+    Arrays.fill(moving, 0);
+    Neighbours.forEach(
+        graph,
+        voters,
+        rows -> {
           Teller teller = idleTeller();
-          for (int word = from; word < to; word++) {
-            long hash = Hashing.mix(~salt, word);
-            long voters = free[word] | (everyone ? due[word] : 0);
-            moving[word] = teller.count(word, voters, hash);
-          }
+          teller.count(rows, salt);
           tellers.add(teller);
         });
     return Collectives.sum(graph.team(), collectChanges());
@@ -171,7 +169,6 @@ final class Ballot {
       label[v] = choice[v];
     }
     free[word] &= ~moving[word];
-    unsettled[word] |= moving[word];
   }
 
   /** One thread's scratch space. Its arrays by region are indexed like {@link #appeal}. */
@@ -181,51 +178,58 @@ final class Ballot {
     /** A region's votes as a float, above the stamp of the voter who cast them: never cleared. */
     private final long[] votes = new long[OFFSET + regions];
 
-    private final Neighbours neighbours = new Neighbours(graph);
     private int stamp;
 
     /** Whether {@link #staysFirm} is worth trying. It changes no outcome. */
     private boolean manyAreFirm;
 
-    /** Returns those of one word's voters that would move. */
-    long count(int word, long voters, long hash) {
-      if (voters == 0) {
-        return 0;
+    /** A batch has all voters of its words. */
+    void count(Neighbours rows, long salt) {
+      int[] heard = rows.lookUp(label);
+      for (int i = 0; i < rows.count(); ) {
+        i = count(rows, heard, i, salt);
       }
-      int first = word * Long.SIZE;
-      neighbours.read(word, voters);
-      int[] heard = neighbours.lookUp(label);
-      int from = 0;
+    }
+
+    /** Counts one word's voters, from the first, and returns the place after them. */
+    private int count(Neighbours rows, int[] heard, int first, long salt) {
+      int[] voter = rows.vertices();
+      int[] start = rows.start();
+      float[] weight = rows.weight();
+      int word = voter[first] >>> 6;
+      long hash = Hashing.mix(~salt, word);
       long moves = 0;
       long firm = 0;
-      for (long bits = voters; bits != 0; bits &= bits - 1) {
-        int v = first + Long.numberOfTrailingZeros(bits);
-        int to = from + graph.length(v);
-        if (manyAreFirm && staysFirm(v, heard, from, to)) {
+      long probing = quorum > 0 ? ~free[word] : -1;
+      int i = first;
+      for (; i < rows.count() && voter[i] >>> 6 == word; i++) {
+        int v = voter[i];
+        if (manyAreFirm && staysFirm(v, heard, weight, start[i], start[i + 1])) {
           firm |= 1L << v;
-          from = to;
+
           continue;
         }
-        int outcome = vote(v, heard, from, to, (int) Long.rotateLeft(hash, v));
-        from = to;
+        int outcome =
+            vote(v, heard, weight, start[i], start[i + 1], (int) Long.rotateLeft(hash, v));
+
         int differs = choice[v] == label[v] ? 0 : 1;
         change[OFFSET + label[v]] -= differs;
         change[OFFSET + choice[v]] += differs;
         moves |= (long) differs << v;
-        firm |= (long) (outcome & ~differs) << v;
+        firm |= (long) outcome << v & ~(moves & probing);
       }
-      unsettled[word] &= ~firm;
-      manyAreFirm = 2 * Long.bitCount(firm) > Long.bitCount(voters);
+      unsettled[word] = (unsettled[word] | moves) & ~firm;
+      manyAreFirm = 2 * Long.bitCount(firm) > i - first;
       change[OFFSET + regions] += Long.bitCount(moves);
-      return moves;
+      moving[word] = moves;
+      return i;
     }
 
     /**
      * Whether the voter's own region is sure to win with a firm share. A tally would be slowest
      * just then, as each vote would wait for the sum before it to be stored.
      */
-    private boolean staysFirm(int v, int[] heard, int from, int to) {
-      float[] weight = neighbours.weight();
+    private boolean staysFirm(int v, int[] heard, float[] weight, int from, int to) {
       Hoist.arrays(heard, weight);
       int region = label[v];
       float all = 0;
@@ -244,11 +248,11 @@ final class Ballot {
      * Leaves the winner in {@link #choice}, and returns 1 if it has a firm share. Equal amounts tie
      * often; the hash keeps ties from always going to the same regions.
      */
-    private int vote(int v, int[] heard, int from, int to, int hash) {
+    private int vote(int v, int[] heard, float[] weight, int from, int to, int hash) {
       if (++stamp == 0) {
         Arrays.fill(votes, 0);
       }
-      float[] weight = neighbours.weight();
+
       long[] tally = votes;
       float[] factor = appeal;
       int own = stamp;

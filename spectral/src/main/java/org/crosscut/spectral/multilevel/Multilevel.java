@@ -55,6 +55,7 @@ public final class Multilevel {
 
   private Multilevel(
       Graph graph,
+      Survey survey,
       Islands islands,
       int k,
       long seed,
@@ -68,7 +69,7 @@ public final class Multilevel {
     this.effort = effort;
     this.tolerated = effort.doubtfulShare() * k;
     this.tuning = tuning;
-    this.survey = Survey.of(graph);
+    this.survey = survey;
     this.groups = new HeavyGroups(graph, survey, k, tuning);
     Core core = core();
     this.plain = new Drafts(graph, Votes.of(graph, survey, k, tuning), core, k, tuning, progress);
@@ -77,10 +78,12 @@ public final class Multilevel {
   /**
    * Exactly k non-empty clusters, with the label -1 on islands.
    *
+   * @param survey has the halo's degrees
    * @param islands leave at least k vertices, in at most k components
    */
   public static Solution cluster(
       Graph graph,
+      Survey survey,
       Islands islands,
       int k,
       long seed,
@@ -88,7 +91,7 @@ public final class Multilevel {
       Effort effort,
       Progress progress) {
     progress.stage("trees and rings");
-    Multilevel method = new Multilevel(graph, islands, k, seed, tuning, effort, progress);
+    Multilevel method = new Multilevel(graph, survey, islands, k, seed, tuning, effort, progress);
     try {
       return method.cluster();
     } finally {

@@ -137,18 +137,13 @@ record Votes(Graph graph, long[] links, long[] processors, long[] inChain, doubl
       implements Graph.Weigher {
     /** Collective. */
     static Scale of(Graph graph, Survey survey, Tuning tuning, double most) {
-      long[] odd = Marks.union(graph.withLength(0, 2), graph.longerThan(most));
-      // One more than the number of neighbours, so that zero stands for all the usual vertices.
-      int[] told = new int[graph.slots()];
-      Marks.forEach(odd, v -> told[v] = 1 + graph.length(v));
-      graph.refreshChanged(told, odd);
-      long[] links = Marks.between(told, told.length, 1, Integer.MAX_VALUE);
-      long[] processors = Marks.filter(links, slot -> told[slot] - 1 > 2);
-      Int2IntMap lengthOf = new Int2IntOpenHashMap();
-      for (int slot : Marks.list(processors)) {
-        Marks.clear(links, slot);
-        lengthOf.put(slot, told[slot] - 1);
+      Int2IntMap own = new Int2IntOpenHashMap();
+      for (int v : Marks.list(graph.longerThan(Math.max(2, most)))) {
+        own.put(v, graph.length(v));
       }
+      Int2IntMap lengthOf = graph.withHalo(own);
+      long[] processors = Marks.of(graph.slots(), lengthOf.keySet().toIntArray());
+      long[] links = graph.withHalo(graph.withLength(0, 2));
       return new Scale(survey, tuning, links, processors, lengthOf, most);
     }
 

@@ -31,6 +31,21 @@ public final class Marks {
     return others;
   }
 
+  /** The marked numbers below {@code count}. */
+  public static long[] below(long[] marks, int count) {
+    long[] below = Arrays.copyOf(marks, Math.ceilDiv(count, Long.SIZE));
+    if (count > 0) {
+      below[below.length - 1] &= -1L >>> -count;
+    }
+    return below;
+  }
+
+  public static long[] common(long[] marks, long[] others) {
+    long[] common = new long[marks.length];
+    Arrays.setAll(common, word -> marks[word] & others[word]);
+    return common;
+  }
+
   public static long[] union(long[] marks, long[] more) {
     long[] union = new long[marks.length];
     Arrays.setAll(union, word -> marks[word] | more[word]);

@@ -39,9 +39,24 @@ public final class Survey {
 
   /** With the halo's degrees too. Collective. */
   public static Survey of(Graph graph) {
-    Survey survey = new Survey(graph, graph.slots());
-    graph.refresh(survey.degree);
+    Survey survey = begin(graph);
+    survey.share(graph);
     return survey;
+  }
+
+  /** Without the halo's degrees, until they are {@linkplain #share shared}. Collective. */
+  public static Survey begin(Graph graph) {
+    return new Survey(graph, graph.slots());
+  }
+
+  /** Collective. */
+  public void share(Graph graph) {
+    graph.refresh(degree);
+  }
+
+  /** False if all edges on all ranks weigh something. */
+  public boolean mayHaveZeros() {
+    return entriesInBin[0] > 0;
   }
 
   private void measure(Rows rows, int from, int to, double[] bins) {

@@ -79,16 +79,9 @@ public final class ClusterTotals {
     return new ClusterTotals(Arrays.copyOf(all, FIELDS * k));
   }
 
-  /** The same pass, which then shows each chunk to {@code also}, with labels for its targets. */
-  static ClusterTotals measure(Graph graph, int[] label, int k, Graph.Pass also) {
-
-    Graph.SummingPass both =
-        (rows, from, to, sums) -> {
-          add(rows, from, to, label, sums);
-          also.run(rows, from, to);
-        };
-    double[] own = Arrays.copyOf(graph.sumRows((FIELDS + 1) * k, both), FIELDS * k);
-    return new ClusterTotals(Collectives.sum(graph.team(), own));
+  /** Of a pass that adds to {@link #FIELDS} sums a cluster. Collective. */
+  static ClusterTotals sum(Graph graph, int k, Graph.SummingPass pass) {
+    return new ClusterTotals(Collectives.sum(graph.team(), graph.sumRows(FIELDS * k, pass)));
   }
 
   private static void add(Rows rows, int from, int to, int[] label, double[] sums) {
@@ -108,12 +101,16 @@ public final class ClusterTotals {
           volume += weight[e];
           cut += weight[e] - ifSame(own, other[e], weight[e]);
         }
-        sums[FIELDS * own + ACCOUNTS]++;
-        sums[FIELDS * own + VOLUME] += volume;
-        sums[FIELDS * own + CUT] += cut;
+        addRow(own, volume, cut, sums);
         sums[FIELDS * k + own] += volume > 0 ? 1 - cut / volume : 0;
       }
     }
+  }
+
+  static void addRow(int own, double volume, double cut, double[] sums) {
+    sums[FIELDS * own + ACCOUNTS]++;
+    sums[FIELDS * own + VOLUME] += volume;
+    sums[FIELDS * own + CUT] += cut;
   }
 
   /** The weight if the labels are equal and else zero, without a branch that would be a guess. */

@@ -1,9 +1,11 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Rows;
+import org.crosscut.spectral.pass.Neighbours;
 
 /**
  * How firmly an account is held in its cluster by edges that its bank does not own.
@@ -41,35 +43,49 @@ public final class Holds {
   static Measured measure(Graph merged, int[] label, int k, Graph.MappingPass<float[]> paid) {
     byte[] hold = new byte[merged.owned()];
     Arrays.stream(Pins.of(merged, label, k, _ -> true)).forEach(v -> hold[v] = PINNED);
-    Graph.Pass classes =
-        (rows, from, to) -> classify(rows, from, to, paid.run(rows, from, to), label, hold);
-    return new Measured(hold, ClusterTotals.measure(merged, label, k, classes));
+    Graph.SummingPass both =
+        (rows, from, to, sums) ->
+            classify(rows, from, to, paid.run(rows, from, to), label, hold, sums);
+    return new Measured(hold, ClusterTotals.sum(merged, k, both));
   }
 
   private static void classify(
-      Rows rows, int from, int to, float[] paid, int[] label, byte[] hold) {
+      Rows rows, int from, int to, float[] paid, int[] label, byte[] hold, double[] sums) {
     int[] start = rows.start();
-    int[] heard = rows.target();
+    int[] heard = Neighbours.lookUpInPlace(rows.target(), rows.size(), label);
     float[] weight = rows.weight();
     Hoist.arrays(start, heard, weight, paid, label);
     for (int v = from; v < to; v++) {
-      int payers = 0;
+      int own = label[v];
+      int first = start[v - from];
+      int end = start[v - from + 1];
       double degree = 0;
-      double all = 0;
-      double inside = 0;
-      for (int e = start[v - from], end = start[v - from + 1]; e < end; e++) {
-        payers += -Float.floatToRawIntBits(paid[e]) >>> 31;
+      double cut = 0;
+      float all = 0;
+      float inside = 0;
+      for (int e = first; e < end; e++) {
+        float same = ClusterTotals.ifSame(own, heard[e], 1);
         degree += weight[e];
+        cut += weight[e] - same * weight[e];
         all += paid[e];
-        inside += ClusterTotals.ifSame(label[v], heard[e], paid[e]);
+        inside += same * paid[e];
       }
-      if (payers >= PAYERS_OF_PROCESSOR && 2 * (all - inside) > degree) {
+      if (own >= 0 && own < sums.length / ClusterTotals.FIELDS) {
+        ClusterTotals.addRow(own, degree, cut, sums);
+      }
+      if (end - first >= PAYERS_OF_PROCESSOR
+          && 2 * (all - inside) > degree
+          && payers(paid, first, end) >= PAYERS_OF_PROCESSOR) {
         hold[v] = PINNED;
       } else if (inside > 0 && hold[v] != PINNED) {
         int nearestPower = Math.getExponent(inside / Math.max(degree - all, 0) * Math.sqrt(2));
         hold[v] = (byte) Math.clamp(nearestPower + CLASS_OF_EQUAL_WEIGHT, 0, PINNED - 1);
       }
     }
+  }
+
+  private static long payers(float[] paid, int from, int to) {
+    return IntStream.range(from, to).filter(e -> paid[e] > 0).count();
   }
 
   /** The unseen weight that a class stands for, as a multiple of the weight seen. */

@@ -13,6 +13,7 @@ import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Tally;
 
@@ -40,6 +41,11 @@ public final class Refinement {
   private static final double MOST_GROWTH = 0x1p14;
 
   private static final int TURNS = 2;
+
+  /** Calm is judged on about so many rows, and all with more neighbours than the second number. */
+  private static final double SCREENED_ROWS = 1 << 18;
+
+  private static final int BUSIEST = 1 << 10;
 
   private final RowSource source;
   private final int[] label;
@@ -73,7 +79,8 @@ public final class Refinement {
    *
    * @param label by slot; any other label than those k stays, and attracts nothing
    * @param calmShare if under this share of the vertices that are not firm would move, they would
-   *     set hardly any others going, and one sweep over them alone is all
+   *     set hardly any others going. One sweep over those that a sample shows is then all, so the
+   *     caller must refine again, with a share of zero.
    */
   public static void refineInPlace(
       Graph graph, int[] label, int k, int sweeps, double calmShare, long seed) {
@@ -81,8 +88,16 @@ public final class Refinement {
     ClusterTotals totals = ClusterTotals.estimate(graph, label, k);
     Refinement refinement =
         new Refinement(RowSource.of(graph), label, new byte[0], open, totals, 0);
-    int[] processors = refinement.processors(busy(graph));
-    boolean isCalm = refinement.screen(processors, calmShare);
+    long[] busy = busy(graph);
+    long[] sample = Marks.sample(Marks.all(graph.owned()), graph, SCREENED_ROWS, seed);
+    // A processor with few customers matters little to the others.
+    long[] seen = Marks.union(sample, graph.longerThan(BUSIEST));
+    int[] processors = refinement.processors(Marks.common(busy, seen));
+    boolean isCalm = refinement.screen(sample, processors, calmShare);
+    if (!isCalm) {
+      long[] unseen = Marks.common(busy, Marks.others(seen, graph.owned()));
+      processors = Tables.join(List.of(processors, refinement.processors(unseen)));
+    }
     for (int v : Pins.of(graph, label, k, v -> !Marks.has(open, v))) {
       Marks.clear(open, v);
     }
@@ -123,24 +138,27 @@ public final class Refinement {
   }
 
   /**
-   * Judges all open vertices in one pass, moves none, and closes the firm ones. If all is calm,
+   * Judges the open vertices of a sample, moves none, and closes the firm ones. If all is calm,
    * returns true and leaves only those open that would move.
    */
-  private boolean screen(int[] processors, double calmShare) {
+  private boolean screen(long[] sample, int[] processors, double calmShare) {
     toggleQuiet(processors);
     long[] moving = new long[open.length];
+    long[] due = Marks.common(open, sample);
     Parallel.forEach(
         source.parts(),
         part -> {
           try (Judge judge = new Judge(given, label, totals, true)) {
-            source.read(part, open, new Sieve(label, open, judge));
+            source.read(part, due, judge);
             judge.verdicts().firm().forEach(v -> Marks.clear(open, v));
             judge.verdicts().moves().forEach(move -> Marks.set(moving, move.vertex()));
           }
         });
     toggleQuiet(processors);
     long[] counts =
-        Collectives.sum(source.team(), new long[] {Marks.count(moving), Marks.count(open)});
+        Collectives.sum(
+            source.team(),
+            new long[] {Marks.count(moving), Marks.count(Marks.common(open, sample))});
     boolean isCalm = counts[0] < calmShare * counts[1];
     System.arraycopy(moving, 0, open, 0, isCalm ? open.length : 0);
     return isCalm;

@@ -4,7 +4,6 @@
  * <ul>
  *   <li>{@link org.crosscut.spectral.refine.Refinement}: the sweeps, over a {@link
  *       org.crosscut.spectral.refine.RowSource}. {@code Judge} has the rule for a move, and a
- *       {@code Sieve} spares it most rows of a whole graph.
  *   <li>{@link org.crosscut.spectral.refine.RawRefinement}: those sweeps on raw edges, by a bank on
  *       the edges that it owns or by the centralized run on all.
  *   <li>{@link org.crosscut.spectral.refine.ClusterTotals} and {@link

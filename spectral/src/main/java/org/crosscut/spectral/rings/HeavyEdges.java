@@ -1,6 +1,5 @@
 package org.crosscut.spectral.rings;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -71,18 +70,17 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
     byte[] heavy = new byte[graph.slots()];
     int[] found =
         Neighbours.collect(graph, allowed, (rows, list) -> listEnds(rows, test, heavy, list));
-    graph.refreshChanged(heavy, Marks.where(graph.owned(), v -> heavy[v] > 0));
+    graph.refreshChanged(heavy, Marks.filter(allowed, v -> heavy[v] > 0));
     IntArrayList ends = new IntArrayList();
-    DoubleArrayList degrees = new DoubleArrayList();
+
     IntArrayList triples = new IntArrayList();
-    Rows row = graph.rows();
+
     for (int i = 0; i < found.length; i += 3) {
       int v = found[i];
       int u = found[i + 1];
       if (heavy[v] * heavy[u] > 1) {
         if (ends.isEmpty() || ends.topInt() != graph.globalId(v)) {
           ends.add(graph.globalId(v));
-          degrees.add(degree(row, v));
         }
         if (graph.precedes(v, u)) {
           triples.add(graph.globalId(v));
@@ -95,7 +93,7 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
     int[] ids = Collectives.gather(team, ends.toIntArray());
     return new HeavyEdges(
         ids,
-        Collectives.gather(team, degrees.toDoubleArray()),
+        Collectives.gather(team, degrees(graph, ends)),
         betweenPlaces(ids, Collectives.gather(team, triples.toIntArray())));
   }
 
@@ -122,13 +120,22 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
     }
   }
 
-  /** Exact, unlike a survey's. */
-  private static double degree(Rows row, int v) {
-    row.read(v, v + 1);
-    double degree = 0;
-    for (int e = 0; e < row.size(); e++) {
-      degree += row.weight()[e];
-    }
+  /** Of owned global ids. Exact, unlike a survey's. */
+  private static double[] degrees(Graph graph, IntList ids) {
+    double[] degree = new double[ids.size()];
+    Parallel.forRange(
+        degree.length,
+        GRAIN >> 2,
+        (from, to) -> {
+          Rows row = graph.rows();
+          for (int i = from; i < to; i++) {
+            int v = ids.getInt(i) - graph.first();
+            row.read(v, v + 1);
+            for (int e = 0; e < row.size(); e++) {
+              degree[i] += row.weight()[e];
+            }
+          }
+        });
     return degree;
   }
 

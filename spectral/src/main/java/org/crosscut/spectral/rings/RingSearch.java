@@ -32,10 +32,10 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
    *
    * @param label by slot, each vertex's cluster or island, below {@code limit}
    */
-  public List<Group> find(Graph graph, int[] label, int limit) {
+  public List<Group> find(Graph graph, Survey survey, int[] label, int limit) {
     long all = graph.partition().total();
     long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
-    HeavyEdges heavy = HeavyEdges.heaviest(graph, Survey.ofOwned(graph), budget, _ -> true);
+    HeavyEdges heavy = HeavyEdges.heaviest(graph, survey, budget, _ -> true);
     int mostAccounts = Group.mostAccounts(all);
     List<Group> whole =
         new SmallClusters(graph, banks, label, limit, mostAccounts).best(most, score);

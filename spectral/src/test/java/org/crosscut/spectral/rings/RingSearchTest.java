@@ -11,6 +11,7 @@ import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Survey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,7 +123,8 @@ class RingSearchTest {
                     int[] bySlot =
                         IntStream.range(0, graph.slots()).map(graph::globalId).map(label).toArray();
 
-                    return new RingSearch(BANKS, 10, Group::inside).find(graph, bySlot, 2);
+                    return new RingSearch(BANKS, 10, Group::inside)
+                        .find(graph, Survey.ofOwned(graph), bySlot, 2);
                   })
               .getFirst();
       assertEquals(
