@@ -49,6 +49,8 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
     // These nodes share one machine. Asking for short pointers also keeps each heap below 32 GiB.
     command.add("-XX:+UseCompressedOops");
     command.add("-XX:ParallelGCThreads=" + Math.min(MOST_GC_THREADS, CORES));
+    // They also start together, which costs a fifth less if they optimize later.
+    command.add("-XX:Tier4InvocationThreshold=100000");
     List<String> own = ownOptions();
     command.add("-Xms" + Math.min(leastHeapMib(), mostHeapMib(own)) + "m");
     command.add("-D" + SpareMemory.LENDERS_PROPERTY + "=" + computing);

@@ -67,12 +67,11 @@ public final class JvmOptions {
     command.addAll(read("engine.options"));
     command.add("-Xmx" + heapMib + "m");
     command.add("-Djava.io.tmpdir=" + scratch);
+    List<String> own = ManagementFactory.getRuntimeMXBean().getInputArguments();
     if (Boolean.getBoolean(QUICK_PROPERTY)) {
-      ofNode().stream().filter(option -> option.startsWith("-XX:Tier4")).forEach(command::add);
+      own.stream().filter(option -> option.startsWith("-XX:Tier4")).forEach(command::add);
     }
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(INHERITED.asMatchPredicate())
-        .forEach(command::add);
+    own.stream().filter(INHERITED.asMatchPredicate()).forEach(command::add);
     Optional.ofNullable(System.getProperty(ENGINE_OPTION_PROPERTY)).ifPresent(command::add);
     command.addAll(inVariable("CROSSCUT_ENGINE_OPTS"));
     command.addAll(

@@ -19,7 +19,8 @@ final class Backlog {
   void add(List<Entry> entries) {
     long firstIndex = entries.getFirst().index();
     while (!batches.isEmpty() && batches.getLast().lastIndex >= firstIndex) batches.removeLast();
-    long bytes = entries.stream().mapToLong(Entry::costBytes).sum();
+    long bytes = 0;
+    for (Entry entry : entries) bytes += entry.costBytes();
     batches.add(new Batch(entries.getLast().index(), bytes));
   }
 
@@ -31,10 +32,8 @@ final class Backlog {
     while (!batches.isEmpty() && batches.getFirst().lastIndex <= appliedIndex) {
       batches.removeFirst();
     }
-    return batches.stream()
-            .takeWhile(each -> each.lastIndex <= committedIndex)
-            .mapToLong(Batch::bytes)
-            .sum()
-        > MOST_BYTES;
+    long bytes = 0;
+    for (Batch each : batches) bytes += each.lastIndex <= committedIndex ? each.bytes : 0;
+    return bytes > MOST_BYTES;
   }
 }

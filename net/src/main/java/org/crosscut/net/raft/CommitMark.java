@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -36,6 +37,7 @@ final class CommitMark {
   private final Path logFolder;
 
   private final byte[] written = new byte[2 * SLOT_BYTES];
+  private final ByteBuffer found = ByteBuffer.allocateDirect(written.length + 1);
   private volatile long index = NOTHING;
   private int nextSlot;
   private volatile LogTail.Reader tails;
@@ -86,9 +88,9 @@ final class CommitMark {
   /** Only one thread may call this. */
   void advance(long committedIndex, boolean synced) throws IOException {
     LogTail tail = synced ? tails.upTo(committedIndex).orElse(null) : null;
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       synchronized (this) {
-        check();
+        check(channel);
         int at = nextSlot * SLOT_BYTES;
         encode(new Slot(committedIndex, tail), at);
         ByteBuffer slot = ByteBuffer.wrap(written, at, SLOT_BYTES);
@@ -102,7 +104,17 @@ final class CommitMark {
 
   /** Throws if another copy of the folder has been written over this one. */
   synchronized void check() throws IOException {
-    if (!Arrays.equals(written, Files.readAllBytes(file))) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      check(channel);
+    }
+  }
+
+  private void check(FileChannel channel) throws IOException {
+    found.clear();
+    while (found.position() < written.length) {
+      if (channel.read(found) < 0) break;
+    }
+    if (found.flip().mismatch(ByteBuffer.wrap(written)) >= 0) {
       throw new IOException(file + " was changed under the running node");
     }
   }

@@ -263,11 +263,7 @@ final class Replica {
       reply.accept(new Stored(term, false, entries.lastIndex() + 1, Position.NONE.index()));
       return;
     }
-    List<Entry> fresh =
-        append.entries().stream()
-            .dropWhile(
-                each -> each.index() <= entries.lastIndex() && !entries.differsAt(each.position()))
-            .toList();
+    List<Entry> fresh = fromFirstNew(append.entries());
     boolean meets = !entries.differsAt(previous);
     long firstWrong =
         !meets ? previous.index() : fresh.isEmpty() ? Long.MAX_VALUE : fresh.getFirst().index();
@@ -280,6 +276,15 @@ final class Replica {
     } else {
       store(append, fresh, hasRoom, reply);
     }
+  }
+
+  private List<Entry> fromFirstNew(List<Entry> sent) {
+    for (int at = 0; at < sent.size(); at++) {
+      Entry each = sent.get(at);
+      if (each.index() > entries.lastIndex() || entries.differsAt(each.position()))
+        return sent.subList(at, sent.size());
+    }
+    return List.of();
   }
 
   /** A follower that cannot keep up takes no entries, and lags. */
