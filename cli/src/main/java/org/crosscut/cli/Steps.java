@@ -45,7 +45,8 @@ final class Steps {
       return;
     }
     terminal.print(
-        "Saved %,d transfers and %,d mirrors in %.1f s.%s",
+        "Saved %s%,d transfers and %,d mirrors in %.1f s.%s",
+        totals.added() < rows ? "%,d new rows of ".formatted(totals.added()) : "",
         totals.owned(),
         totals.mirrored(),
         secondsSince(start),

@@ -110,7 +110,9 @@ class FilesTest {
     Path first = write("1.csv", "", one, two);
     succeed("ingest", cluster, first);
     succeed("ingest", cluster, write("2.csv", "", one, two, three));
-    succeed("ingest", cluster, write("3.csv", "", four, one, two, three));
+    assertContains(
+        succeed("ingest", cluster, write("3.csv", "", four, one, two, three)),
+        "Saved 2 new rows of 4 transfers and 2 mirrors");
     assertContains(succeed("ingest", cluster, first), "already saved");
     assertAdded(15);
   }
