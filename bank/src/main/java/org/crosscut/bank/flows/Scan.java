@@ -22,6 +22,11 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
   }
 
   @Override
+  public byte[] piece(int shard, byte[] request) {
+    return voters.piece(shard, request);
+  }
+
+  @Override
   public byte[] head(int partition) {
     return voters.head(partition);
   }
