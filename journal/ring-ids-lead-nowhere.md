@@ -53,7 +53,18 @@ Weak groups overlap, so the hub cannot tell one that holds a new ring from anoth
 one candidate of about 900 was untouched, so the lists' figures were the same as today's. The price would have been a round trip on most nights, a new format for the checksums, and telling the hub the rows of dormant candidates every night.
 Not tried: searching again without the dormant candidates' members.
 
-The cause is that the search reads a sample. It would go only if the hub had the heaviest 131,072 pairs whole, which on such a graph is every pair, or if the draw were the same each night, which would link pseudonyms. So the bug stays listed.
+The cause is that the search reads a sample. Two trials went at that: a far denser sample, and a search that ignores edges with less than some share of their lighter end's weight, since those are the ones that chance decides.
+These are the candidates that were steady, on two graphs like the test's:
+
+| Least share | ε = 0.5 | ε = 0.1 |
+|---|--:|--:|
+| None, as today | 50 of 197 | 108 of 203 |
+| 10% | 45 of 192 | 101 of 194 |
+| 20% | 50 of 177 | 156 of 173 |
+| 30% | 34 of 35 | 28 of 29 |
+
+I had expected the dense sample to end it, but half still changed. Weights are rounded by 9% and ties go by pseudonym, which probably reorders the joins. The last row is steady because it lists a sixth as many.
+It could not see four accounts that each pay four others alike. So a fix needs exact weights at the hub, or the same draw and order each night, and the promise on raw edges rules out both. The bug stays listed.
 
 ## Ids were only as lasting as the list
 
