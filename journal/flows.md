@@ -102,16 +102,26 @@ The last three have one seed each. In one process the third seed gave 90, with 4
 **CPU.** A fifth of the search went into decoding the sums by day, one at a time through a tournament of runs. They now come in batches that are merged in flat loops. With the smaller pool, a warm search of
 400,000 accounts fell from 2.4 s to 1.5 s. The profile is flat, and mostly cache misses. Ordering the tables by shard and matching names without a hash map gained under 10% together.
 
-Whole rounds at 3 million accounts and 55 million transfers, before those last two changes, with ten nodes on four cores of a crowded machine, in CPU seconds:
+Whole rounds at 3 million accounts and 55 million transfers then took 30, 32 and 26% more, as the first three after a start. The aim was a quarter. But two starts are hard to compare:
+compiling takes 120, 40, 20 and 10 s of successive rounds, and a crowded machine's speed drifts by a third.
 
-| Round after a start | Without | With | More |
-|---|--:|--:|--:|
-| First | 321 | 417 | 30% |
-| Second | 130 | 172 | 32% |
-| Third | 105 | 133 | 26% |
+| Next step | Gain |
+|---|---|
+| One read of the cut for the share and the search | Not built. Fetching and decoding are under a fifth of the search. It now runs while a bank waits for the hub, and would move onto the round's critical path, with its heap. |
+| Habits in flat loops, with no branch at a limit | The scan of one bank of 350,000 accounts fell from 0.77 s to 0.70 s, with the same scores |
+| Small shards many at a time, as the share fetches them | Fewer than its 768 calls to a voter. Not timed alone. |
+| Booking dates in the rehearsal, which had never searched | Not timed, since these nodes had too few cores to rehearse. Without it the search takes about 40 s in a first round, and 10 s later. |
 
-That misses the aim of a quarter. The rounds with flows came first, so their first had no earlier clustering. The last build took 334, 109 and 108 s without flows. With them it took 424, 195 and 167 s, but while other work had the same cores, so that pair is not a fair one.
-The next step would be to read the sums once for both the share and the search, at the price of holding the search's heap while the bank samples.
+With those, one cluster of ten nodes on three cores ran rounds 4 to 10 after its start with the search off and on in turn. A patch let the setting change without a restart. No transfers arrived in between. In CPU seconds:
+
+| | Off | On | Off | On | Off | On | Off |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| All processes | 72 | 83 | 81 | 103 | 78 | 122 | 107 |
+| More than its neighbours' mean | | 9% | | 28% | | 32% | |
+| Banks' engines while the hub solves | 0.9 | 9.2 | 0.8 | 11.4 | 0.5 | 15.7 | 0.8 |
+
+That is 24% in sum, with no margin, on a machine that slowed as it went. Before the rest of the round's latest changes, rounds 3 to 8 took 106, **108**, 77, **92**, 72 and **73**, with the search on in the bold ones.
+Reading and merging the sums by day are a quarter of the search, and the habits were another.
 
 **Heap.** Two banks' searches held at most 35 MB for 790,000 accounts among 1,000,000 ids, and 22 MB for 390,000 among 700,000. The estimate is 6 bytes an id and 36 an own account, or 2.2 GB at full size, where it was about 3.
 The hub's 2 bytes an account are only reckoned. Both now count in the choice of a team.
