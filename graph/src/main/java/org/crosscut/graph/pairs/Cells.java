@@ -4,9 +4,9 @@ import java.util.Arrays;
 import org.crosscut.base.Hoist;
 
 /**
- * One tile's entries, dealt into <em>cells</em> that fit the cache: by strip, span and kind, and
- * inside the tile by ranges of far ends. A cell is a chain of small blocks, so nothing need be
- * counted first, and each page of a lane is dealt as it is read.
+ * One tile's entries, dealt into <em>cells</em> that fit the cache: by strip, span, kind and range
+ * of far ends. Ranges are short inside the tile, and long elsewhere. A cell is a chain of small
+ * blocks, so nothing need be counted first, and each page of a lane is dealt as it is read.
  */
 final class Cells {
   private static final int BLOCK = 1 << 8;
@@ -24,20 +24,32 @@ final class Cells {
   /** By cell, the place after its last entry. Block 0 is never used. */
   private int[] ends = {};
 
+  private int from;
+  private int to;
   private int spans;
-  private int ranges;
+  private int ofSpan;
+  private Ranges ranges = new Ranges(0, 0, 0, 0, 0);
 
   /** Empties the tile's lanes. */
   void fill(Tiles tiles, int tile, Lane[] bySpan) {
-    int from = tiles.from(tile);
-    int to = tiles.to(tile);
+    from = tiles.from(tile);
+    to = tiles.to(tile);
     int strips = (to - 1) / Tile.STRIP - from / Tile.STRIP + 1;
     int entries = Arrays.stream(bySpan).mapToInt(Lane::size).sum();
-    int rangeBits = Chunk.bitsBelow(Math.ceilDiv(to - from, entries / strips / USUAL_ENTRIES + 1));
+    int wanted = entries / strips / USUAL_ENTRIES + 1;
+    ranges =
+        new Ranges(
+            from,
+            to,
+            Math.max(to, tiles.own()),
+            Chunk.bitsBelow(Math.ceilDiv(to - from, wanted)),
+            Chunk.bitsBelow(Math.ceilDiv(tiles.vertices(), wanted / 4 + 1)));
     spans = bySpan.length;
-    ranges = (to - from - 1 >> rangeBits) + 1;
-    ends = new int[strips * spans * ofSpan()];
-    int mostBlocks = 1 + entries / BLOCK + Math.min(entries, strips * (ranges + 1 + 3 * spans));
+    int outside = (Math.min(tiles.vertices(), 1 << Lane.SPAN_BITS) - 1 >> ranges.longBits) + 3;
+    ofSpan = ranges.inside() + outside;
+    ends = new int[strips * spans * ofSpan];
+    int mostCells = strips * (ranges.inside() + 1 + outside * spans);
+    int mostBlocks = 1 + entries / BLOCK + Math.min(entries, mostCells);
     if (blockBefore.length < mostBlocks) {
       blockBefore = new int[mostBlocks + mostBlocks / 8];
       blocks = new long[Math.multiplyExact(blockBefore.length, BLOCK)];
@@ -45,9 +57,8 @@ final class Cells {
     if (page.length == 0 && entries >= Pages.LONGS) page = new long[Pages.LONGS];
     usedBlocks = 1;
     for (int span = 0; span < spans; span++) {
-      int base = span << Lane.SPAN_BITS;
-      int firstCell = span * ofSpan();
-      Kinds kinds = new Kinds(from - base, to - base, Math.max(to, tiles.own()) - base, rangeBits);
+      int firstCell = span * ofSpan;
+      Ranges inSpan = ranges.from(span << Lane.SPAN_BITS);
       bySpan[span].drain(
           page,
           (some, size) -> {
@@ -55,27 +66,32 @@ final class Cells {
               int count = Math.min(Tile.CHUNK, size - first);
               Lane.nearEnds(some, first, count, from % Tile.STRIP, place);
               Lane.farEnds(some, first, count, 0, cellOf);
-              kinds.toCellsInPlace(count, ranges, cellOf);
-              addStripsInPlace(count, place, spans * ofSpan(), firstCell, cellOf);
+              inSpan.toCellsInPlace(count, cellOf);
+              addStripsInPlace(count, place, spans * ofSpan, firstCell, cellOf);
               deal(some, first, count, cellOf, ends, blocks);
             }
           });
     }
   }
 
-  /** Of one strip and span: the earlier tiles, the ranges, the later tiles and the ghosts. */
-  private int ofSpan() {
-    return ranges + 3;
-  }
+  /** The first three are far ends. A cell begins at each, and with each range. */
+  private record Ranges(int first, int end, int ghosts, int shortBits, int longBits) {
+    int inside() {
+      return (end - first - 1 >> shortBits) + 1;
+    }
 
-  /** The first three are far ends in one span. */
-  private record Kinds(int from, int to, int ghosts, int rangeBits) {
-    void toCellsInPlace(int count, int ranges, int[] far) {
+    /** For far ends that count from there. */
+    Ranges from(int base) {
+      return new Ranges(first - base, end - base, ghosts - base, shortBits, longBits);
+    }
+
+    void toCellsInPlace(int count, int[] far) {
+      int last = end - first - 1;
       Hoist.arrays(far, far);
       for (int i = 0; i < count; i++) {
-        int inside = Math.min((far[i] - from >> rangeBits) + 1, ranges);
-        far[i] =
-            Math.max(inside, to - 1 - far[i] >> 31 & ranges + 1) + (ghosts - 1 - far[i] >>> 31);
+        int inTile = Math.max(-1, Math.min(far[i] - first, last)) >> shortBits;
+        int kindsAhead = (far[i] - end >> 31) + (far[i] - ghosts >> 31);
+        far[i] = inTile + kindsAhead + (far[i] >> longBits) + 3;
       }
     }
   }
@@ -110,15 +126,27 @@ final class Cells {
     return ends.length;
   }
 
-  int kind(int cell) {
-    int inSpan = cell % ofSpan();
-    if (inSpan == 0) return Tile.EARLIER;
-    return inSpan <= ranges ? Tile.INSIDE : inSpan == ranges + 1 ? Tile.LATER : Tile.GHOSTS;
+  /** Of an entry in the cell. */
+  int kind(int cell, long entry) {
+    int far = firstFar(cell) + Lane.far(entry);
+    if (far < to) return far < from ? Tile.EARLIER : Tile.INSIDE;
+    return far < ranges.ghosts ? Tile.LATER : Tile.GHOSTS;
+  }
+
+  /** Whether it is the last of its strip and span. */
+  boolean endsSpan(int cell) {
+    return (cell + 1) % ofSpan == 0;
   }
 
   /** Of its span. */
   int firstFar(int cell) {
-    return cell / ofSpan() % spans << Lane.SPAN_BITS;
+    return cell / ofSpan % spans << Lane.SPAN_BITS;
+  }
+
+  /** The place in the tile at which its strip begins, or a later one. */
+  int firstPlace(int cell, int stripsOn) {
+    int strip = cell / ofSpan / spans + stripsOn;
+    return Math.clamp(strip * Tile.STRIP - from % Tile.STRIP, 0, to - from);
   }
 
   int size(int cell) {

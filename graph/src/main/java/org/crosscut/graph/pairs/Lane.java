@@ -17,6 +17,7 @@ final class Lane {
   /** This bit of a far end is turned over, so that entries order as signed numbers. */
   static final int HALF_SPAN = 1 << (SPAN_BITS - 1);
 
+  private static final long NEAR_MASK = Tiles.MAX_VERTICES - 1L << Pairs.WEIGHT_BITS;
   private static final long[] NONE = {};
 
   private final Pages pages;
@@ -32,6 +33,11 @@ final class Lane {
     return (long) (far ^ HALF_SPAN) << FAR_SHIFT
         | (long) placeInTile << Pairs.WEIGHT_BITS
         | weightCode;
+  }
+
+  /** Its place in the span. */
+  static int far(long entry) {
+    return (int) (entry >>> FAR_SHIFT) ^ HALF_SPAN;
   }
 
   static boolean isSamePair(long entry, long other) {
@@ -52,7 +58,7 @@ final class Lane {
   static void farEnds(long[] entries, int first, int count, int base, int[] into) {
     Hoist.arrays(entries, into);
     for (int i = 0; i < count; i++) {
-      into[i] = base + ((int) (entries[first + i] >>> FAR_SHIFT) ^ HALF_SPAN);
+      into[i] = base + far(entries[first + i]);
     }
   }
 
@@ -60,6 +66,24 @@ final class Lane {
     Hoist.arrays(entries, into);
     for (int i = 0; i < count; i++) {
       into[i] = ((int) entries[first + i] & Pairs.WEIGHT_MASK) << Pairs.DROPPED_BITS;
+    }
+  }
+
+  /** Counts the near ends from a place, and shifts them up, so that no bits are idle above them. */
+  static void spreadInPlace(long[] entries, int from, int to, int firstPlace, int shift) {
+    Hoist.arrays(entries, entries);
+    long first = (long) firstPlace << Pairs.WEIGHT_BITS;
+    for (int i = from; i < to; i++) {
+      entries[i] = entries[i] & ~NEAR_MASK | (entries[i] & NEAR_MASK) - first << shift;
+    }
+  }
+
+  /** Undoes that. */
+  static void unspreadInPlace(long[] entries, int from, int to, int firstPlace, int shift) {
+    Hoist.arrays(entries, entries);
+    long first = (long) firstPlace << Pairs.WEIGHT_BITS;
+    for (int i = from; i < to; i++) {
+      entries[i] = entries[i] & ~NEAR_MASK | ((entries[i] & NEAR_MASK) >>> shift) + first;
     }
   }
 

@@ -14,7 +14,7 @@ final class LaneSorter {
   private static final int LONGEST_INSERTION = 32;
 
   /** Two digits tell apart 2<sup>this</sup> times as many places as a cell has entries. */
-  private static final int SPARE_BITS = 8;
+  private static final int SPARE_BITS = 9;
 
   private final Cells cells = new Cells();
   private final int[] near = new int[Tile.CHUNK];
@@ -42,18 +42,24 @@ final class LaneSorter {
     // The first entries may be those of earlier cells, too few for a chunk.
     for (int cell = 0, held = 0; cell < cells.count(); cell++) {
       int end = append(cell, held);
-      int kind = cells.kind(cell);
-      int ready = kind == cells.kind(cell + 1) ? end - end % Tile.CHUNK : end;
-      for (int first = 0; first < ready; first += Tile.CHUNK) {
-        int count = Math.min(ready - first, Tile.CHUNK);
-        Lane.nearEnds(entries, first, count, tiles.from(tile), near);
-        Lane.farEnds(entries, first, count, cells.firstFar(cell), far);
-        Lane.weightBits(entries, first, count, weightBits);
-        Columns.toFloats(count, weightBits, weight);
-        out.add(kind, count, near, far, weight);
-      }
-      held = end - ready;
-      if (ready > 0) System.arraycopy(entries, ready, entries, 0, held);
+      if (end == 0) continue;
+      int first = cells.kind(cell, entries[0]) == cells.kind(cell, entries[end - 1]) ? 0 : held;
+      held = cells.endsSpan(cell) ? 0 : (end - first) % Tile.CHUNK;
+      pack(cell, 0, first, tiles.from(tile), out);
+      pack(cell, first, end - held, tiles.from(tile), out);
+      if (held < end) System.arraycopy(entries, end - held, entries, 0, held);
+    }
+  }
+
+  /** Of one kind, and of this cell's strip and span. */
+  private void pack(int cell, int from, int to, int firstNear, TileWriter out) {
+    for (int first = from; first < to; first += Tile.CHUNK) {
+      int count = Math.min(to - first, Tile.CHUNK);
+      Lane.nearEnds(entries, first, count, firstNear, near);
+      Lane.farEnds(entries, first, count, cells.firstFar(cell), far);
+      Lane.weightBits(entries, first, count, weightBits);
+      Columns.toFloats(count, weightBits, weight);
+      out.add(cells.kind(cell, entries[first]), count, near, far, weight);
     }
   }
 
@@ -65,7 +71,13 @@ final class LaneSorter {
       spare = new long[entries.length];
     }
     cells.copy(cell, entries, from);
-    return sort(from, to) ? addRepeatsInPlace(entries, from, to) : to;
+    int first = cells.firstPlace(cell, 0);
+    int idleBits =
+        Chunk.bitsBelow(Tiles.MAX_VERTICES) - Chunk.bitsBelow(cells.firstPlace(cell, 1) - first);
+    Lane.spreadInPlace(entries, from, to, first, idleBits);
+    if (sort(from, to)) to = addRepeatsInPlace(entries, from, to);
+    Lane.unspreadInPlace(entries, from, to, first, idleBits);
+    return to;
   }
 
   /** Repeats are by weight. Returns false only if there are none. */
@@ -81,15 +93,33 @@ final class LaneSorter {
     deal(entries, from, to, shift, (1 << bits) - 1, lowNext, spare);
     deal(spare, 0, size, shift + bits, (1 << bits) - 1, highNext, entries);
     boolean mayRepeat = false;
-    for (int i = from; (i = nextNotRising(entries, i + 1, to)) < to; ) {
+    int count = listLate(entries, from, to, spare);
+    for (int late = 0, done = from; late < count; late++) {
+      int i = (int) spare[late];
+      if (i <= done) continue;
       if (i - from < LONGEST_INSERTION || entries[i - LONGEST_INSERTION] <= entries[i]) {
         mayRepeat |= insert(entries, from, i);
       } else {
-        i = sortAround(entries, from, i, to, shift);
+        done = sortAround(entries, from, i, to, shift);
         mayRepeat = true;
       }
     }
     return mayRepeat;
+  }
+
+  /** Lists the entries whose pairs are not after all before them, with no branch on that. */
+  private static int listLate(long[] entries, int from, int to, long[] places) {
+    Hoist.arrays(entries, places);
+    long highest = entries[from] >> Pairs.WEIGHT_BITS;
+    int count = 0;
+    for (int i = from + 1; i < to; i++) {
+      long lag = highest - (entries[i] >> Pairs.WEIGHT_BITS);
+      long rises = lag >> Long.SIZE - 1;
+      places[count] = i;
+      count += 1 + (int) rises;
+      highest -= lag & rises;
+    }
+    return count;
   }
 
   /** The first entry whose pair is not after that of the entry before it. */

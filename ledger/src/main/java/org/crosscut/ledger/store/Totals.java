@@ -178,14 +178,16 @@ public final class Totals {
     int[] before = earlier;
     int[] listed = clashes;
     Hoist.arrays(key, table, before, listed);
-    int found = 0;
     for (int place = 0; place < count; place++) {
       int slot = (int) ((key[place] & significant) * 0x9e3779b97f4a7c15L >>> shift);
-      int last = table[slot] - first;
+      before[place] = table[slot] - first;
       table[slot] = first + place;
-      before[place] = last;
+    }
+    // Apart, or each read of the table would wait to learn where the last listing went.
+    int found = 0;
+    for (int place = 0; place < count; place++) {
       listed[found] = place;
-      found += ~last >>> 31;
+      found += ~before[place] >>> 31;
     }
     return found;
   }
