@@ -1,5 +1,7 @@
 package org.crosscut.ledger.store;
 
+import org.jspecify.annotations.Nullable;
+
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -49,7 +51,10 @@ final class NameFile {
   /** Names whose cache misses are started together, so that the processor overlaps them. */
   private static final int STAGE = 32;
 
-  private final Path path;
+  /** Has all of its names. It is set before the file is in a table, and may be dropped. */
+volatile @Nullable NameFilter filter;
+
+private final Path path;
   private final Arena arena;
   private final MemorySegment mapped;
   private final NameLayout layout;
@@ -133,12 +138,14 @@ final class NameFile {
   void search(NameSearch search, int lane) throws IOException {
     Reader reader = new Reader();
     RandomAccessFile disk = readers.get(lane % readers.size());
-    for (int stage = 0; stage < search.count(); stage += STAGE) {
-      int end = Math.min(search.count(), stage + STAGE);
-      for (int name = stage; name < end; name++) {
-        reader.touch(layout.group(search.lead(name)));
+    int[] names = search.passing(filter);
+    for (int stage = 0; stage < names.length; stage += STAGE) {
+      int end = Math.min(names.length, stage + STAGE);
+      for (int at = stage; at < end; at++) {
+        reader.touch(layout.group(search.lead(names[at])));
       }
-      for (int name = stage; name < end; name++) {
+      for (int at = stage; at < end; at++) {
+        int name = names[at];
         if (!search.isSettled(name) && reader.find(search.lead(name), search.tail(name), disk)) {
           search.settle(name, reader.bin, reader.value, reader.from, reader.to);
         }

@@ -71,6 +71,13 @@ final class NameFiles implements AutoCloseable {
     files.add(newest);
   }
 
+  /** Bounds the heap. By then the others' files are few and large. */
+  synchronized void dropFiltersBut(@Nullable NameFilter kept) {
+    for (NameFile file : files) {
+      if (file.filter != kept) file.filter = null;
+    }
+  }
+
   /** The files, oldest first. The same thread must release each. */
   synchronized List<NameFile> hold() {
     files.forEach(NameFile::hold);
@@ -179,7 +186,10 @@ final class NameFiles implements AutoCloseable {
     return scratch.checked(() -> {
       NameMerge sorted =
           new NameMerge(merge.inputs, merge.forgotten, merge.hasOldest, () -> closed);
-      return NameFile.write(scratch, sorted, merge.most, sizes);
+      NameFile merged = NameFile.write(scratch, sorted, merge.most, sizes);
+      NameFilter first = merge.inputs.getFirst().filter;
+      if (merge.inputs.stream().allMatch(input -> input.filter == first)) merged.filter = first;
+      return merged;
     });
   }
 

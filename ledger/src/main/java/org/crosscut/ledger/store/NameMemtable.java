@@ -44,13 +44,13 @@ final class NameMemtable {
     used += to - from;
   }
 
-  /** Settles those of the search's names that are here. */
+  /** Settles those of the search's open names that are here. */
   void search(NameSearch search) {
     for (int name = 0; size > 0 && name < search.count(); name++) {
       if (name % STAGE == 0) touch(search.leads(), name, Math.min(search.count(), name + STAGE));
       int at = locate(search.lead(name), search.tail(name));
-      if (!isEmpty(at)) {
-        search.settle(name, bin(at), values, start(at), start(at) + length(at));
+      if (!isEmpty(at) && !search.isSettled(name)) {
+search.settle(name, bin(at), values, start(at), start(at) + length(at));
       }
     }
   }
@@ -73,6 +73,12 @@ final class NameMemtable {
       if (!isEmpty(at)) bins.addTo(bin(at), 1);
     }
     return bins;
+  }
+
+  void addTo(NameFilter filter) {
+    for (int at = 0; at < slots.length; at += WORDS) {
+      if (!isEmpty(at)) filter.add(slots[at]);
+    }
   }
 
   NameCursor cursor() {

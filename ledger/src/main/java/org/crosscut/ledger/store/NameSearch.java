@@ -1,5 +1,7 @@
 package org.crosscut.ledger.store;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +20,8 @@ final class NameSearch {
   private final int[] tails;
   private final boolean[] settled;
   private final ByteWriter finds = new ByteWriter();
+private @Nullable NameFilter lastFilter;
+private int @Nullable [] lastPassed;
 
   private NameSearch(int[] highs, long[] lows, int[] indexes) {
     this.indexes = indexes;
@@ -58,6 +62,15 @@ final class NameSearch {
 
   int count() {
     return indexes.length;
+  }
+
+  /** The names that a file with this filter may have. Neighbours mostly share theirs. */
+  int[] passing(@Nullable NameFilter filter) {
+    if (lastPassed == null || filter != lastFilter) {
+      lastPassed = filter == null ? IntStream.range(0, count()).toArray() : filter.sift(leads);
+      lastFilter = filter;
+    }
+    return lastPassed;
   }
 
   long[] leads() {

@@ -1,5 +1,10 @@
 package org.crosscut.ledger.store;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -29,6 +34,11 @@ public final class NameTable implements AutoCloseable {
   /** Fewer are searched sooner than another thread wakes. */
   private static final int NAMES_A_LANE = 1024;
 
+  /** Likewise for writing them. */
+  private static final int LEAST_NAMES_ASIDE = 512;
+
+  private static final long MEMTABLES_A_FILTER = 64;
+
   /** Hears of the names that are known, in no order. The bytes are good only during the call. */
   public interface Finds {
     void found(int index, int bin, byte[] bytes, int from, int to);
@@ -37,16 +47,25 @@ public final class NameTable implements AutoCloseable {
   private final Scratch scratch;
   private final int memtableRecords;
   private final NameFiles files;
+private final Tidier saver = Tidier.urgent("name-save", this::writeSealed);
+
+/** Writes the sealed memtable, on whichever thread comes first. */
+private volatile @Nullable FutureTask<NameFile> writing;
 
   /** Replaced, and never changed. */
   private volatile BitSet forgotten = new BitSet();
 
   // Guarded by this.
-  private final NameMemtable memtable = new NameMemtable();
+  private NameMemtable memtable = new NameMemtable();
+
+  /** Empty, or on its way into a file. */
+  private NameMemtable sealed = new NameMemtable();
+
+  private @Nullable NameFilter filter;
   private long putsSinceSave;
   private boolean closed;
 
-  /** A record in the memtable takes about 50 bytes of heap more than its value. */
+  /** A record in each of its two memtables takes about 50 bytes of heap more than its value. */
   public NameTable(Scratch scratch, int memtableRecords) {
     this.scratch = scratch;
     this.memtableRecords = memtableRecords;
@@ -65,6 +84,7 @@ public final class NameTable implements AutoCloseable {
     synchronized (this) {
       checkOpen();
       searches.forEach(memtable::search);
+searches.forEach(sealed::search);
       gone = forgotten;
       held = files.hold();
     }
@@ -92,7 +112,7 @@ public final class NameTable implements AutoCloseable {
     Objects.checkIndex(to - from, MOST_VALUE_BYTES + 1);
     memtable.put(low, high & NameCursor.TAIL_MASK, wasFound, bin, bytes, from, to);
     // On a full disk the records stay in memory, for the next try.
-    if (++putsSinceSave % memtableRecords == 0) Tidier.attempt("save names", this::saveMemtable);
+    if (++putsSinceSave % memtableRecords == 0) Tidier.attempt("save names", () -> seal(true));
   }
 
   /** Collects records, so that their cache misses overlap. For the thread that writes. */
@@ -119,6 +139,8 @@ public final class NameTable implements AutoCloseable {
     public void flush() {
       starts[count] = values.size();
       synchronized (NameTable.this) {
+        FutureTask<NameFile> task = writing;
+        if (task != null && task.isDone()) Tidier.attempt("save names", NameTable.this::fileSealed);
         memtable.touch(lows, 0, count);
         for (int i = 0; i < count; i++) {
           put(highs[i], lows[i], found[i], bins[i], values.lendArray(), starts[i], starts[i + 1]);
@@ -141,12 +163,12 @@ public final class NameTable implements AutoCloseable {
 
   /** Whether no merge is due or under way. */
   public boolean isTidy() {
-    return files.isTidy();
+    return saver.isIdle() && files.isTidy();
   }
 
   public synchronized void checkpoint(Path folder, ByteWriter manifest) throws IOException {
     checkOpen();
-    saveMemtable();
+seal(false);
     List<NameFile> held = files.hold();
     try {
       manifest.writeBytes(forgotten.toByteArray()).writeVarInt(held.size());
@@ -169,8 +191,10 @@ public final class NameTable implements AutoCloseable {
   public void close() {
     synchronized (this) {
       closed = true;
-    }
-    files.close();
+if (writing != null) Tidier.attempt("save names", this::fileSealed);
+}
+saver.close();
+files.close();
   }
 
   private void search(List<NameFile> oldestFirst, NameSearch search, int lane) {
@@ -184,14 +208,59 @@ public final class NameTable implements AutoCloseable {
     }
   }
 
-  private void saveMemtable() throws IOException {
-    if (memtable.size() > 0) {
-      files.add(NameFile.write(scratch, memtable.cursor(), memtable.size(), memtable.bins()));
-      memtable.clear();
-      putsSinceSave = 0;
-      files.wake();
-      files.catchUp();
+  private void seal(boolean isFull) throws IOException {
+    fileSealed();
+    if (memtable.size() == 0) return;
+    NameMemtable empty = sealed;
+    sealed = memtable;
+    memtable = empty;
+    putsSinceSave = 0;
+    if (filter == null || filter.isFull()) {
+      files.dropFiltersBut(filter);
+      filter = isFull ? new NameFilter(MEMTABLES_A_FILTER * memtableRecords) : null;
     }
+    if (isFull && memtableRecords >= LEAST_NAMES_ASIDE) {
+      writing = newWriting();
+      saver.wake();
+    } else {
+      fileSealed();
+    }
+  }
+
+  private FutureTask<NameFile> newWriting() {
+    NameMemtable names = sealed;
+    NameFilter shared = filter;
+    return new FutureTask<>(() -> {
+      if (shared != null) names.addTo(shared);
+      NameFile file = NameFile.write(scratch, names.cursor(), names.size(), names.bins());
+      file.filter = shared;
+      return file;
+    });
+  }
+
+  private void writeSealed() {
+    FutureTask<NameFile> task = writing;
+    if (task != null) task.run();
+  }
+
+  /** After a failure the records stay sealed, and the next call writes them again. */
+  private void fileSealed() throws IOException {
+    if (sealed.size() == 0) return;
+    FutureTask<NameFile> task = Objects.requireNonNullElseGet(writing, this::newWriting);
+    writing = null;
+    for (task.run(); !task.isDone(); ) LockSupport.parkNanos(200_000);
+    if (task.state() != Future.State.SUCCESS) {
+      switch (task.exceptionNow()) {
+        case IOException e -> throw e;
+        case Error e -> throw e;
+        case Throwable e -> throw new IllegalStateException(e);
+      }
+    }
+    files.add(task.resultNow());
+    sealed.clear();
+    if (closed) return;
+    files.wake();
+    files.catchUp();
   }
 
   private void checkOpen() {

@@ -142,6 +142,24 @@ class NameTableTest {
   }
 
   @Test
+  void namesThatCouldNotBeWrittenAreFoundAndSavedLater() throws IOException {
+    NameTable table = new NameTable(scratch(), 600);
+    Path home = Disk.list(folder.resolve("scratch")).getFirst();
+    Files.delete(home);
+    int[] keys = IntStream.range(0, 1500).toArray();
+    for (int put = 0; put < 2000; put++) {
+      put(table, put % keys.length, put >= keys.length, 0, new byte[put / keys.length]);
+    }
+    Map<Integer, Value> known = find(table, keys);
+    assertEquals(keys.length, known.size());
+    assertEquals(new Value(0, "00"), known.get(499));
+    Files.createDirectory(home);
+    try (NameTable restarted = restart(table, 600)) {
+      assertEquals(known, find(restarted, keys));
+    }
+  }
+
+  @Test
   void closingDeletesNothing() throws IOException {
     Scratch scratch = scratch();
     try (NameTable table = new NameTable(scratch, 16)) {
