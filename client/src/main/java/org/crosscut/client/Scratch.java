@@ -1,14 +1,14 @@
 package org.crosscut.client;
 
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,42 +18,39 @@ import org.jspecify.annotations.Nullable;
 public final class Scratch implements AutoCloseable {
   private static final int ZEROS_BYTES = 1 << 20;
 
-  private @Nullable FileChannel file;
+  /** Not a channel, which one task's interrupt would close, so that others hid its true cause. */
+  private @Nullable RandomAccessFile file;
 
-  private FileChannel file() throws IOException {
+  private RandomAccessFile file() throws IOException {
     if (file == null) {
-      file =
-          FileChannel.open(
-              Files.createTempFile("crosscut-", ".spool"),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      Path name = Files.createTempFile("crosscut-", ".spool");
+      try {
+        file = new RandomAccessFile(name.toFile(), "rw");
+      } finally {
+        Files.delete(name);
+      }
     }
     return file;
   }
 
-  /** Returns the offset at which the bytes begin. */
-  public long append(ByteBuffer bytes) {
+  /** Returns the offset at which the bytes begin. They must be in the heap. */
+  public synchronized long append(ByteBuffer bytes) {
     try {
-      long offset = file().position();
-      while (bytes.hasRemaining()) {
-        file().write(bytes);
-      }
+      long offset = file().length();
+      file().seek(offset);
+      file().write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
       return offset;
     } catch (IOException e) {
       throw noRoom(e);
     }
   }
 
-  /** Fills the buffer from this offset, and returns it ready to be read. */
-  public ByteBuffer read(long offset, ByteBuffer into) {
+  /** Fills a buffer in the heap from this offset, and returns it ready to be read. */
+  public synchronized ByteBuffer read(long offset, ByteBuffer into) {
     try {
-      while (into.hasRemaining()) {
-        if (file().read(into, offset + into.position()) < 0) {
-          throw new EOFException("the temporary copy of the input ends too early");
-        }
-      }
-      return into.flip();
+      file().seek(offset + into.position());
+      file().readFully(into.array(), into.arrayOffset() + into.position(), into.remaining());
+      return into.rewind();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -67,7 +64,7 @@ public final class Scratch implements AutoCloseable {
       append(zeros.clear());
     }
     try {
-      return file().map(FileChannel.MapMode.READ_WRITE, offset, bytes, Arena.ofAuto());
+      return file().getChannel().map(FileChannel.MapMode.READ_WRITE, offset, bytes, Arena.ofAuto());
     } catch (IOException e) {
       throw noRoom(e);
     }

@@ -1,7 +1,5 @@
 package org.crosscut.ledger.store;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -32,6 +30,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.UnsupportedFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable part of a {@link NameTable}, as {@link NameLayout} describes it. Opening it reads
@@ -52,9 +51,9 @@ final class NameFile {
   private static final int STAGE = 32;
 
   /** Has all of its names. It is set before the file is in a table, and may be dropped. */
-volatile @Nullable NameFilter filter;
+  volatile @Nullable NameFilter filter;
 
-private final Path path;
+  private final Path path;
   private final Arena arena;
   private final MemorySegment mapped;
   private final NameLayout layout;

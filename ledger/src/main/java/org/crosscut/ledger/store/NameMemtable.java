@@ -50,7 +50,7 @@ final class NameMemtable {
       if (name % STAGE == 0) touch(search.leads(), name, Math.min(search.count(), name + STAGE));
       int at = locate(search.lead(name), search.tail(name));
       if (!isEmpty(at) && !search.isSettled(name)) {
-search.settle(name, bin(at), values, start(at), start(at) + length(at));
+        search.settle(name, bin(at), values, start(at), start(at) + length(at));
       }
     }
   }

@@ -1,13 +1,12 @@
 package org.crosscut.ledger.store;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some names that are sought in a {@link NameTable}, from its newest records to its oldest. They
@@ -20,8 +19,8 @@ final class NameSearch {
   private final int[] tails;
   private final boolean[] settled;
   private final ByteWriter finds = new ByteWriter();
-private @Nullable NameFilter lastFilter;
-private int @Nullable [] lastPassed;
+  private @Nullable NameFilter lastFilter;
+  private int @Nullable [] lastPassed;
 
   private NameSearch(int[] highs, long[] lows, int[] indexes) {
     this.indexes = indexes;

@@ -1,19 +1,18 @@
 package org.crosscut.ledger.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps billions of names to a bin and a short value, in a heap of fixed size. A name is part of a
@@ -47,10 +46,10 @@ public final class NameTable implements AutoCloseable {
   private final Scratch scratch;
   private final int memtableRecords;
   private final NameFiles files;
-private final Tidier saver = Tidier.urgent("name-save", this::writeSealed);
+  private final Tidier saver = Tidier.urgent("name-save", this::writeSealed);
 
-/** Writes the sealed memtable, on whichever thread comes first. */
-private volatile @Nullable FutureTask<NameFile> writing;
+  /** Writes the sealed memtable, on whichever thread comes first. */
+  private volatile @Nullable FutureTask<NameFile> writing;
 
   /** Replaced, and never changed. */
   private volatile BitSet forgotten = new BitSet();
@@ -84,7 +83,7 @@ private volatile @Nullable FutureTask<NameFile> writing;
     synchronized (this) {
       checkOpen();
       searches.forEach(memtable::search);
-searches.forEach(sealed::search);
+      searches.forEach(sealed::search);
       gone = forgotten;
       held = files.hold();
     }
@@ -168,7 +167,7 @@ searches.forEach(sealed::search);
 
   public synchronized void checkpoint(Path folder, ByteWriter manifest) throws IOException {
     checkOpen();
-seal(false);
+    seal(false);
     List<NameFile> held = files.hold();
     try {
       manifest.writeBytes(forgotten.toByteArray()).writeVarInt(held.size());
@@ -191,10 +190,10 @@ seal(false);
   public void close() {
     synchronized (this) {
       closed = true;
-if (writing != null) Tidier.attempt("save names", this::fileSealed);
-}
-saver.close();
-files.close();
+      if (writing != null) Tidier.attempt("save names", this::fileSealed);
+    }
+    saver.close();
+    files.close();
   }
 
   private void search(List<NameFile> oldestFirst, NameSearch search, int lane) {

@@ -16,7 +16,8 @@
  * HashFile}s. During a bulk load, a {@code MemoKeeper} puts a {@code Memo} before them. A {@link
  * org.crosscut.ledger.store.PageImage} shows a page to a {@code Visitor}.
  *
- * <p>{@link org.crosscut.ledger.store.NameTable} finds a name among billions, in {@code NameFile}s. The newest share a {@code NameFilter}.
+ * <p>{@link org.crosscut.ledger.store.NameTable} finds a name among billions, in {@code NameFile}s.
+ * The newest share a {@code NameFilter}.
  *
  * <p>{@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files, and
  * {@code MappedFile} writes and maps one. A {@code Tidier} does a store's work in the background,
