@@ -108,6 +108,11 @@ public final class Tile implements AutoCloseable {
     size = 0;
   }
 
+  /** Passes over so many chunks, of any kind. */
+  public void skip(int count) {
+    nextChunk += count;
+  }
+
   public boolean next() {
     return next(ALL);
   }

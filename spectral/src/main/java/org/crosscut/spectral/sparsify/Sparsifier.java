@@ -14,6 +14,7 @@ import org.crosscut.spectral.sparsify.error.Comparison;
 import org.crosscut.spectral.sparsify.error.Measurement;
 import org.crosscut.spectral.sparsify.error.Mend;
 import org.crosscut.spectral.sparsify.error.Remoteness;
+import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
 /**
@@ -65,8 +66,9 @@ public final class Sparsifier {
 
   private Sparsifier(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
     progress.stage("resistances");
-    char[] local = LocalResistances.of(share);
-    SlowResistances slow = SlowResistances.estimate(share, local, seed);
+    Degrees degrees = Degrees.of(share);
+    char[] local = LocalResistances.of(share, degrees);
+    SlowResistances slow = SlowResistances.estimate(share, degrees, local, seed);
     progress.stage("sample");
     CrossBankBound bound = new CrossBankBound(share, local, slow, peers, budget);
     this.share = share;

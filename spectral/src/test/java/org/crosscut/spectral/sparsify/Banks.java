@@ -31,9 +31,9 @@ public final class Banks {
 
   /** One bank's pairs, and the account that each of its vertices is. */
   private record Share(EdgeList edges, int own, int[] account, byte[] ghostBank) {
-    Pairs pairs(Team team) {
+    Pairs pairs(Team team, int tiles) {
       List<EdgeList> given = team.rank() == 0 ? List.of(edges) : List.of();
-      return Graphs.pairsOf(team, own, account.length, account.length / TILES + 1, given);
+      return Graphs.pairsOf(team, own, account.length, account.length / tiles + 1, given);
     }
 
     List<EdgeList> named(Pairs kept) {
@@ -51,6 +51,7 @@ public final class Banks {
   private final int accounts;
   private final EdgeList payments;
   private final List<Share> shares = new ArrayList<>();
+  private int tiles = TILES;
 
   /** Each payment belongs to the bank of its first end. */
   public Banks(int accounts, EdgeList payments, IntUnaryOperator bankOf) {
@@ -83,6 +84,12 @@ public final class Banks {
       edges.add(vertex[payments.from()[i]], vertex[payments.to()[i]], payments.weight()[i]);
     }
     return new Share(edges, account.length - ghosts.length, account, ghostBank);
+  }
+
+  /** Puts each bank's own accounts in one tile, as a large bank's communities are. */
+  Banks inWholeTiles() {
+    tiles = 1;
+    return this;
   }
 
   EdgeList payments() {
@@ -127,7 +134,7 @@ public final class Banks {
 
   private Part run(int bank, Team team, Mail mail, Sampler sampler) {
     Share share = shares.get(bank);
-    try (Pairs pairs = share.pairs(team);
+    try (Pairs pairs = share.pairs(team, tiles);
         Sample sample = sampler.sample(pairs, new Others(bank, mail), bank)) {
       return new Part(share.named(sample.kept()), sample);
     } catch (RuntimeException | Error e) {

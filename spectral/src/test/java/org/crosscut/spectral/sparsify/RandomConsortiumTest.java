@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.graph.EdgeList;
@@ -16,10 +17,24 @@ import org.junit.jupiter.api.Test;
  * property {@code crosscut.consortia} sets how many.
  */
 class RandomConsortiumTest {
+  private static final String LEAST_FOR_CORES = "crosscut.leastAccountsForCores";
+
   @Test
   void theMergedGraphIsWithinEpsilon() {
     IntStream.range(0, Integer.getInteger("crosscut.consortia", 120))
         .forEach(RandomConsortiumTest::check);
+  }
+
+  /** As in a large bank, whose tiles hold whole communities. */
+  @Test
+  void soItIsWhenCoresAreContracted() {
+    System.setProperty(LEAST_FOR_CORES, "0");
+    try {
+      IntStream.range(0, Integer.getInteger("crosscut.consortia", 120))
+          .forEach(seed -> check(~seed, Banks::inWholeTiles));
+    } finally {
+      System.clearProperty(LEAST_FOR_CORES);
+    }
   }
 
   /** These once erred by up to 190%: one side of a weak cut never became a set of its own. */
@@ -41,11 +56,15 @@ class RandomConsortiumTest {
   }
 
   private static void check(int seed) {
+    check(seed, UnaryOperator.identity());
+  }
+
+  private static void check(int seed, UnaryOperator<Banks> layout) {
     Random random = new Random(Hashing.mix(3, seed));
     Shape shape = Shape.draw(random);
-    Banks banks = shape.build(random);
+    Banks banks = layout.apply(shape.build(random));
     Graph whole = banks.whole();
-    Banks.Merged merged = banks.sparsify(shape.epsilon, seed, 1 + seed % 2);
+    Banks.Merged merged = banks.sparsify(shape.epsilon, seed, 1 + (seed & 1));
     Graph thinned = merged.graph();
     assertArrayEquals(Components.of(whole), Components.of(thinned), "seed " + seed);
     if (whole.entries() > 0) {

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.slow;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.pairs.Pairs;
@@ -29,7 +30,15 @@ final class Boruvka {
   /** By set, its accounts. At first there is no such array, as each has one. */
   private int[] members = {};
 
-  Boruvka(int accounts) {
+  /** Some nodes whose sets wait for as long as any other joins. */
+  private final int[] patient;
+
+  /**
+   * @param cores nodes that are large from the start. If they joined each other at once, none would
+   *     ever be a set with all its loose accounts, whose pairs would then hide its cut.
+   */
+  Boruvka(int accounts, int[] cores) {
+    this.patient = cores;
     this.set = new int[accounts];
     this.sets = accounts;
     Arrays.setAll(set, v -> v);
@@ -70,6 +79,7 @@ final class Boruvka {
     for (int i = 0; i < followers.length; i += 2) {
       target[followers[i]] = followers[i + 1];
     }
+    holdBackInPlace(target);
     int[] parent = roots(target);
     boolean hasJoined = number(parent, choice, omitted, target);
     Parallel.forRange(parent.length, GRAIN, (from, to) -> followInPlace(from, to, target, parent));
@@ -79,6 +89,18 @@ final class Boruvka {
     int largest = Arrays.stream(members, Hierarchy.NONE + 1, sets).max().orElse(0);
     return new Round(
         omittedAbove, hasJoined && largest < NEARLY_ALL * (set.length - members[Hierarchy.NONE]));
+  }
+
+  private void holdBackInPlace(int[] target) {
+    int[] wish = IntStream.of(patient).map(node -> target[set[node]]).toArray();
+    for (int node : patient) {
+      target[set[node]] = set[node];
+    }
+    if (IntStream.range(0, sets).allMatch(s -> target[s] == s)) {
+      for (int i = 0; i < wish.length; i++) {
+        target[set[patient[i]]] = wish[i];
+      }
+    }
   }
 
   /**

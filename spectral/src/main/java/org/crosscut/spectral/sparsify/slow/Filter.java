@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.slow;
 
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Pool;
 import org.crosscut.graph.pairs.Pairs;
@@ -18,14 +19,14 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
 final class Filter {
   private static final int WORDS = Modes.WORDS;
 
-  /** Enough to leave about 0.4% of the amplitude of a damped mode. */
-  private static final int STEPS = 9;
-
   /**
-   * The filter damps eigenvalues of the normalized Laplacian from here to 2. It is high enough to
-   * let small communities through, which the hierarchy often misses and whose cuts have few edges.
+   * It leaves about 0.4% of a damped mode's amplitude. The cutoff is high enough to let small
+   * communities through, which the hierarchy often misses and whose cuts have few edges.
    */
-  private static final double CUTOFF = 0.2;
+  static final List<Panel.Term> AMONG_ACCOUNTS = terms(0.2, 9);
+
+  /** A core drains a set beside it faster than its members would, so more must get through. */
+  static final List<Panel.Term> BESIDE_CORES = terms(0.24, 8);
 
   private final Layers graph;
   private final Tiles tiles;
@@ -37,18 +38,14 @@ final class Filter {
     this.graph = new Layers(skeleton);
     this.tiles = skeleton.tiles();
     this.degree = new float[tiles.own()];
-    int largestTile =
-        IntStream.range(0, tiles.count())
-            .map(tile -> Math.min(tiles.to(tile), tiles.own()) - tiles.from(tile))
-            .max()
-            .orElse(0);
+    int largestTile = graph.largestTile();
     this.panels = new Pool<>(() -> new Panel(largestTile));
   }
 
   /** Collective. */
-  static Modes run(Skeleton skeleton, char[] local, long seed) {
+  static Modes run(Skeleton skeleton, List<Panel.Term> terms, char[] local, long seed) {
     Filter filter = new Filter(skeleton.pairs());
-    Modes modes = filter.smooth(filter.noise(local, seed));
+    Modes modes = filter.smooth(filter.noise(local, seed), terms);
     int[] followers = skeleton.followers();
     for (int i = 0; i < followers.length; i += 2) {
       System.arraycopy(
@@ -62,7 +59,7 @@ final class Filter {
     graph.forEachTile(index -> {
       graph.read(index, tile -> tile.addAtEnds(tile.weight, tile.weight, degree));
       for (int v = tiles.from(index), to = tiles.to(index); v < to; v++) {
-        fill(v, Magnitudes.value(local[v]), Hashing.mix(seed, v), noise.rows());
+        fill(v, Magnitudes.value(local[v]), Hashing.mix(seed, v), noise);
       }
     });
     return noise;
@@ -73,34 +70,34 @@ final class Filter {
    * pair gets less, by the part of its degree that leads anywhere: its local resistance already
    * counts it.
    */
-  private void fill(int v, float local, long bits, int[] rows) {
+  private void fill(int v, float local, long bits, Modes noise) {
     double inverse = degree[v] > 0 ? 1.0 / degree[v] : 0;
-    float scale =
-        (float) Math.sqrt(3 * Math.min(1, inverse / (local + Float.MIN_VALUE)) * inverse) / 128;
-    for (int word = 0; word < WORDS; word++) {
-      rows[v * WORDS + word] =
-          Halves.of(draw(bits, 2 * word) * scale, draw(bits, 2 * word + 1) * scale);
-    }
+    double variance = Math.min(1, inverse / (local + Float.MIN_VALUE)) * inverse;
+    noise.scatter(v, v, (float) Math.sqrt(variance), bits);
   }
 
-  private static float draw(long bits, int place) {
-    return (byte) (bits >> Byte.SIZE * place) + 0.5f;
-  }
-
-  private Modes smooth(Modes noise) {
-    Modes current = noise;
-    Modes previous = new Modes(tiles.own());
-    double centre = -CUTOFF / 2;
-    double radius = 1 - CUTOFF / 2;
+  /** The steps of a filter that damps the normalized Laplacian's eigenvalues from a cutoff to 2. */
+  static List<Panel.Term> terms(double cutoff, int steps) {
+    List<Panel.Term> terms = new ArrayList<>();
+    double centre = -cutoff / 2;
+    double radius = 1 - cutoff / 2;
     double top = (1 - centre) / radius;
     // Each term is divided by its value at the top, so that a constant vector stays as it is.
     double ratio = 0;
-    for (int step = 0; step < STEPS; step++) {
+    for (int step = 0; step < steps; step++) {
       double twice = step == 0 ? 1 : 2;
       double next = 1 / (twice * top - ratio);
       double gain = twice * next / radius;
-      Panel.Term term =
-          new Panel.Term((float) gain, (float) (-gain * centre), (float) (-next * ratio));
+      terms.add(new Panel.Term((float) gain, (float) (-gain * centre), (float) (-next * ratio)));
+      ratio = next;
+    }
+    return terms;
+  }
+
+  private Modes smooth(Modes noise, List<Panel.Term> terms) {
+    Modes current = noise;
+    Modes previous = new Modes(tiles.own());
+    for (Panel.Term term : terms) {
       Modes x = current;
       Modes y = previous;
       x.share(tiles);
@@ -111,7 +108,6 @@ final class Filter {
           }));
       previous = x;
       current = y;
-      ratio = next;
     }
     current.share(tiles);
     return current;

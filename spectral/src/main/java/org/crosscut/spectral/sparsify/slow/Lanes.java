@@ -89,6 +89,53 @@ final class Lanes {
     Arrays.fill(sums, WIDTH * from + offset, WIDTH * to + offset, 0);
   }
 
+  /**
+   * A whole step of a filter on some rows of a {@link Net}. It replaces the previous vectors, y.
+   */
+  static void advance(
+      int from, int to, int[] start, int[] entries, Panel.Term term, int[] x, int[] y) {
+    IntVector upper = IntVector.broadcast(INTS, UPPER);
+    IntVector half = IntVector.broadcast(INTS, 1 << (Short.SIZE - 1));
+    FloatVector ofCurrent = FloatVector.broadcast(FLOATS, term.current());
+    FloatVector ofPrevious = FloatVector.broadcast(FLOATS, term.previous());
+    float walked = term.walked();
+    Hoist.arrays(start, entries, x, y);
+    for (int v = from; v < to; v++) {
+      FloatVector first = OF_FLOATS.cast(FloatVector.zero(FLOATS));
+      FloatVector second = first;
+      int degree = 0;
+      for (int at = start[v], end = start[v + 1]; (at - end) >>> 31 != 0; at++) {
+        IntVector row = IntVector.fromArray(INTS, x, WORDS * (entries[at] >>> Net.WEIGHT_BITS));
+        int steps = Net.steps(entries[at]);
+        FloatVector factor = FloatVector.broadcast(FLOATS, (float) steps);
+        first = OF_FLOATS.cast(row.and(upper).reinterpretAsFloats()).mul(factor).add(first);
+        second =
+            OF_FLOATS
+                .cast(row.lanewise(LSHL, Short.SIZE).reinterpretAsFloats())
+                .mul(factor)
+                .add(second);
+        degree += steps;
+      }
+      FloatVector by = FloatVector.broadcast(FLOATS, walked / Math.max(1, degree));
+      IntVector now = IntVector.fromArray(INTS, x, WORDS * v);
+      IntVector before = IntVector.fromArray(INTS, y, WORDS * v);
+      FloatVector a =
+          by.mul(first)
+              .add(ofCurrent.mul(now.and(upper).reinterpretAsFloats()))
+              .add(ofPrevious.mul(before.and(upper).reinterpretAsFloats()));
+      FloatVector b =
+          by.mul(second)
+              .add(ofCurrent.mul(now.lanewise(LSHL, Short.SIZE).reinterpretAsFloats()))
+              .add(ofPrevious.mul(before.lanewise(LSHL, Short.SIZE).reinterpretAsFloats()));
+      OF_INTS
+          .cast(a.reinterpretAsInts())
+          .add(half)
+          .and(upper)
+          .or(half.add(b.reinterpretAsInts()).lanewise(LSHR, Short.SIZE))
+          .intoArray(y, WORDS * v);
+    }
+  }
+
   /** For each entry, {@link Modes#WORDS} numbers that add up to the square distance of its ends. */
   static void distances(int size, int[] near, int[] far, int[] x, float[] parts) {
     IntVector upper = IntVector.broadcast(INTS, UPPER);

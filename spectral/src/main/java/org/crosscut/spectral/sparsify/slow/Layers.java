@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.TileWriter;
@@ -19,6 +20,15 @@ record Layers(List<Pairs> files) {
 
   Tiles tiles() {
     return files.getFirst().tiles();
+  }
+
+  /** The most own accounts in a tile. */
+  int largestTile() {
+    Tiles tiles = tiles();
+    return IntStream.range(0, tiles.count())
+        .map(tile -> Math.min(tiles.to(tile), tiles.own()) - tiles.from(tile))
+        .max()
+        .orElse(0);
   }
 
   /** Runs this rank's tiles of own accounts in parallel. */

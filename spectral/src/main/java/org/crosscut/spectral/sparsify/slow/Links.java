@@ -1,9 +1,12 @@
 package org.crosscut.spectral.sparsify.slow;
 
+import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.crosscut.base.Hashing;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.PairsBuilder;
+import org.crosscut.graph.pairs.Tile;
 import org.crosscut.graph.pairs.TileRows;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
@@ -19,8 +22,9 @@ final class Links {
   private final long[] unsorted = new long[FEW];
   private final PairsBuilder.Writer out;
   private final long seed;
+  private final Long2DoubleOpenHashMap betweenCores = new Long2DoubleOpenHashMap();
 
-  /** One ghost's pairs, lightest first: each a weight's bits above a payer. */
+  /** One ghost's pairs, lightest first: each a weight's bits above its entry. */
   private long[] pairs = {};
 
   /** The weight of those from each place on. */
@@ -33,27 +37,51 @@ final class Links {
 
   /** Collective. */
   static Pairs of(Pairs share, long seed) {
-    try (PairsBuilder builder = new PairsBuilder(share.tiles())) {
-      share.pass(tile -> {
-        if (tile.isOfGhosts()) {
-          try (PairsBuilder.Writer out = builder.writer()) {
-            new Links(out, seed).eliminate(tile.rows());
-          }
-        }
-      });
-      return builder.build();
-    }
+    return share.derive((tile, out) -> {
+      if (tile.isOfGhosts()) {
+        add(tile, Nodes.ACCOUNTS, seed, out);
+      }
+    });
+  }
+
+  /** Those of a tile of ghosts, between their payers' nodes. */
+  static void add(Tile tile, Nodes nodes, long seed, PairsBuilder.Writer out) {
+    TileRows rows = tile.rows();
+    nodes.codeInPlace(rows.target());
+    new Links(out, seed).eliminate(rows);
   }
 
   private void eliminate(TileRows rows) {
     int[] start = rows.start();
     for (int row = 0; row + 1 < start.length; row++) {
-      int length = start[row + 1] - start[row];
-      if (length > 1) {
+      if (start[row + 1] - start[row] > 1) {
+        int length = mergeCoresInPlace(start[row], start[row + 1], rows.target(), rows.weight());
         sort(rows, start[row], length);
-        link(rows.from() + row, length);
+        link(rows.from() + row, length, rows.target());
       }
     }
+    Long2DoubleMaps.fastForEach(
+        betweenCores,
+        link ->
+            out.add(
+                (int) (link.getLongKey() >>> Integer.SIZE),
+                (int) link.getLongKey(),
+                (float) link.getDoubleValue()));
+  }
+
+  /** Adds up most of a row's pairs with each core, and returns how many are left. */
+  private static int mergeCoresInPlace(int from, int to, int[] code, float[] weight) {
+    int end = from + 1;
+    for (int i = end, last = from; i < to; i++) {
+      if (code[i] == code[last]) {
+        weight[last] = Magnitudes.min(weight[last] + weight[i], Float.MAX_VALUE);
+      } else {
+        last += end - last & -(code[i] & 1);
+        code[end] = code[i];
+        weight[end++] = weight[i];
+      }
+    }
+    return end - from;
   }
 
   private void sort(TileRows rows, int first, int length) {
@@ -62,7 +90,7 @@ final class Links {
       rest = new double[length + 1];
     }
     for (int i = 0; i < length; i++) {
-      pairs[i] = Heaviest.of(rows.weight()[first + i], rows.target()[first + i]);
+      pairs[i] = Heaviest.of(rows.weight()[first + i], first + i);
     }
     if (length > FEW) {
       LongArrays.quickSort(pairs, 0, length);
@@ -83,7 +111,7 @@ final class Links {
   }
 
   /** Each payer is joined to a heavier one, drawn by weight. */
-  private void link(int ghost, int length) {
+  private void link(int ghost, int length, int[] code) {
     for (int i = 0; i < length - 1; i++) {
       double point =
           rest[i + 1] * Hashing.unit(Hashing.mix(seed, (long) ghost << Integer.SIZE | i));
@@ -92,7 +120,15 @@ final class Links {
         low += span / 2 & (int) (Double.doubleToRawLongBits(point - rest[low + span / 2]) >> 63);
       }
       float weight = (float) (Heaviest.weight(pairs[i]) * rest[i + 1] / rest[0]);
-      out.add((int) pairs[i], (int) pairs[low], Magnitudes.max(weight, Float.MIN_VALUE));
+      add(code[(int) pairs[i]], code[(int) pairs[low]], Magnitudes.max(weight, Float.MIN_VALUE));
+    }
+  }
+
+  private void add(int one, int other, float weight) {
+    if ((one & other & 1) == 0) {
+      out.add(one >>> 1, other >>> 1, weight);
+    } else {
+      betweenCores.addTo((long) (one >>> 1) << Integer.SIZE | other >>> 1, weight);
     }
   }
 }

@@ -18,9 +18,42 @@ record Modes(int[] rows) {
   static final int WORDS = WIDTH / 2;
 
   private static final int GRAIN = 1 << 14;
+  private static final float BYTE_TO_UNIT_VARIANCE = (float) Math.sqrt(3) / 128;
+  private static final float ROUNDING = 0x1p-17f;
+  private static final int[] ZERO = new int[WORDS];
 
   Modes(int accounts) {
     this(new int[Math.multiplyExact(accounts, WORDS)]);
+  }
+
+  /** Sets a row to another plus uniform noise, from eight random bytes. */
+  void scatter(int v, int origin, float deviation, long bits) {
+    float scale = deviation * BYTE_TO_UNIT_VARIANCE;
+    for (int word = 0; word < WORDS; word++) {
+      int before = rows[origin * WORDS + word];
+      rows[v * WORDS + word] =
+          Halves.of(
+              Halves.first(before) + draw(bits, 2 * word) * scale,
+              Halves.second(before) + draw(bits, 2 * word + 1) * scale);
+    }
+  }
+
+  private static float draw(long bits, int place) {
+    return (byte) (bits >> Byte.SIZE * place) + 0.5f;
+  }
+
+  /** Sets a row to the mean of some others. */
+  void setToMean(int v, int size, int[] accounts, IntToDoubleFunction weight) {
+    double[] sums = new double[WIDTH + 1];
+    for (int i = 0; i < size; i++) {
+      addRow(accounts[i], weight.applyAsDouble(accounts[i]), sums);
+    }
+    System.arraycopy(mean(sums), 0, rows, v * WORDS, WORDS);
+  }
+
+  /** The variance that rounding can hide between rows that are as large as this one. */
+  float roundingVariance(int v) {
+    return ROUNDING * variance(v, ZERO);
   }
 
   /** See {@link Touch}. */
@@ -51,21 +84,27 @@ record Modes(int[] rows) {
 
   /** The weighted mean of all rows. */
   int[] centre(IntToDoubleFunction weight) {
-    double[] sums =
+    return mean(
         Parallel.sums(
             rows.length / WORDS,
             GRAIN,
             WIDTH + 1,
             (from, to, into) -> {
               for (int v = from; v < to; v++) {
-                double part = weight.applyAsDouble(v);
-                for (int word = 0; word < WORDS; word++) {
-                  into[word] += part * Halves.first(rows[v * WORDS + word]);
-                  into[WORDS + word] += part * Halves.second(rows[v * WORDS + word]);
-                }
-                into[WIDTH] += part;
+                addRow(v, weight.applyAsDouble(v), into);
               }
-            });
+            }));
+  }
+
+  private void addRow(int v, double part, double[] sums) {
+    for (int word = 0; word < WORDS; word++) {
+      sums[word] += part * Halves.first(rows[v * WORDS + word]);
+      sums[WORDS + word] += part * Halves.second(rows[v * WORDS + word]);
+    }
+    sums[WIDTH] += part;
+  }
+
+  private static int[] mean(double[] sums) {
     float[] mean = new float[WIDTH];
     for (int column = 0; column < WIDTH && sums[WIDTH] > 0; column++) {
       mean[column] = (float) (sums[column] / sums[WIDTH]);

@@ -26,7 +26,7 @@ record Skeleton(Pairs pairs, char[] omitted, int[] followers) implements AutoClo
   /**
    * A vertex's quantum is its local conductance over this, so it asks for at most about so many.
    */
-  private static final float QUANTA_A_VERTEX = 6;
+  static final float QUANTA_A_VERTEX = 6;
 
   /** A weight's last bits are random here, or equal ones would favour the farthest neighbour. */
   private static final int TIE_BITS = 11;

@@ -7,6 +7,7 @@ import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /** The sampling rates that the slow resistances ask of one tile's pairs. One thread uses it. */
 public final class SlowRates {
+  private final Nodes nodes;
   private final Modes modes;
   private final WeakCuts cuts;
   private final char[] toBulk;
@@ -26,7 +27,14 @@ public final class SlowRates {
   private final float[] variance = new float[Tile.CHUNK];
 
   SlowRates(
-      Modes modes, WeakCuts cuts, char[] toBulk, char[] ofCuts, float factor, StandIns standIns) {
+      Nodes nodes,
+      Modes modes,
+      WeakCuts cuts,
+      char[] toBulk,
+      char[] ofCuts,
+      float factor,
+      StandIns standIns) {
+    this.nodes = nodes;
     this.modes = modes;
     this.cuts = cuts;
     this.toBulk = toBulk;
@@ -60,9 +68,21 @@ public final class SlowRates {
     int count = Columns.listInPlace(size, places);
     Columns.lookUp(count, near, places, one);
     Columns.lookUp(count, far, places, other);
+    raiseToHidden(count, rate);
+    nodes.findInPlace(count, one);
+    nodes.findInPlace(count, other);
     modes.touch(count, one);
     modes.variances(count, one, other, variance, parts);
     raiseListed(count, rate);
+  }
+
+  private void raiseToHidden(int count, float[] rate) {
+    nodes.hidden(count, one, ofOne);
+    nodes.hidden(count, other, ofOther);
+    for (int i = 0; i < count; i++) {
+      float hidden = Magnitudes.value(ofOne[i]) + Magnitudes.value(ofOther[i]);
+      rate[places[i]] = Magnitudes.max(rate[places[i]], factor * hidden);
+    }
   }
 
   private void raiseListed(int count, float[] rate) {

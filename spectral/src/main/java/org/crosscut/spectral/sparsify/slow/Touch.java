@@ -30,6 +30,16 @@ final class Touch {
     use(sum);
   }
 
+  /** The rows' numbers stand so many bits up in some entries. */
+  static void rows(int from, int to, int[] entries, int shift, int width, int[] table) {
+    Hoist.arrays(entries, table);
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += table[width * (entries[i] >>> shift)];
+    }
+    use(sum);
+  }
+
   private static void use(int sum) {
     if (sum == 1) {
       sink++;

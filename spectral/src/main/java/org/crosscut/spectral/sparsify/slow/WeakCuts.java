@@ -102,12 +102,12 @@ final class WeakCuts {
   private final Level worst;
 
   /** The hierarchy's last level has no set. */
-  WeakCuts(Hierarchy hierarchy, RowSums rows) {
+  WeakCuts(Hierarchy hierarchy, RowSums rows, Nodes nodes) {
     this.rows = rows;
     this.firstSet = hierarchy.into(0);
     List<Sets> sets = Sets.of(hierarchy, rows);
     this.levels = sets.stream().map(WeakCuts::level).toArray(Level[]::new);
-    this.weakSets = new WeakSets(firstSet, sets);
+    this.weakSets = new WeakSets(nodes, firstSet, sets);
     Level above = new Level(1);
     for (int level = levels.length - 1; level >= 0; level--) {
       Level most = towardsBulk(sets.get(level), levels[level]);

@@ -15,12 +15,13 @@ public final class WeakSets {
   /** A cut that weighs as much as this many of its set's pairs averages out. */
   private static final double MOST_CUT_PAIRS = 1000;
 
+  private final Nodes nodes;
   private final int[] firstSet;
   private final int[] ofFirstSet;
   private final IntArrayList parents = IntArrayList.of(0);
   private final DoubleArrayList cuts = DoubleArrayList.of(0);
 
-  WeakSets(int[] firstSet, List<Sets> levels) {
+  WeakSets(Nodes nodes, int[] firstSet, List<Sets> levels) {
     int[] above = new int[1];
     for (Sets sets : levels.reversed()) {
       int[] smallest = new int[sets.count()];
@@ -38,6 +39,7 @@ public final class WeakSets {
       }
       above = smallest;
     }
+    this.nodes = nodes;
     this.firstSet = firstSet;
     this.ofFirstSet = above;
   }
@@ -49,7 +51,7 @@ public final class WeakSets {
 
   /** The smallest set that holds an own account. */
   public int of(int account) {
-    return ofFirstSet[firstSet[account]];
+    return ofFirstSet[firstSet[nodes.of(account)]];
   }
 
   /** The smallest other set that holds this one. */

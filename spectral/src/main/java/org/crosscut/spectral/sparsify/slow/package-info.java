@@ -2,10 +2,14 @@
  * Finds a share's slow modes and weak cuts, in passes over its pairs and with numbers by own
  * account only. See journal/streamed-cuts.md.
  *
- * <p>{@code Links} stand in for the ghosts, and make {@code Layers} with the inner pairs. A {@code
- * Filter} on a {@code Skeleton} of those leaves the {@code Modes}. {@code Boruvka} joins accounts
- * along the {@code Candidates} into a {@code Hierarchy}, whose {@code CutSums} give the {@code
- * WeakCuts}.
+ * <p>In each tile a {@code CoreSearch} draws a {@code Net}, whose {@code Potentials} show the
+ * {@code Cores} that have no weak cut. Their {@code Contraction}, with {@code Links} in place of
+ * the ghosts, leaves the {@code Quotient}, and the rest of the search takes its {@code Nodes} for
+ * accounts. See journal/cores.md.
+ *
+ * <p>A {@code Filter} on a {@code Skeleton} of that leaves the {@code Modes}. {@code Boruvka} joins
+ * accounts along the {@code Candidates} into a {@code Hierarchy}, whose {@code CutSums} give the
+ * {@code WeakCuts}.
  *
  * <p>The result is {@link org.crosscut.spectral.sparsify.slow.SlowResistances}. It gives a draw its
  * {@link org.crosscut.spectral.sparsify.slow.SlowRates} and {@link

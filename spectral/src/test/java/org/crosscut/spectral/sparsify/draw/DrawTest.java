@@ -16,6 +16,7 @@ import org.crosscut.spectral.sparsify.Banks;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.boundary.CrossBankBound;
 import org.crosscut.spectral.sparsify.boundary.Peers;
+import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -78,8 +79,9 @@ class DrawTest {
   }
 
   private Ends ends() {
-    char[] local = LocalResistances.of(share);
-    SlowResistances slow = SlowResistances.estimate(share, local, 1);
+    Degrees degrees = Degrees.of(share);
+    char[] local = LocalResistances.of(share, degrees);
+    SlowResistances slow = SlowResistances.estimate(share, degrees, local, 1);
     Peers nobody = new Banks(ACCOUNTS, payments(), _ -> 0).nobody();
     return Ends.of(share, slow, new CrossBankBound(share, local, slow, nobody, BUDGET), BUDGET);
   }

@@ -11,6 +11,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.rows.Degrees;
 import org.crosscut.spectral.sparsify.slow.Shares;
 import org.crosscut.spectral.sparsify.slow.SlowResistances;
 
@@ -62,7 +63,8 @@ record Planted(int own, int vertices, EdgeList exact, EdgeList kept, double grou
 
   Measurement measure(Comparison comparison) {
     char[] local = Shares.local(vertices, exact);
-    SlowResistances slow = SlowResistances.estimate(comparison.exact(), local, 1);
+    SlowResistances slow =
+        SlowResistances.estimate(comparison.exact(), Degrees.of(comparison.exact()), local, 1);
     return new Measurement(
         comparison, LIMIT, Remoteness.of(comparison.exact(), local, slow, Budget.of(0.5, 1)), 1);
   }

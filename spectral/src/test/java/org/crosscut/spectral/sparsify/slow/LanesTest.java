@@ -25,7 +25,10 @@ public class LanesTest {
     int[] ends = new int[8];
     int[] rows = new int[8 * WORDS];
     float[] numbers = new float[8 * WIDTH];
+    int[] start = {0, 3, 8};
+    Panel.Term term = new Panel.Term(1, 1, 1);
     return () -> {
+      Lanes.advance(0, 2, start, ends, term, rows, rows);
       Lanes.addRows(ends.length, ends, ends, numbers, rows, numbers, 0);
       Lanes.addOwnRows(0, ends.length, numbers, 1, rows, numbers, 0);
       Lanes.pack(0, ends.length, numbers, 0, rows);
@@ -71,6 +74,34 @@ public class LanesTest {
       }
     }
     assertArrayEquals(expected.rows(), found.rows());
+  }
+
+  @Test
+  void soDoesAStepOnTheRowsOfANet() {
+    int[] start = random.ints(ACCOUNTS + 1, 0, 5003).sorted().toArray();
+    int[] entries = random.ints(5003, 0, ACCOUNTS << Net.WEIGHT_BITS).toArray();
+    Modes x = modes();
+    Modes found = modes();
+    int[] expected = new int[found.rows().length];
+    Panel.Term term = new Panel.Term(1.7f, 0.3f, -0.9f);
+    for (int v = 0; v < ACCOUNTS; v++) {
+      int degree = Arrays.stream(entries, start[v], start[v + 1]).map(Net::steps).sum();
+      float[] row = new float[WIDTH];
+      for (int c = 0; c < WIDTH; c++) {
+        for (int at = start[v]; at < start[v + 1]; at++) {
+          row[c] += Net.steps(entries[at]) * value(x, entries[at] >>> Net.WEIGHT_BITS, c);
+        }
+        row[c] =
+            row[c] * (term.walked() / Math.max(1, degree))
+                + value(x, v, c) * term.current()
+                + value(found, v, c) * term.previous();
+      }
+      for (int word = 0; word < WORDS; word++) {
+        expected[WORDS * v + word] = Halves.of(row[word], row[WORDS + word]);
+      }
+    }
+    Lanes.advance(0, ACCOUNTS, start, entries, term, x.rows(), found.rows());
+    assertArrayEquals(expected, found.rows());
   }
 
   private static void addPlainly(Tile tile, Modes x, float[][] sums) {

@@ -1,0 +1,140 @@
+package org.crosscut.spectral.sparsify.slow;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.sparsify.rows.Degrees;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+
+/**
+ * The sets of own accounts that are plainly well joined within their tile, so that no weak cut need
+ * be looked for in them. The other accounts are <em>loose</em>.
+ *
+ * <p>The search goes on among <em>nodes</em>. A tile has two for each core, and then one for each
+ * loose account. A core's first node has its members' pairs with others. The second stands for its
+ * inside, and is joined to the first by half of the members' weight. So a core is a set like any
+ * other, with its cut and its volume.
+ */
+final class Cores {
+  /** With less of the entries in cores, copying the rest costs more than it spares. */
+  private static final double LEAST_PART = 0.6;
+
+  // A core's figures, as they travel.
+  private static final int VOLUME = 0;
+  private static final int ENTRIES = 1;
+  private static final int FIGURES = 2;
+
+  /** {@code quantum} is that of its tile's {@link Net}. */
+  record Core(int node, float volume, float entries, float quantum) {
+    /** The most that any member has to the core as a whole. */
+    float resistance() {
+      return CoreSearch.MOST_VARIANCE / quantum;
+    }
+  }
+
+  private final List<Core> all = new ArrayList<>();
+  private final int[] firstNode;
+
+  /** By account, its node above a one for a member. */
+  private final int[] codes;
+
+  /** By account, the brief of its slow resistance to its own core. */
+  private final char[] within;
+
+  /** By account, the brief of its {@link Degrees#innerPairs}. */
+  private final char[] pairs;
+
+  private double allEntries;
+
+  /** Collective. */
+  Cores(Pairs share, Degrees degrees, long seed) {
+    Tiles tiles = share.tiles();
+    this.firstNode = new int[tiles.count() + 1];
+    this.codes = new int[share.own()];
+    this.within = new char[share.own()];
+    this.pairs = new char[share.own()];
+    int mostAccounts = new Layers(share).largestTile();
+    Pool<CoreSearch> searches = new Pool<>(() -> new CoreSearch(mostAccounts));
+    List<byte[]> found =
+        share.gather(tile ->
+            tile.isOfGhosts()
+                ? Packed.of(new double[2 * FIGURES])
+                : searches.lend(search -> {
+                  int cores = search.search(tile, degrees, Hashing.mix(seed, tile.index()));
+                  return Packed.of(describe(tile.from(), tile.to(), degrees, search, cores));
+                }));
+    for (int tile = 0; tile < tiles.count(); tile++) {
+      list(tile, Packed.doubles(found.get(tile)));
+    }
+    tiles.share(codes);
+    tiles.share(within);
+    tiles.share(pairs);
+    Parallel.forEach(
+        tiles.count(),
+        tile -> {
+          int offset = firstNode[tile] << 1;
+          for (int v = tiles.from(tile), to = Math.min(tiles.to(tile), codes.length); v < to; v++) {
+            codes[v] += offset;
+          }
+        });
+  }
+
+  /**
+   * Numbers a tile's nodes from zero. Returns the figures of its loose accounts and of each core,
+   * and then its quantum and the number of its nodes.
+   */
+  private double[] describe(int from, int to, Degrees degrees, CoreSearch search, int cores) {
+    double[] figures = new double[FIGURES * (cores + 2)];
+    float factor = cores == 0 ? 0 : 1 / search.quantum();
+    int nodes = 2 * cores;
+    for (int v = from; v < to; v++) {
+      int core = search.core[v - from];
+      int isMember = Math.min(1, core);
+      codes[v] = nodes + (2 * (core - 1) - nodes & -isMember) << 1 | isMember;
+      nodes += 1 - isMember;
+      within[v] = (char) (Magnitudes.brief(factor * search.variance[v - from]) & -isMember);
+      pairs[v] = Magnitudes.brief(degrees.innerPairs(v));
+      figures[FIGURES * core + VOLUME] += degrees.of(v);
+      figures[FIGURES * core + ENTRIES] += degrees.innerPairs(v);
+    }
+    figures[figures.length - 2] = cores == 0 ? 0 : search.quantum();
+    figures[figures.length - 1] = nodes;
+    return figures;
+  }
+
+  private void list(int tile, double[] figures) {
+    allEntries += figures[ENTRIES];
+    for (int at = FIGURES, node = firstNode[tile];
+        at < figures.length - 2;
+        at += FIGURES, node += 2) {
+      float volume = (float) Math.min(figures[at + VOLUME], Float.MAX_VALUE / 4);
+      all.add(
+          new Core(
+              node, volume, (float) figures[at + ENTRIES], (float) figures[figures.length - 2]));
+      allEntries += figures[at + ENTRIES];
+    }
+    firstNode[tile + 1] = firstNode[tile] + (int) figures[figures.length - 1];
+  }
+
+  boolean areWorthContracting() {
+    return all.stream().mapToDouble(Core::entries).sum() > LEAST_PART * allEntries;
+  }
+
+  List<Core> all() {
+    return all;
+  }
+
+  /** By tile of the share, and then the number of nodes. */
+  int[] firstNodes() {
+    return firstNode;
+  }
+
+  Nodes nodes() {
+    return new Nodes(codes, within, pairs);
+  }
+}

@@ -1,0 +1,150 @@
+package org.crosscut.spectral.sparsify.slow;
+
+import java.util.List;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
+import org.crosscut.graph.pairs.Columns;
+import org.crosscut.graph.pairs.Pairs;
+import org.crosscut.graph.pairs.PairsBuilder;
+import org.crosscut.graph.pairs.Tile;
+import org.crosscut.graph.pairs.Tiles;
+import org.crosscut.spectral.sparsify.rows.Degrees;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+
+/**
+ * The graph in which slow modes and weak cuts are searched for: a share with its {@link Cores}
+ * contracted, and {@link Links} in place of its ghosts.
+ *
+ * @param local by node, the brief of its local resistance
+ */
+record Quotient(Layers graph, Nodes nodes, List<Cores.Core> cores, char[] local)
+    implements AutoCloseable {
+  /**
+   * A search among fewer takes milliseconds as it is, which is less than compiling the one for
+   * cores. Tests lower this by the system property.
+   */
+  private static final int LEAST_ACCOUNTS = 1 << 12;
+
+  private static final String LEAST_ACCOUNTS_PROPERTY = "crosscut.leastAccountsForCores";
+
+  /** Those of a node. */
+  private static final int USUAL_ENTRIES = 16;
+
+  /** Collective. */
+  static Quotient of(Pairs share, Degrees degrees, char[] local, long seed) {
+    if (share.own() >= Integer.getInteger(LEAST_ACCOUNTS_PROPERTY, LEAST_ACCOUNTS)) {
+      Cores cores = new Cores(share, degrees, Hashing.mix(seed, -1));
+      if (cores.areWorthContracting()) {
+        return contract(share, cores, local, seed);
+      }
+    }
+    return new Quotient(new Layers(share, Links.of(share, seed)), Nodes.ACCOUNTS, List.of(), local);
+  }
+
+  private static Quotient contract(Pairs share, Cores cores, char[] local, long seed) {
+    Nodes nodes = cores.nodes();
+    int[] firstNode = cores.firstNodes();
+    int count = firstNode[firstNode.length - 1];
+    char[] ofNodes = localOfNodes(count, nodes, cores.all(), local);
+    Tiles tiles = Tiles.cut(share.team(), count, count, _ -> USUAL_ENTRIES, _ -> true);
+    try (PairsBuilder builder = new PairsBuilder(tiles)) {
+      share.pass(tile -> {
+        try (PairsBuilder.Writer out = builder.writer()) {
+          if (tile.isOfGhosts()) {
+            Links.add(tile, nodes, seed, out);
+          } else {
+            new Contraction(firstNode[tile.index()], firstNode[tile.index() + 1], out)
+                .add(tile, nodes.codes());
+          }
+        }
+      });
+      try (PairsBuilder.Writer out = builder.writer()) {
+        cores.all().stream()
+            .filter(core -> tiles.isMine(tiles.tileOf(core.node())))
+            .forEach(core -> out.add(core.node(), core.node() + 1, core.volume() / 2));
+      }
+      return new Quotient(new Layers(builder.build()), nodes, cores.all(), ofNodes);
+    }
+  }
+
+  /** A core's pairs get into the skeleton as a member's would, and its noise is that of a set. */
+  private static char[] localOfNodes(int count, Nodes nodes, List<Cores.Core> cores, char[] local) {
+    char[] ofNodes = new char[count];
+    Parallel.forRange(
+        nodes.codes().length,
+        1 << 16,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            ofNodes[nodes.of(v)] = local[v];
+          }
+        });
+    for (Cores.Core core : cores) {
+      ofNodes[core.node()] = Magnitudes.brief(1 / Skeleton.QUANTA_A_VERTEX / core.quantum());
+      ofNodes[core.node() + 1] = Magnitudes.brief(2 / core.volume());
+    }
+    return ofNodes;
+  }
+
+  Tiles tiles() {
+    return graph.tiles();
+  }
+
+  /** Gives the cores' nodes the number of their members' entries. */
+  void countInsides(RowSums rows) {
+    for (Cores.Core core : cores) {
+      for (int node = core.node(); node < core.node() + 2; node++) {
+        rows.set(node, rows.degree(node), core.entries() / 2);
+      }
+    }
+  }
+
+  /**
+   * A loose account's current may go on through a core, and so meets some of the resistance that is
+   * hidden there. Collective.
+   */
+  void passOnHidden() {
+    if (cores.isEmpty()) {
+      return;
+    }
+    char[] ofCores = new char[local.length];
+    cores.forEach(core -> ofCores[core.node()] = Magnitudes.brief(core.resistance()));
+    float[] met = new float[local.length];
+    graph.forEachTile(index -> {
+      int[] briefs = new int[Tile.CHUNK];
+      graph.read(
+          index,
+          tile -> {
+            for (int side = tile.isInside() ? 1 : 0; side >= 0; side--) {
+              Columns.lookUp(tile.size(), ofCores, side == 0 ? tile.far : tile.near, briefs);
+              meet(tile.size(), side == 0 ? tile.near : tile.far, tile.weight, briefs, met);
+            }
+          });
+    });
+    tiles().share(met);
+    cores.forEach(core -> met[core.node()] = 0);
+    char[] within = nodes.within();
+    Parallel.forRange(
+        within.length,
+        1 << 16,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            within[v] |= Magnitudes.brief(met[nodes.of(v)]);
+          }
+        });
+  }
+
+  private void meet(int size, int[] node, float[] weight, int[] ofCore, float[] met) {
+    Hoist.arrays(node, weight, ofCore, met, local);
+    for (int i = 0; i < size; i++) {
+      float current = Magnitudes.min(1, weight[i] * Magnitudes.value(local[node[i]]));
+      met[node[i]] += current * current * Magnitudes.value(ofCore[i]);
+    }
+  }
+
+  /** Frees the one file that is its own. */
+  @Override
+  public void close() {
+    graph.files().getLast().close();
+  }
+}
