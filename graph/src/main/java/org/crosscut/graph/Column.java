@@ -152,21 +152,48 @@ public record Column(int count, Field low, int outside, Field high, MemorySegmen
     }
 
     private int listOutside(int[] values, int from, int to, Field low) {
-      makeRoom(Math.ceilDiv(to - from, Long.SIZE));
-      highs = IntArrays.grow(highs, to - from, 0);
-      int[] listed = highs;
-      Hoist.arrays(values, listed);
-      int base = low.base;
-      int above = -1 << (low.shift + low.width);
+      int words = Math.ceilDiv(to - from, Long.SIZE);
+      makeRoom(words);
+      highs = IntArrays.grow(highs, words * Long.SIZE, 0);
+      System.arraycopy(values, from, highs, 0, to - from);
+      keepHighInPlace(highs, to - from, low.base, -1 << (low.shift + low.width));
+      Arrays.fill(highs, to - from, words * Long.SIZE, 0);
+      flagNonZero(highs, words * Long.SIZE, flags);
+      return keepFlaggedInPlace(flags, words, highs);
+    }
+
+    private static void keepHighInPlace(int[] values, int size, int base, int above) {
+      Hoist.arrays(values, values);
+      for (int i = 0; i < size; i++) {
+        values[i] = (values[i] - base) & above;
+      }
+    }
+
+    /** A loop for each word would cost more than its body. */
+    private static void flagNonZero(int[] values, int size, long[] flags) {
+      Hoist.arrays(values, flags);
+      long bits = 0;
+      for (int i = 0; i < size; i += 4) {
+        long four =
+            oneIfAny(values[i])
+                | oneIfAny(values[i + 1]) << 1
+                | oneIfAny(values[i + 2]) << 2
+                | oneIfAny(values[i + 3]) << 3;
+        bits = bits >>> 4 | four << Long.SIZE - 4;
+        flags[i >>> 6] = bits;
+      }
+    }
+
+    private static int oneIfAny(int bits) {
+      return (bits | -bits) >>> 31;
+    }
+
+    private static int keepFlaggedInPlace(long[] flags, int words, int[] values) {
+      Hoist.arrays(flags, values);
       int count = 0;
-      for (int first = from, word = 0; first < to; first += Long.SIZE) {
-        long bits = 0;
-        for (int i = Math.min(to, first + Long.SIZE) - 1; i >= first; i--) {
-          bits += bits + (-(((values[i] - base) & above) & 0xffffffffL) >>> 63);
-        }
-        flags[word++] = bits;
-        for (; bits != 0; bits &= bits - 1) {
-          listed[count++] = (values[first + Long.numberOfTrailingZeros(bits)] - base) & above;
+      for (int word = 0; word < words; word++) {
+        for (long bits = flags[word]; bits != 0; bits &= bits - 1) {
+          values[count++] = values[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
         }
       }
       return count;

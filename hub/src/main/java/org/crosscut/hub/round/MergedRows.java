@@ -28,20 +28,26 @@ final class MergedRows {
   private static final int CODE_MASK = (1 << EntryCode.BITS) - 1;
 
   private final int bits;
-  private final int[] start;
+
+  // Of the bucket.
+  private final int[] keyStart;
   private final int[] next;
   private long[] keys = new long[0];
+
+  // Of one of its pages, which stays in a core's cache until it is written.
+  private final int[] start = new int[Graph.PAGE_ROWS + 1];
+  private long[] sorted = new long[0];
   private int[] target = new int[0];
   private int[] code = new int[0];
 
   private interface Bucket {
-    void rows(int from, int to, List<Mends.Entry> mended);
+    void rows(int from, int to, Mends mended);
   }
 
   private MergedRows(int bits) {
     this.bits = bits;
-    this.start = new int[(1 << bits) + 1];
-    this.next = new int[start.length];
+    this.keyStart = new int[(1 << bits) + 1];
+    this.next = new int[keyStart.length];
   }
 
   /**
@@ -69,19 +75,24 @@ final class MergedRows {
               uploaded.read(from, to, edges.listed);
               reversed.read(from >> bits, edges);
               sorters.use(rows -> {
-                rows.join(rows.sort(edges, first + from), first + from);
-                mended.forEach(entry -> rows.mend(entry.vertex() - first - from, entry));
-                graph.write(from, to, rows.start, rows.target, rows.code, edges.listed.coder);
+                rows.deal(edges, first + from);
+                for (int page = from, end; page < to; page = end) {
+                  end = page + Math.min(to - page, Graph.PAGE_ROWS);
+                  rows.sort(page - from, first + from);
+                  for (Mends.Entry entry : mended.at(first + page, first + end)) {
+                    rows.mend(entry.vertex() - first - page, entry);
+                  }
+                  graph.write(page, end, rows.start, rows.target, rows.code, edges.listed.coder);
+                }
               });
             });
-    Parallel.forRange(owned, 1 << bits, (from, to) -> write.rows(from, to, List.of()));
+    Parallel.forRange(owned, 1 << bits, (from, to) -> write.rows(from, to, new Mends(List.of())));
     Mends late = mends.get();
     Parallel.forRange(
         owned,
         1 << bits,
         (from, to) -> {
-          List<Mends.Entry> mended = late.at(first + from, first + to);
-          if (!mended.isEmpty()) write.rows(from, to, mended);
+          if (!late.at(first + from, first + to).isEmpty()) write.rows(from, to, late);
         });
     return graph.finish();
   }
@@ -94,14 +105,13 @@ final class MergedRows {
     code[place] = EntryCode.ofStep(entry.step());
   }
 
-  /** Returns the number of keys. */
-  private int sort(Reversed.Edges reversed, int firstVertex) {
+  private void deal(Reversed.Edges reversed, int firstVertex) {
     Uploaded.Edges listed = reversed.listed;
-    Arrays.fill(start, 0);
+    Arrays.fill(keyStart, 0);
     count(reversed.end, reversed.size, 0);
     count(listed.source, listed.size, firstVertex);
-    int size = Counts.toStartsInPlace(start);
-    System.arraycopy(start, 0, next, 0, next.length);
+    int size = Counts.toStartsInPlace(keyStart);
+    System.arraycopy(keyStart, 0, next, 0, next.length);
     keys = LongArrays.grow(keys, size, 0);
     // A row's own edges mostly lead a little further on. Dealt there, few keys are out of order.
     int split = Arrays.binarySearch(reversed.source, 0, reversed.size, firstVertex + (1 << bits));
@@ -109,12 +119,10 @@ final class MergedRows {
     deal(reversed, 0, split);
     deal(listed, firstVertex);
     deal(reversed, split, reversed.size);
-    Counts.finishRowsInPlace(keys, start);
-    return size;
   }
 
   private void count(int[] rows, int size, int first) {
-    int[] counts = start;
+    int[] counts = keyStart;
     Hoist.arrays(rows, counts);
     for (int e = 0, mask = (1 << bits) - 1; e < size; e++) {
       counts[(rows[e] - first) & mask]++;
@@ -144,34 +152,60 @@ final class MergedRows {
     keys[next[row]++] = (long) row << ROW_SHIFT | (long) neighbour << EntryCode.BITS | itsCode;
   }
 
-  /**
-   * Makes entries of the keys. Two banks each list a pair of their accounts that pay each other.
-   */
-  private void join(int size, int firstVertex) {
+  /** Makes entries of the keys of the page that begins at this row of the bucket. */
+  private void sort(int firstRow, int firstVertex) {
+    Arrays.setAll(start, row -> keyStart[firstRow + row] - keyStart[firstRow]);
+    int size = start[Graph.PAGE_ROWS];
+    sorted = LongArrays.grow(sorted, size, 0);
     target = IntArrays.grow(target, size, 0);
     code = IntArrays.grow(code, size, 0);
-    Arrays.fill(start, 0);
-    Hoist.arrays(keys, start, target, code);
-    long last = -1;
-    for (int i = 0, count = 0; i < size; i++) {
-      long key = keys[i];
-      int row = (int) (key >>> ROW_SHIFT);
-      int neighbour = (int) (key >>> EntryCode.BITS) & Integer.MAX_VALUE;
-      if ((key ^ last) >>> EntryCode.BITS != 0) {
-        target[count] = neighbour;
-        code[count++] = (int) key & CODE_MASK;
-        start[row + 1] = count;
-      } else if (((key ^ last) & EntryCode.PAID) != 0) {
-        code[count - 1] = EntryCode.sum(code[count - 1], (int) key & CODE_MASK);
+    System.arraycopy(keys, keyStart[firstRow], sorted, 0, size);
+    Counts.finishRowsInPlace(sorted, start);
+    split(sorted, size, target, code);
+    if (hasRepeats(sorted, size)) {
+      joinRepeats(firstVertex + firstRow);
+    }
+  }
+
+  private static boolean hasRepeats(long[] keys, int size) {
+    Hoist.arrays(keys, keys);
+    long any = 0;
+    for (int i = 1; i < size; i++) {
+      any |= ((keys[i] ^ keys[i - 1]) >>> EntryCode.BITS) - 1;
+    }
+    return any < 0;
+  }
+
+  /** Two banks each list a pair of their accounts that pay each other. */
+  private void joinRepeats(int firstVertex) {
+    int size = start[Graph.PAGE_ROWS];
+    int[] joined = new int[start.length];
+    for (int i = 1, count = 1; i < size; i++) {
+      long difference = sorted[i] ^ sorted[i - 1];
+      int row = (int) (sorted[i] >>> ROW_SHIFT) % Graph.PAGE_ROWS;
+      if (difference >>> EntryCode.BITS != 0) {
+        target[count] = target[i];
+        code[count++] = code[i];
+      } else if ((difference & EntryCode.PAID) != 0) {
+        code[count - 1] = EntryCode.sum(code[count - 1], code[i]);
+        joined[row]++;
       } else {
         throw new FormatException(
             "a bank has listed the pair of %d and %d twice"
-                .formatted(firstVertex + row, neighbour));
+                .formatted(firstVertex + row, target[i]));
       }
-      last = key;
     }
-    for (int row = 1; row < start.length; row++) {
-      start[row] = Math.max(start[row], start[row - 1]);
+    Counts.toStartsInPlace(joined);
+    Arrays.setAll(start, row -> start[row] - joined[row]);
+  }
+
+  private static void split(long[] keys, int size, int[] target, int[] code) {
+    Hoist.arrays(keys, target, code);
+    for (int i = 0; i < size; i++) {
+      target[i] = (int) (keys[i] >>> EntryCode.BITS) & Integer.MAX_VALUE;
+    }
+    for (int i = 0; i < size; i++) {
+      code[i] = (int) keys[i] & CODE_MASK;
     }
   }
 }
