@@ -136,7 +136,7 @@ final class MadeUpBanks implements Courier {
     return Upload.part(ROUND, bank, 1, number, body);
   }
 
-  /** The first layers have the pairs inside blocks. */
+  /** The first layers have the pairs inside the bank. */
   private byte[] layer(int bank, int number) {
     int pages = EdgePage.count(sample.rows());
     EdgePage page = sample.page(bank, number % pages);

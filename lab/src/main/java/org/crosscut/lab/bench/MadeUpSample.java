@@ -168,15 +168,13 @@ final class MadeUpSample {
     return new EdgePage(first, start, target.toIntArray(), step.toIntArray());
   }
 
-  /** Those of a page's pairs that lie inside a block, or else the others. */
+  /** Those of a page's pairs that lie inside its bank, or else the others. */
   EdgePage pairs(EdgePage page, boolean inside) {
     int[] start = new int[page.rows() + 1];
     IntArrayList target = new IntArrayList(page.target().length);
-    for (int i = 0, block = 0; i < page.rows(); i++) {
-      block = blocks.owner((page.firstRow() + i) / unit, block);
-      int end = blocks.first(block + 1) * unit;
+    for (int i = 0; i < page.rows(); i++) {
       for (int e = page.start()[i]; e < page.start()[i + 1]; e++) {
-        if ((page.target()[e] < end) == inside) target.add(page.target()[e]);
+        if ((page.target()[e] < rows) == inside) target.add(page.target()[e]);
       }
       start[i + 1] = target.size();
     }

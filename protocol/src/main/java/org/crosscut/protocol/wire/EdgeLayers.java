@@ -47,7 +47,7 @@ public record EdgeLayers(int index, int rows, int targets) {
     for (int i = 0; i < page.rows(); i++) {
       steps.write(i, out);
     }
-    return out.writeTo(new ByteWriter()).toArray();
+    return out.writeTo(new ByteWriter(), SymbolTables.TIGHT).toArray();
   }
 
   /** The second layer. Its pairs, like the first layer, are from {@link EdgePage#encodePairs}. */

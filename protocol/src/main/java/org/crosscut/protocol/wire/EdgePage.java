@@ -2,6 +2,8 @@ package org.crosscut.protocol.wire;
 
 import java.util.function.IntConsumer;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.WeightCode;
 
@@ -49,7 +51,8 @@ public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
 
   /** The same without the weights, for one of the {@link EdgeLayers}. */
   public byte[] encodePairs(int[] blockStarts, int targets) {
-    return write(blockStarts, targets, false).seal(PAIRS, 1);
+    SymbolWriter out = write(blockStarts, targets, false);
+    return Envelope.seal(PAIRS, 1, out.writeTo(new ByteWriter(), SymbolTables.TIGHT).toArray());
   }
 
   /** Whether these bytes claim to be from {@link #encodePairs}. */

@@ -42,18 +42,11 @@ public final class SymbolReader {
 
   private void readTable(ByteReader in) {
     int context = in.readByte();
-    int tokens = in.readVarInt();
-    if (tokens < 1 || tokens > SymbolCode.ALPHABET) {
-      throw new FormatException("a table of symbols has " + tokens + " entries");
-    }
-    int[] counts = new int[tokens];
-    for (int token = 0; token < tokens; token++) {
-      counts[token] = in.readVarInt();
-      remaining += counts[token];
-    }
+    int[] counts = SymbolTables.read(in);
+    remaining += Arrays.stream(counts).asLongStream().sum();
     ranges[context] = SymbolCode.ranges(counts);
     tokenOfSlot[context] = new byte[SymbolCode.FREQUENCY_TOTAL];
-    for (int token = 0; token < tokens; token++) {
+    for (int token = 0; token < counts.length; token++) {
       int first = ranges[context][token] & 0xffff;
       int frequency = ranges[context][token] >>> Character.SIZE;
       Arrays.fill(tokenOfSlot[context], first, first + frequency, (byte) token);

@@ -13,7 +13,7 @@ import org.crosscut.base.codec.Packed;
  *
  * <pre>
  * Symbols = contexts:varint Table{contexts} raw:bytes coded:bytes
- * Table   = context:u8 tokens:varint count:varint{tokens}
+ * Table   = context:u8 {@link SymbolTables Counts}
  * raw     = the bits that tokens leave out, lowest first
  * coded   = state:u32 word:u16*      big-endian, in the order read; 12-bit frequencies
  * </pre>
@@ -108,11 +108,15 @@ public final class SymbolWriter {
 
   /** Codes all that was appended. The writer must not be used afterwards. */
   public ByteWriter writeTo(ByteWriter out) {
+    return writeTo(out, SymbolTables.PLAIN);
+  }
+
+  ByteWriter writeTo(ByteWriter out, SymbolTables tables) {
     int[][] ranges = new int[SymbolCode.CONTEXTS][];
     out.writeVarInt((int) Arrays.stream(counts).filter(table -> table != null).count());
     for (int context = 0; context < counts.length; context++) {
       if (counts[context] != null) {
-        writeTable(context, out);
+        tables.write(counts[context], out.writeByte(context));
         ranges[context] = SymbolCode.ranges(counts[context]);
       }
     }
@@ -124,17 +128,6 @@ public final class SymbolWriter {
   /** The symbols as the whole payload of an {@link Envelope}. */
   public byte[] seal(String name, int version) {
     return Envelope.seal(name, version, writeTo(new ByteWriter()).toArray());
-  }
-
-  private void writeTable(int context, ByteWriter out) {
-    int tokens = SymbolCode.ALPHABET;
-    while (counts[context][tokens - 1] == 0) {
-      tokens--;
-    }
-    out.writeByte(context).writeVarInt(tokens);
-    for (int token = 0; token < tokens; token++) {
-      out.writeVarInt(counts[context][token]);
-    }
   }
 
   /** rANS is a stack: coding the last symbol first lets the reader go forward. */

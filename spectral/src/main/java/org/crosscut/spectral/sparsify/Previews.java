@@ -8,20 +8,16 @@ import org.crosscut.graph.pairs.Pairs;
  * Is shown a first sample as it takes shape, if it is likely to pass as it is or once mended. All
  * ranks make each call.
  */
-public interface Drafts {
-  Drafts IGNORED = new Drafts() {};
+public interface Previews {
+  Previews IGNORED = new Previews() {};
 
-  /**
-   * The pairs of kind {@link Tile#INSIDE} in this file will all be kept, but not at these weights.
-   *
-   * @param edges about how many the sample will have
-   */
-  default void drawn(Pairs inner, long edges) {}
+  /** The pairs in these files will all be kept, but not at these weights. Few will be added. */
+  default void drawn(List<Pairs> files) {}
 
   /**
    * The sample before it is measured, which is the result if that has no {@link Sample#repairs}.
    *
-   * @param added have just those of its inner pairs that were not shown as drawn
+   * @param added have just those of its pairs that were not shown as drawn
    */
   default void fitted(Pairs kept, List<Pairs> added) {}
 

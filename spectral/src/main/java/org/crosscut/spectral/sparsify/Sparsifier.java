@@ -44,24 +44,24 @@ public final class Sparsifier {
    */
   public static Sample sample(
       Pairs share, Peers peers, double epsilon, long seed, Progress progress) {
-    return sample(share, peers, epsilon, seed, progress, Drafts.IGNORED);
+    return sample(share, peers, epsilon, seed, progress, Previews.IGNORED);
   }
 
   /** The same, for a caller that can use a sample before it is complete. */
   public static Sample sample(
-      Pairs share, Peers peers, double epsilon, long seed, Progress progress, Drafts drafts) {
+      Pairs share, Peers peers, double epsilon, long seed, Progress progress, Previews previews) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
               .formatted(MIN_EPSILON, epsilon));
     }
-    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress, drafts);
+    return sample(share, peers, Budget.of(epsilon, peers.banks()), seed, progress, previews);
   }
 
   static Sample sample(
-      Pairs share, Peers peers, Budget budget, long seed, Progress progress, Drafts drafts) {
+      Pairs share, Peers peers, Budget budget, long seed, Progress progress, Previews previews) {
     return new Sparsifier(share, peers, budget, Hashing.mix(seed, 0), progress)
-        .drawUntilPassed(Hashing.mix(seed, 1), progress, drafts);
+        .drawUntilPassed(Hashing.mix(seed, 1), progress, previews);
   }
 
   private Sparsifier(Pairs share, Peers peers, Budget budget, long seed, Progress progress) {
@@ -81,8 +81,8 @@ public final class Sparsifier {
     return repairs == 0 ? Math.min(first, ends.budget().limit()) : ends.budget().limit();
   }
 
-  private Sample drawUntilPassed(long seed, Progress progress, Drafts drafts) {
-    Drafts shown = remoteness.isLargeAndPlain() ? drafts : Drafts.IGNORED;
+  private Sample drawUntilPassed(long seed, Progress progress, Previews previews) {
+    Previews shown = remoteness.isLargeAndPlain() ? previews : Previews.IGNORED;
     try (Draw draw = new Draw(share, ends, seed)) {
       long boundedEdges = draw.begin(shown::drawn);
       draw.bridge();

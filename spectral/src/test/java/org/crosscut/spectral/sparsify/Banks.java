@@ -111,7 +111,7 @@ public final class Banks {
     return run(
         1,
         (share, peers, bank) ->
-            Sparsifier.sample(share, peers, budget, 1 + bank, _ -> {}, Drafts.IGNORED));
+            Sparsifier.sample(share, peers, budget, 1 + bank, _ -> {}, Previews.IGNORED));
   }
 
   private Merged run(int ranks, Sampler sampler) {

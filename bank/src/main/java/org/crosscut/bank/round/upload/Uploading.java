@@ -7,9 +7,11 @@ import static org.crosscut.protocol.wire.UploadTerms.Pages.WHOLE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
@@ -26,17 +28,17 @@ import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadTerms;
-import org.crosscut.spectral.sparsify.Drafts;
+import org.crosscut.spectral.sparsify.Previews;
 import org.crosscut.spectral.sparsify.Sample;
 
 /**
  * Sends an upload: the header and roster, the pages of a sample, and once that has passed its
  * measurement the index. Each part is sent by one rank.
  *
- * <p>A long upload leaves as its {@link Drafts} are made. The pairs inside tiles fill the link
- * while the sample is completed and fitted, and the rest does while it is measured.
+ * <p>A long upload leaves as its {@link Previews} are made. The pairs between own accounts fill the
+ * link while the sample is completed and fitted, and the rest does while it is measured.
  */
-final class Uploading implements Drafts {
+final class Uploading implements Previews {
   private final Post post;
   private final RowMap map;
   private final LongPredicate leavesEarly;
@@ -48,10 +50,7 @@ final class Uploading implements Drafts {
   private List<UploadTerms.Mend> mends = List.of();
 
   /** The numbers and entries of the parts that this rank has sent of the latest sample. */
-  private ByteWriter sent = new ByteWriter();
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Body(int page, byte[] bytes) {}
+  private final List<byte[]> sent = new ArrayList<>();
 
   /** {@code leavesEarly} is asked with a sample's number of edges. */
   Uploading(Post post, LongPredicate leavesEarly) {
@@ -70,32 +69,32 @@ final class Uploading implements Drafts {
   }
 
   @Override
-  public void drawn(Pairs inner, long edges) {
-    hasLeft = leavesEarly.test(edges);
+  public void drawn(List<Pairs> files) {
+    hasLeft = leavesEarly.test(files.stream().mapToLong(Pairs::count).sum());
     if (!hasLeft) return;
-    for (Pages pages = pages(List.of(new Pages.Source(inner, Tile.INSIDE))); pages.hasMore(); ) {
-      send(next(pages, this::pairsOf), 0, Upload::partTopic);
+    for (Pages pages = pages(inner(files)); pages.hasMore(); ) {
+      sendNext(pages, 0, Upload::partTopic, this::pairsOf);
     }
   }
 
   @Override
   public void fitted(Pairs kept, List<Pairs> added) {
     if (!hasLeft) return;
-    List<Pages.Source> unsent = new ArrayList<>();
-    unsent.add(new Pages.Source(kept, Tile.LATER | Tile.GHOSTS));
-    added.forEach(file -> unsent.add(new Pages.Source(file, Tile.INSIDE)));
+    List<Pages.Source> unsent = new ArrayList<>(inner(added));
+    unsent.add(new Pages.Source(kept, Tile.GHOSTS));
     Pages others = pages(unsent);
     for (Pages all = pages(List.of(new Pages.Source(kept, Tile.ONCE))); all.hasMore(); ) {
-      List<Body> pairs = next(others, this::pairsOf);
-      List<Body> weights = next(all, page -> EdgeLayers.encodeWeights(page, map.rows()));
-      List<Body> rest =
-          Parallel.map(
-              pairs.size(),
-              i ->
-                  new Body(
-                      pairs.get(i).page,
-                      EdgeLayers.encodeRest(pairs.get(i).bytes, weights.get(i).bytes)));
-      send(rest, 1, Upload::partTopic);
+      Map<Integer, byte[]> pairs =
+          others.mapNext(page -> Map.entry(page.firstRow(), pairsOf(page))).stream()
+              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+      sendNext(
+          all,
+          1,
+          Upload::partTopic,
+          page ->
+              EdgeLayers.encodeRest(
+                  Objects.requireNonNull(pairs.get(page.firstRow())),
+                  EdgeLayers.encodeWeights(page, map.rows())));
     }
   }
 
@@ -117,21 +116,21 @@ final class Uploading implements Drafts {
       sendIndex(errors(sample), new UploadTerms(LAYERED, mends, false));
       return;
     }
-    sent = new ByteWriter();
+    sent.clear();
     IntFunction<String> topic =
         hasLeft ? number -> Upload.resentTopic(number, parts(1)) : Upload::partTopic;
     for (Pages all = pages(List.of(new Pages.Source(sample.kept(), Tile.ONCE))); all.hasMore(); ) {
-      send(next(all, page -> page.encode(map.blockStarts(), map.seats())), 0, topic);
+      sendNext(all, 0, topic, page -> page.encode(map.blockStarts(), map.seats()));
     }
     sendIndex(errors(sample), new UploadTerms(hasLeft ? RESENT : WHOLE, List.of(), false));
   }
 
-  private Pages pages(List<Pages.Source> sources) {
-    return new Pages(sources, map.rows(), map::seatOf);
+  private static List<Pages.Source> inner(List<Pairs> files) {
+    return files.stream().map(file -> new Pages.Source(file, Tile.INSIDE | Tile.LATER)).toList();
   }
 
-  private static List<Body> next(Pages pages, Function<EdgePage, byte[]> coder) {
-    return pages.mapNext(page -> new Body(page.firstRow() / EdgePage.ROWS, coder.apply(page)));
+  private Pages pages(List<Pages.Source> sources) {
+    return new Pages(sources, map.rows(), map::seatOf);
   }
 
   private byte[] pairsOf(EdgePage page) {
@@ -143,17 +142,19 @@ final class Uploading implements Drafts {
     return map.rosterPages().size() + layers * EdgePage.count(map.rows());
   }
 
-  private void send(List<Body> bodies, int layer, IntFunction<String> topic) {
-    List<byte[]> entries = Parallel.map(bodies.size(), i -> Upload.entry(bodies.get(i).bytes));
-    for (int i = 0; i < bodies.size(); i++) {
-      int number = parts(layer) + bodies.get(i).page;
-      sendPart(post, topic.apply(number), number, bodies.get(i).bytes);
-      sent.writeVarInt(number).writeBytes(entries.get(i));
-    }
+  private void sendNext(
+      Pages pages, int layer, IntFunction<String> topic, Function<EdgePage, byte[]> coder) {
+    sent.addAll(
+        pages.mapNext(page -> {
+          byte[] body = coder.apply(page);
+          int number = parts(layer) + page.firstRow() / EdgePage.ROWS;
+          sendPart(post, topic.apply(number), number, body);
+          return new ByteWriter().writeVarInt(number).writeBytes(Upload.entry(body)).toArray();
+        }));
   }
 
   private void sendIndex(Map<String, Double> errors, UploadTerms terms) {
-    byte[][] sentByRank = Collectives.gather(post.team(), sent.toArray());
+    byte[][] sentByRank = Collectives.gather(post.team(), Packed.join(sent.toArray(byte[][]::new)));
     int parts = parts(terms.pages() == LAYERED ? 2 : 1);
     post.tellHub(
         indexes++ == 0 ? Upload.TOPIC : Upload.FINAL_TOPIC,

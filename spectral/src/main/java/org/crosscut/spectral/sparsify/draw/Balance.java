@@ -36,6 +36,7 @@ final class Balance {
 
   private final int[] bits = new int[Tile.CHUNK];
   private final Ends ends;
+  private final int from;
   private final float[] due;
   private final Sums counted;
   private final @Nullable Sums mobility;
@@ -51,13 +52,13 @@ final class Balance {
       List<Pairs> sample,
       int index,
       Ends ends,
-      float[] due,
+      float[][] due,
       boolean moves,
       byte @Nullable [] pull) {
-    int from = sample.getFirst().tiles().from(index);
+    this.from = sample.getFirst().tiles().from(index);
     int to = sample.getFirst().tiles().to(index);
     this.ends = ends;
-    this.due = due;
+    this.due = due[index];
     this.counted = new Sums(from, to);
     this.mobility = moves ? new Sums(from, to) : null;
     this.gifts = pull == null ? null : new Sums(from, to);
@@ -92,7 +93,7 @@ final class Balance {
   void read(int first, int count) {
     System.arraycopy(ends.table(), first, bits, 0, count);
     Magnitudes.values(count, bits, Character.SIZE, bits, conductance);
-    System.arraycopy(due, first, missing, 0, count);
+    System.arraycopy(due, first - from, missing, 0, count);
     if (mobility != null) {
       mobility.read(first, count, room);
       widenInPlace(count, missing, room);

@@ -71,12 +71,13 @@ final class Decider {
   }
 
   /**
-   * After a draw or a repair, gives each vertex the weight that {@linkplain Drawn counts} at it.
+   * After a draw or a repair, for each vertex of the tile the weight that {@linkplain Drawn counts}
+   * at it.
    */
-  void storeDue(float[] due) {
-    for (int v = tile.from(), to = tile.to(); v < to; v++) {
-      due[v] = (float) counted.of(v);
-    }
+  float[] due() {
+    float[] due = new float[tile.to() - tile.from()];
+    counted.read(tile.from(), due.length, due);
+    return due;
   }
 
   /**

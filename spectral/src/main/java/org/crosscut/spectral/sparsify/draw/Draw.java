@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
 import org.crosscut.bsp.Collectives;
@@ -28,8 +28,11 @@ public final class Draw implements AutoCloseable {
   private final Ends ends;
   private final long seed;
 
-  /** For this rank's vertices, the weight of the edges that {@linkplain Drawn count}. */
-  private float[] due = {};
+  /**
+   * By tile of this rank and by vertex there, the weight of the edges that {@linkplain Drawn
+   * count}.
+   */
+  private float[][] due = {};
 
   // Files of Drawn edges, no two of which have the same pair.
   private final List<Pairs> sampled = new ArrayList<>();
@@ -47,13 +50,12 @@ public final class Draw implements AutoCloseable {
   /**
    * Draws, and returns the number of pairs that were sampled by a peer's class. Collective.
    *
-   * @param drawn is shown the file of the edges inside tiles and the number of all, before any is
-   *     {@link #added}
+   * @param drawn is shown the files of the edges, before any is {@link #added}
    */
-  public long begin(ObjLongConsumer<Pairs> drawn) {
+  public long begin(Consumer<List<Pairs>> drawn) {
     LongAdder bounded = new LongAdder();
     decide((_, decider) -> bounded.add(decider.draw()));
-    drawn.accept(sampled.getFirst(), sampled.stream().mapToLong(Pairs::count).sum());
+    drawn.accept(List.copyOf(sampled));
     topUp();
     return Collectives.sum(share.team(), bounded.sum());
   }
@@ -100,12 +102,12 @@ public final class Draw implements AutoCloseable {
     Pairs fitted = Fit.of(files(), ends, due);
     sampled.stream().skip(1).forEach(Pairs::close);
     sampled.clear();
-    due = new float[0];
+    due = new float[0][];
     return fitted;
   }
 
   private void decide(BiConsumer<Integer, Decider> body) {
-    due = new float[share.vertices()];
+    due = new float[share.tiles().count()][];
     try (PairsBuilder builder = new PairsBuilder(share.tiles())) {
       sampled.add(
           Pairs.write(
@@ -115,7 +117,7 @@ public final class Draw implements AutoCloseable {
                     PairsBuilder.Writer toSort = builder.writer()) {
                   Decider decider = new Decider(ends, tile, seedOf(0, tile), inOrder, toSort);
                   body.accept(index, decider);
-                  decider.storeDue(due);
+                  due[index] = decider.due();
                 }
               }));
       sampled.add(builder.build());

@@ -39,7 +39,7 @@ final class Fit {
    * Joins files of {@link Drawn} edges into one of final weights, which replaces the first.
    * Collective.
    */
-  static Pairs of(List<Pairs> sample, Ends ends, float[] due) {
+  static Pairs of(List<Pairs> sample, Ends ends, float[][] due) {
     byte[] pull = sweep(sample, ends, due, sweep(sample, ends, due, null));
     return sample
         .getFirst()
@@ -55,16 +55,20 @@ final class Fit {
   }
 
   private static byte[] sweep(
-      List<Pairs> sample, Ends ends, float[] due, byte @Nullable [] before) {
+      List<Pairs> sample, Ends ends, float[][] due, byte @Nullable [] before) {
     Tiles tiles = sample.getFirst().tiles();
     byte[] after = before == null ? new byte[tiles.vertices()] : before.clone();
     tiles.forEachMine(tile -> {
       Balance balance = new Balance(sample, tile, ends, due, true, before);
+      int[] steps = new int[Tile.CHUNK];
       for (int first = tiles.from(tile); first < tiles.to(tile); first += Tile.CHUNK) {
         int count = Math.min(Tile.CHUNK, tiles.to(tile) - first);
         balance.read(first, count);
         wantInPlace(count, balance.gift, balance.room, balance.missing);
-        pullInPlace(first, count, balance.missing, ends, after);
+        widen(first, count, after, steps);
+        pullInPlace(count, balance.missing, steps);
+        store(first, count, steps, after);
+        releaseVouched(first, first < ends.own() ? 0 : count, ends, after);
       }
     });
     tiles.share(after);
@@ -80,14 +84,35 @@ final class Fit {
     }
   }
 
-  private static void pullInPlace(int first, int count, float[] wanted, Ends ends, byte[] pull) {
-    Hoist.arrays(wanted, ends, pull);
+  private static void widen(int first, int count, byte[] pull, int[] steps) {
+    Hoist.arrays(pull, steps);
+    for (int i = 0; i < count; i++) {
+      steps[i] = pull[first + i];
+    }
+  }
+
+  private static void pullInPlace(int count, float[] wanted, int[] steps) {
+    Hoist.arrays(wanted, steps);
     for (int i = 0; i < count; i++) {
       // A vertex with nothing to move wants what is not a number, and that becomes zero.
-      int halves = (int) (2 * (1 - DAMPING) * pull[first + i] + 2 * DAMPING * wanted[i]);
-      int steps = Math.max(-Byte.MAX_VALUE, Math.min(halves - halves / 2, Byte.MAX_VALUE));
-      // Fitting such a ghost would undo its raised edges, which stand for other ghosts'.
-      pull[first + i] = (byte) (steps & ends.oneIfVouchedFor(first + i) - 1);
+      int halves = (int) (2 * (1 - DAMPING) * steps[i] + 2 * DAMPING * wanted[i]);
+      int nearest = (halves + 1 + (halves >> 31)) >> 1;
+      steps[i] = Math.max(-Byte.MAX_VALUE, Math.min(nearest, Byte.MAX_VALUE));
+    }
+  }
+
+  private static void store(int first, int count, int[] steps, byte[] pull) {
+    Hoist.arrays(steps, pull);
+    for (int i = 0; i < count; i++) {
+      pull[first + i] = (byte) steps[i];
+    }
+  }
+
+  /** Fitting such a ghost would undo its raised edges, which stand for other ghosts'. */
+  private static void releaseVouched(int first, int count, Ends ends, byte[] pull) {
+    Hoist.arrays(ends.table(), pull);
+    for (int v = first; v < first + count; v++) {
+      pull[v] = (byte) (pull[v] & ends.oneIfVouchedFor(v) - 1);
     }
   }
 

@@ -13,7 +13,7 @@ import org.crosscut.spectral.sparsify.slow.SlowRates;
  * Gives more edges to the own accounts that a sample leaves far short. Each takes only those that
  * its neighbours decided and dropped, so no two ends add the same one.
  */
-record TopUp(List<Pairs> sample, Ends ends, float[] due, Caution caution) {
+record TopUp(List<Pairs> sample, Ends ends, float[][] due, Caution caution) {
   /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
   private static final double SHORTFALL_IN_LIMITS = 0.33;
 

@@ -56,6 +56,13 @@ final class Chosen {
     return place(from) == place(to);
   }
 
+  /** False only if the present chunk has no pair to {@link #visit}. */
+  boolean mayBeIn(Tile tile) {
+    int strip = tile.near[0] & -Tile.STRIP;
+    return !hasNone(strip, strip + Math.min(Tile.STRIP, tile.to() - strip))
+        || (tile.isInside() && !hasNone(tile.far[0], tile.far[tile.size() - 1] + 1));
+  }
+
   /** Shows the present chunk's pairs at each chosen end in the tile. */
   void visit(Tile tile, Visitor visitor) {
     visit(tile.size(), tile.near, tile.far, tile.weight, visitor);

@@ -67,10 +67,13 @@ public record Comparison(Pairs exact, Pairs kept, IntToDoubleFunction ground) {
     List<Scan.Reader> sparse = readers.stream().filter(reader -> reader.only() != null).toList();
     try (Tile tile = pairs.open(index)) {
       byte[] marks = new byte[sparse.isEmpty() ? 0 : tile.to() - tile.from()];
-      sparse.forEach(reader -> Objects.requireNonNull(reader.only()).mark(tile.from(), marks));
+      List<Chosen> chosen =
+          sparse.stream().map(reader -> Objects.requireNonNull(reader.only())).toList();
+      chosen.forEach(some -> some.mark(tile.from(), marks));
       while (!readers.isEmpty() && tile.next()) {
         whole.forEach(reader -> reader.chunks().read(tile, isKept));
-        if (!sparse.isEmpty() && tile.keepMarkedInPlace(marks) > 0) {
+        if (chosen.stream().anyMatch(some -> some.mayBeIn(tile))
+            && tile.keepMarkedInPlace(marks) > 0) {
           sparse.forEach(reader -> reader.chunks().read(tile, isKept));
         }
       }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
@@ -42,32 +41,40 @@ public final class Bridges {
     static final int BYTES = 5 * Integer.BYTES;
   }
 
-  /** By own account, the lowest of its component in the sample. */
-  private final int[] component;
+  /** The components of the sample, as far as they are known. */
+  private final DisjointSets sets;
 
-  /** A component that is probably the largest. The accounts outside it are <em>outliers</em>. */
-  private final int usual;
+  /**
+   * A bit for each own account that is an <em>outlier</em>: outside a component that is probably
+   * the largest.
+   */
+  private final int[] outliers;
 
-  /** By own account, one for an outlier. */
-  private final byte[] outliers;
+  private final int components;
 
-  private Bridges(int[] component) {
+  private Bridges(DisjointSets sets, int accounts) {
     int[] some =
         IntStream.range(0, 99)
-            .map(i -> component[(int) (i * (long) component.length / 99)])
+            .map(i -> sets.find((int) (i * (long) accounts / 99)))
             .sorted()
             .toArray();
-    this.usual = some[some.length / 2];
-    this.component = component;
-    this.outliers = new byte[component.length];
-    Parallel.forRange(
-        component.length,
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            outliers[v] = (byte) (-(component[v] ^ usual) >>> 31);
-          }
-        });
+    this.sets = sets;
+    this.outliers = new int[Math.ceilDiv(accounts, Integer.SIZE)];
+    this.components =
+        (int)
+            Parallel.sum(
+                accounts, GRAIN, (from, to) -> markOutliers(from, to, some[some.length / 2]));
+  }
+
+  /** Returns the number of components that begin among these accounts. */
+  private int markOutliers(int from, int to, int usual) {
+    int roots = 0;
+    for (int v = from; v < to; v++) {
+      int root = sets.find(v);
+      if (root == v) roots++;
+      if (root != usual) outliers[v >>> 5] |= 1 << v;
+    }
+    return roots;
   }
 
   /**
@@ -83,16 +90,16 @@ public final class Bridges {
     Layers sample = new Layers(kept);
     sample.forEachTile(
         index -> sample.read(index, Tile.INSIDE | Tile.LATER, tile -> joinSome(tile, sets)));
-    Bridges rough = new Bridges(roots(0, share.own(), sets));
-    share.tiles().forEachMine(index -> rough.joinOutliers(sample, index, sets));
+    Bridges rough = new Bridges(sets, share.own());
+    share.tiles().forEachMine(index -> rough.joinOutliers(sample, index));
     joinRanks(share.team(), share.own(), sets);
-    int[] component = roots(0, share.own(), sets);
+    Bridges exact = new Bridges(sets, share.own());
     EdgeList bridges = new EdgeList();
-    if (Indices.where(share.own(), v -> component[v] == v).length == slow.components()) {
+    if (exact.components == slow.components()) {
       return bridges;
     }
     IntSet ghosts = new IntOpenHashSet();
-    for (Way way : new Bridges(component).heaviestFirst(share, sample)) {
+    for (Way way : exact.heaviestFirst(share, sample)) {
       if (sets.find(way.from) != sets.find(way.to)) {
         sets.union(way.from, way.to);
         bridges.add(way.from, way.via, way.weight);
@@ -117,7 +124,7 @@ public final class Bridges {
     }
   }
 
-  private void joinOutliers(Layers sample, int index, DisjointSets sets) {
+  private void joinOutliers(Layers sample, int index) {
     int[] account = new int[Tile.CHUNK];
     readOutliers(
         sample,
@@ -140,7 +147,7 @@ public final class Bridges {
         tile -> {
           moveHome(tile, home, account);
           // Both ends count, since another rank may take another component for the usual one.
-          flagOutliers(tile.size(), account, tile.far, places);
+          flagOutliers(outliers, tile.size(), account, tile.far, places);
           tile.keepInPlace(Columns.listInPlace(tile.size(), places), places);
           moveHome(tile, home, account);
           chunk.accept(tile);
@@ -229,11 +236,13 @@ public final class Bridges {
         to,
         tile -> {
           for (int at = 0; at < tile.size(); at++) {
-            if (component[to[at]] != component[tile.far[at]]) {
+            int here = sets.find(to[at]);
+            int there = sets.find(tile.far[at]);
+            if (here != there) {
               float onward =
                   tile.isOfGhosts() ? Heaviest.weight(home[tile.near[at] - tile.from()]) : 0;
               heaviest.merge(
-                  (long) component[to[at]] << Integer.SIZE | component[tile.far[at]],
+                  (long) here << Integer.SIZE | there,
                   new Way(tile.far[at], tile.near[at], to[at], tile.weight[at], onward),
                   (earlier, later) -> later.weight > earlier.weight ? later : earlier);
             }
@@ -242,10 +251,10 @@ public final class Bridges {
     return heaviest.values();
   }
 
-  private void flagOutliers(int size, int[] near, int[] far, int[] flags) {
+  private static void flagOutliers(int[] outliers, int size, int[] near, int[] far, int[] flags) {
     Hoist.arrays(near, far, flags, outliers);
     for (int i = 0; i < size; i++) {
-      flags[i] = outliers[near[i]] | outliers[far[i]];
+      flags[i] = (outliers[near[i] >>> 5] >>> near[i] | outliers[far[i] >>> 5] >>> far[i]) & 1;
     }
   }
 }

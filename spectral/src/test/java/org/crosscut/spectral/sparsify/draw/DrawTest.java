@@ -37,7 +37,7 @@ class DrawTest {
   @Test
   void aLocalRepairChangesFewEdges() {
     try (Draw draw = new Draw(share, ends(), 1)) {
-      draw.begin((_, _) -> {});
+      draw.begin(_ -> {});
       Long2DoubleMap before = repair(draw, v -> v < 3 ? 1.6 : 1);
       Long2DoubleMap after = fitted(draw);
       assertTrue(after.keySet().containsAll(before.keySet()));
@@ -56,7 +56,7 @@ class DrawTest {
     double sampled = 0;
     for (int seed = 0; seed < draws; seed++) {
       try (Draw draw = new Draw(share, ends, seed)) {
-        draw.begin((_, _) -> {});
+        draw.begin(_ -> {});
         repair(draw, _ -> 2);
         Long2DoubleMap drawn = weights(draw.files());
         sampled +=
