@@ -9,7 +9,7 @@ import org.crosscut.base.Hoist;
  * blocks, so nothing need be counted first, and each page of a lane is dealt as it is read.
  */
 final class Cells {
-  private static final int BLOCK = 1 << 8;
+  private static final int BLOCK = 1 << 7;
 
   /** Half of the cells inside a tile stay empty, so the others have about twice this. */
   private static final int USUAL_ENTRIES = 1 << 13;
@@ -104,7 +104,8 @@ final class Cells {
   private void deal(long[] entries, int first, int count, int[] cell, int[] next, long[] into) {
     for (int i = 0; (i = dealWhileRoom(entries, first, i, count, cell, next, into)) < count; i++) {
       blockBefore[usedBlocks] = (next[cell[i]] - 1) / BLOCK;
-      into[usedBlocks * BLOCK] = entries[first + i];
+      // Filling it brings it into the cache at once, and not by a miss for each line.
+      Arrays.fill(into, usedBlocks * BLOCK, (usedBlocks + 1) * BLOCK, entries[first + i]);
       next[cell[i]] = usedBlocks++ * BLOCK + 1;
     }
   }

@@ -14,14 +14,18 @@ import org.crosscut.bsp.Team;
  * Until they are sorted, entries take 8 bytes of disk, which the result then takes over.
  */
 public final class PairsBuilder implements AutoCloseable {
-  /** Entries that a writer collects for a lane before it takes the lane's lock. */
-  private static final int BATCH = 256;
+  /** Longer batches are quicker, and a graph with many vertices can spare the heap. */
+  private static final int VERTICES_A_BATCHED_ENTRY = 1 << 16;
 
   private static final int WAITING = 1 << 9;
 
   private final Tiles tiles;
   private final Pages pages = new Pages();
   private final int spans;
+
+  /** Entries that a writer collects for a lane before it takes the lane's lock. */
+  private final int batch;
+
   private final Lane[] lanes;
   private final Queue<Writer> idle = new ConcurrentLinkedQueue<>();
   private boolean isBuilt;
@@ -29,6 +33,7 @@ public final class PairsBuilder implements AutoCloseable {
   public PairsBuilder(Tiles tiles) {
     this.tiles = tiles;
     this.spans = (tiles.vertices() >> Lane.SPAN_BITS) + 1;
+    this.batch = Math.clamp(tiles.vertices() / VERTICES_A_BATCHED_ENTRY, 1 << 8, 1 << 10);
     this.lanes = new Lane[tiles.count() * spans];
     Arrays.setAll(lanes, _ -> new Lane(pages));
   }
@@ -41,14 +46,16 @@ public final class PairsBuilder implements AutoCloseable {
 
   /** Adds pairs. */
   public final class Writer implements AutoCloseable {
-    private final long[] batches = new long[lanes.length * BATCH];
+    private final long[] batches = new long[lanes.length * batch];
     private final int[] sizes = new int[lanes.length];
     private int[] code = {};
 
     /** Pairs of rows that wait: one end, above the pair's place. */
-    private final long[] others = new long[WAITING + BATCH];
+    private final long[] others = new long[WAITING + batch];
 
     private int waiting;
+    private final int[] laneOf = new int[2 * others.length];
+    private final long[] made = new long[laneOf.length];
 
     /** Ignores a loop, and a weight that is not positive. */
     public void add(int u, int v, float weight) {
@@ -98,12 +105,12 @@ public final class PairsBuilder implements AutoCloseable {
       int first = tiles.from(tile);
       int last = Math.min(tiles.to(tile) - 1, u | (1 << Lane.SPAN_BITS) - 1);
       int lane = tile * spans + (u >> Lane.SPAN_BITS);
-      int to = Math.min(end, from + BATCH - sizes[lane]);
+      int to = Math.min(end, from + batch - sizes[lane]);
       long[] entries = batches;
       long[] list = others;
       int[] codes = code;
       Hoist.arrays(entries, list, codes, v);
-      int at = lane * BATCH + sizes[lane] - from + waiting;
+      int at = lane * batch + sizes[lane] - from + waiting;
       int listed = waiting;
       for (int i = from; i < to; i++) {
         int low = Math.min(u, v[i]);
@@ -114,16 +121,43 @@ public final class PairsBuilder implements AutoCloseable {
       }
       sizes[lane] += to - from - listed + waiting;
       waiting = listed;
-      if (sizes[lane] == BATCH) flush(lane);
+      if (sizes[lane] == batch) flush(lane);
       return to;
     }
 
     private void addWaiting(int[] v) {
-      for (int i = 0, count = waiting; i < count; i++) {
+      int count = 0;
+      for (int i = 0, end = waiting; i < end; i++) {
         int pair = (int) others[i];
-        addCoded((int) (others[i] >>> Integer.SIZE), v[pair], code[pair]);
+        int u = (int) (others[i] >>> Integer.SIZE);
+        int ofU = tiles.tileOf(u);
+        int ofV = tiles.tileOf(v[pair]);
+        if (ofU == ofV) {
+          addCoded(u, v[pair], code[pair]);
+          continue;
+        }
+        laneOf[count] = ofU * spans + (v[pair] >> Lane.SPAN_BITS);
+        made[count++] = Lane.entry(u - tiles.from(ofU), v[pair], code[pair]);
+        laneOf[count] = ofV * spans + (u >> Lane.SPAN_BITS);
+        made[count++] = Lane.entry(v[pair] - tiles.from(ofV), u, code[pair]);
       }
+      for (int i = 0; (i = putWhileRoom(i, count)) < count; i++) flush(laneOf[i]);
       waiting = 0;
+    }
+
+    /** Returns the first that has filled its batch. */
+    private int putWhileRoom(int from, int to) {
+      int[] lane = laneOf;
+      int[] size = sizes;
+      long[] entry = made;
+      long[] into = batches;
+      Hoist.arrays(lane, size, entry, into);
+      for (int i = from; i < to; i++) {
+        int place = size[lane[i]]++;
+        into[lane[i] * batch + place] = entry[i];
+        if (place == batch - 1) return i;
+      }
+      return to;
     }
 
     /** Adds pairs between tiles to their far ends' tiles alone, where those are the near ends. */
@@ -136,14 +170,14 @@ public final class PairsBuilder implements AutoCloseable {
     private void put(int tile, int near, int far, int code) {
       int lane = tile * spans + (far >> Lane.SPAN_BITS);
       int size = sizes[lane]++;
-      batches[lane * BATCH + size] = Lane.entry(near - tiles.from(tile), far, code);
-      if (size == BATCH - 1) {
+      batches[lane * batch + size] = Lane.entry(near - tiles.from(tile), far, code);
+      if (size == batch - 1) {
         flush(lane);
       }
     }
 
     private void flush(int lane) {
-      lanes[lane].add(batches, lane * BATCH, lane * BATCH + sizes[lane]);
+      lanes[lane].add(batches, lane * batch, lane * batch + sizes[lane]);
       sizes[lane] = 0;
     }
 

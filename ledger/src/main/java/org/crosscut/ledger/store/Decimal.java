@@ -1,5 +1,6 @@
 package org.crosscut.ledger.store;
 
+import org.crosscut.base.Hoist;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.stream.LongStream;
@@ -108,10 +109,27 @@ public final class Decimal {
   }
 
   static double doubleValue(long units, int scale) {
-    boolean exactOperands = scale >= 0 && scale < TENS.length && units + (1L << 53) >>> 54 == 0;
+    boolean exactOperands = scale >= 0 && scale < TENS.length && beyondADouble(units) == 0;
     return exactOperands
         ? units / TENS_AS_DOUBLES[scale]
         : BigDecimal.valueOf(units, scale).doubleValue();
+  }
+
+  /** The same for many of one scale, in loops that the JIT vectorizes. */
+  static void doubleValues(int count, long[] units, int scale, double[] into) {
+    Hoist.arrays(units, into);
+    long inexact = 0;
+    for (int i = 0; i < count; i++) inexact |= beyondADouble(units[i]);
+    if (inexact != 0 || scale < 0 || scale >= TENS.length) {
+      for (int i = 0; i < count; i++) into[i] = doubleValue(units[i], scale);
+      return;
+    }
+    double divisor = TENS_AS_DOUBLES[scale];
+    for (int i = 0; i < count; i++) into[i] = units[i] / divisor;
+  }
+
+  private static long beyondADouble(long units) {
+    return units + (1L << 53) >>> 54;
   }
 
   static int scaleOf(int head) {

@@ -112,10 +112,21 @@ public final class Totals {
     for (int place = 0; place < count; place++) major[first + place] = Run.major(key[place]);
     for (int place = 0; place < count; place++) minor[first + place] = Run.minor(key[place]);
     Hoist.arrays(unit, note, amounts);
-    for (int place = 0, end = size; place < end; place++) {
-      amounts[place] = Decimal.doubleValue(unit[place], (byte) note[place]);
+    if (count > 0 && hasOneScale(count, note)) {
+      Decimal.doubleValues(count, unit, (byte) note[0], amounts);
+    } else {
+      for (int place = 0; place < count; place++) {
+        amounts[place] = Decimal.doubleValue(unit[place], (byte) note[place]);
+      }
     }
     wide.forEach((place, value) -> amounts[place] = value.doubleValue());
+  }
+
+  private static boolean hasOneScale(int count, long[] notes) {
+    long first = notes[0];
+    long differences = 0;
+    for (int place = 0; place < count; place++) differences |= notes[place] ^ first;
+    return (byte) differences == 0;
   }
 
   /** Overwritten by the next call. */

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.names;
 
+import org.crosscut.graph.Tables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,18 +21,26 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
 
   /** Their places in {@link #own}, ascending. */
   List<int[]> byPeer() {
-    int[] placeOfId = new int[accounts];
-    for (int place = 0; place < own.length; place++) placeOfId[own[place]] = place;
+    // By shard, so that reading one looks only into the cache.
+    int[] placeOf = new int[firstOf(Snapshot.SHARDS)];
+    Parallel.forRange(
+        own.length,
+        1 << 16,
+        (from, to) -> {
+          for (int place = from; place < to; place++) {
+            placeOf[firstOf(own[place] % Snapshot.SHARDS) + own[place] / Snapshot.SHARDS] = place;
+          }
+        });
     Pool<ShardReader> readers = new Pool<>(ShardReader::new);
     List<int[][]> shards =
-        Parallel.map(Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard)));
+        Parallel.map(Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard, placeOf)));
     return Parallel.map(
         banks,
         peer -> {
           long[] isPaid = new long[Math.ceilDiv(own.length, Long.SIZE)];
           int count = 0;
           for (int[][] shard : shards) {
-            for (int id : shard[peer]) isPaid[placeOfId[id] >>> 6] |= 1L << placeOfId[id];
+            for (int place : shard[peer]) isPaid[place >>> 6] |= 1L << place;
             count += shard[peer].length;
             shard[peer] = new int[0];
           }
@@ -45,15 +54,21 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
         });
   }
 
-  /** By peer, the ids in one shard. */
-  private int[][] read(ShardReader reader, int shard) {
-    IntArrayList[] ids =
+  /** How many ids the shards before this one have. */
+  private int firstOf(int shard) {
+    return accounts / Snapshot.SHARDS * shard + Math.min(accounts % Snapshot.SHARDS, shard);
+  }
+
+  /** By peer, the places of one shard. */
+  private int[][] read(ShardReader reader, int shard, int[] placeOf) {
+    IntArrayList[] lines =
         Stream.generate(IntArrayList::new).limit(banks).toArray(IntArrayList[]::new);
+    int first = firstOf(shard);
     reader.forEachMirrored(
         voters.mirrors(shard),
         (number, id) -> {
-          if (placeOfNumber[number] >= 0) ids[placeOfNumber[number]].add(id);
+          if (placeOfNumber[number] >= 0) lines[placeOfNumber[number]].add(first + id / Snapshot.SHARDS);
         });
-    return Stream.of(ids).map(IntArrayList::toIntArray).toArray(int[][]::new);
+    return Stream.of(lines).map(its -> Tables.select(placeOf, its.toIntArray())).toArray(int[][]::new);
   }
 }
