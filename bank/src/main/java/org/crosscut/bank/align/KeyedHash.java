@@ -10,15 +10,8 @@ import org.crosscut.base.codec.Packed;
 public final class KeyedHash {
   static final int KEY_BYTES = 16;
 
-  static final long FIRST_HALF = 0xee;
-  static final long SECOND_HALF = 0xdd;
-  static final long START0 = 0x736f6d6570736575L;
-  static final long START1 = 0x646f72616e646f6dL ^ FIRST_HALF;
-  static final long START2 = 0x6c7967656e657261L;
-  static final long START3 = 0x7465646279746573L;
-
-  final long key0;
-  final long key1;
+  private final long key0;
+  private final long key1;
 
   public KeyedHash(byte[] key) {
     key0 = (long) Packed.LONGS.get(key, 0);
@@ -27,10 +20,10 @@ public final class KeyedHash {
 
   /** Stores a name's first 64 bits in {@code hash[at]}, and the next 32 in {@code check[at]}. */
   public void hash(byte[] bytes, int from, int to, long[] hash, int[] check, int at) {
-    long v0 = key0 ^ START0;
-    long v1 = key1 ^ START1;
-    long v2 = key0 ^ START2;
-    long v3 = key1 ^ START3;
+    long v0 = key0 ^ 0x736f6d6570736575L;
+    long v1 = key1 ^ 0x646f72616e646f6dL ^ 0xee;
+    long v2 = key0 ^ 0x6c7967656e657261L;
+    long v3 = key1 ^ 0x7465646279746573L;
     int words = (to - from) / Long.BYTES + 1;
     // Each half of the result takes four closing rounds, which are two steps on words of zero.
     for (int step = 0; step < words + 4; step++) {
@@ -38,10 +31,10 @@ public final class KeyedHash {
       if (step < words) {
         word = word(bytes, from + step * Long.BYTES, from, to);
       } else if (step == words) {
-        v2 ^= FIRST_HALF;
+        v2 ^= 0xee;
       } else if (step == words + 2) {
         hash[at] = v0 ^ v1 ^ v2 ^ v3;
-        v1 ^= SECOND_HALF;
+        v1 ^= 0xdd;
       }
       v3 ^= word;
       for (int round = 0; round < 2; round++) {
@@ -61,7 +54,7 @@ public final class KeyedHash {
   }
 
   /** The next eight bytes or, if fewer are left, those below the input's length. */
-  static long word(byte[] bytes, int at, int from, int to) {
+  private static long word(byte[] bytes, int at, int from, int to) {
     if (to - at >= Long.BYTES) return (long) Packed.LONGS.get(bytes, at);
     long word = 0;
     if (to >= Long.BYTES && at < to) {

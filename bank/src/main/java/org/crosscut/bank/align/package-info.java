@@ -8,9 +8,9 @@
  * is ever sent.
  *
  * <ul>
- *   <li>A bank's {@link org.crosscut.bank.align.Greeting} gives its peers that hash's key, and a
- *       {@code HashBatch} computes it. A {@link org.crosscut.bank.align.Roll} has accounts in its
- *       order, and a long one is aligned {@code Slice} by slice.
+ *   <li>A bank's {@link org.crosscut.bank.align.Greeting} gives its peers that hash's key. A {@link
+ *       org.crosscut.bank.align.Roll} has accounts in its order, and a long one is aligned {@code
+ *       Slice} by slice.
  *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange, and gives the {@link
  *       org.crosscut.bank.align.Alignment}.
  *   <li>{@code PayerSide} and {@code PayeeSide} are the two ends for one set, and {@code Remedies}

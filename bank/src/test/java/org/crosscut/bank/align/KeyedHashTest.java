@@ -1,6 +1,5 @@
 package org.crosscut.bank.align;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.ByteBuffer;
@@ -30,26 +29,5 @@ class KeyedHashTest {
       assertEquals(expected.getLong(), hash[0]);
       assertEquals(expected.getInt(), check[0]);
     }
-  }
-
-  @Test
-  void aBatchAgreesWithSingleHashesWhateverTheirKeysAndLengths() {
-    Random random = new Random(2);
-    int names = 5000;
-    long[][] hash = new long[2][names];
-    int[][] check = new int[2][names];
-    HashBatch batch = new HashBatch(hash[0], check[0]);
-    byte[] key = new byte[KeyedHash.KEY_BYTES];
-    byte[] bytes = new byte[260];
-    for (int name = 0; name < names; name++) {
-      random.nextBytes(key);
-      random.nextBytes(bytes);
-      int end = 1 + random.nextInt(random.nextBoolean() ? 24 : 256);
-      batch.add(new KeyedHash(key), bytes, 1, end, name);
-      new KeyedHash(key).hash(bytes, 1, end, hash[1], check[1], name);
-    }
-    batch.flush();
-    assertArrayEquals(hash[1], hash[0]);
-    assertArrayEquals(check[1], check[0]);
   }
 }

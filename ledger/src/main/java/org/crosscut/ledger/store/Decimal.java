@@ -1,9 +1,9 @@
 package org.crosscut.ledger.store;
 
-import org.crosscut.base.Hoist;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.stream.LongStream;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.Alignment;
 import org.crosscut.bank.align.Greeting;
-import org.crosscut.bank.align.HashBatch;
 import org.crosscut.bank.align.KeyedHash;
 import org.crosscut.bank.align.NameSource;
 import org.crosscut.bank.align.Roll;
@@ -16,7 +15,6 @@ import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.Pool;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.NamePage;
 import org.crosscut.protocol.Courier;
@@ -65,11 +63,8 @@ public final class Directory {
     this.greetings = greeting.withPeers(courier, bank, spec.hub());
     this.placeOfNumber = IntStream.range(0, 1 << Byte.SIZE).map(spec::placeOf).toArray();
     KeyedHash[] hashers = greetings.stream().map(Greeting::hasher).toArray(KeyedHash[]::new);
-    Pool<HashBatch> batches = new Pool<>(() -> new HashBatch(hash, check));
     this.hasStrangers =
-        Parallel.mapWithWaits(
-                NamePage.count(accounts),
-                page -> batches.lend(batch -> hashPage(page, hashers, batch)))
+        Parallel.mapWithWaits(NamePage.count(accounts), page -> hashPage(page, hashers))
             .contains(true);
   }
 
@@ -161,7 +156,7 @@ public final class Directory {
   }
 
   /** Returns whether any of the page's accounts is at a bank outside the round. */
-  private boolean hashPage(int page, KeyedHash[] hashers, HashBatch batch) {
+  private boolean hashPage(int page, KeyedHash[] hashers) {
     int firstId = page * NamePage.ACCOUNTS;
     NamePage names = new NamePage(voters.namePage(page));
     boolean found = false;
@@ -170,9 +165,8 @@ public final class Directory {
       int place = end == 0 ? -1 : placeOfNumber[names.bank()];
       holder[firstId + at] = (short) place;
       if (place < 0) found |= end > 0;
-      else batch.add(hashers[place], names.bytes(), NamePage.NAME_FROM, end, firstId + at);
+      else hashers[place].hash(names.bytes(), NamePage.NAME_FROM, end, hash, check, firstId + at);
     }
-    batch.flush();
     return found;
   }
 }

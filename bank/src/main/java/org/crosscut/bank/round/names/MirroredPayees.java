@@ -1,12 +1,12 @@
 package org.crosscut.bank.round.names;
 
-import org.crosscut.graph.Tables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Pool;
+import org.crosscut.graph.Tables;
 import org.crosscut.ledger.ShardReader;
 import org.crosscut.ledger.Snapshot;
 
@@ -33,7 +33,8 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
         });
     Pool<ShardReader> readers = new Pool<>(ShardReader::new);
     List<int[][]> shards =
-        Parallel.map(Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard, placeOf)));
+        Parallel.map(
+            Snapshot.SHARDS, shard -> readers.lend(reader -> read(reader, shard, placeOf)));
     return Parallel.map(
         banks,
         peer -> {
@@ -67,8 +68,11 @@ record MirroredPayees(Voters voters, int[] placeOfNumber, int banks, int[] own, 
     reader.forEachMirrored(
         voters.mirrors(shard),
         (number, id) -> {
-          if (placeOfNumber[number] >= 0) lines[placeOfNumber[number]].add(first + id / Snapshot.SHARDS);
+          if (placeOfNumber[number] >= 0)
+            lines[placeOfNumber[number]].add(first + id / Snapshot.SHARDS);
         });
-    return Stream.of(lines).map(its -> Tables.select(placeOf, its.toIntArray())).toArray(int[][]::new);
+    return Stream.of(lines)
+        .map(its -> Tables.select(placeOf, its.toIntArray()))
+        .toArray(int[][]::new);
   }
 }
