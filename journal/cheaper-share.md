@@ -73,6 +73,6 @@ The profile is flat: no method has 6%. Four scattered reads a pair, two copies o
 | Deal straight from the ledger, by kept blocks, with no file of rows | About a tenth. But who is a vertex is known only after the reading, and tiles may not depend on ids that have no pair. |
 | Let the compiler speculate again | Reading took 22 ns a pair for 27. It was turned off for [other reasons](compiler.md). |
 | Refine only accounts that are unsettled at the start | It changes results on hard graphs |
-| Read the voter's segments in the engine | Each byte is copied about ten times on its way |
+| Read the voter's segments in the engine | [Since built](reading-the-ledger.md) |
 
 **Teams.** With eight ranks, building sends 23 bytes a pair between them and sampling 125, where the graph in the heap sent 16 and 18, since every rank needs all numbers by account. The fullest holds 20% more than the mean, for 10%. `ShareCostTest` holds them at that.
