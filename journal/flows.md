@@ -92,12 +92,13 @@ Through `run`, with nine banks and 400,000 accounts, on seeds of the study's gen
 
 | | Aim | Found, % | True, of the first 50 |
 |---|--:|---|---|
-| As it is | 90, and 45 true | 97, 94, 91 | 50, 50, 49 |
-| A fifth of the amount | 65 | 80 | 46 |
-| Five times the look-alikes | 75 | 81 | 49 |
-| Busy accounts, on their own list | 35 | 46 | 39 |
+| As it is | 90, and 45 true | 97, 94, 91; 92, 93, 89 | 50, 50, 49; 46, 48, 48 |
+| A fifth of the amount | 65 | 80; 79, 85 | 46; 45, 48 |
+| Five times the look-alikes | 75 | 81; 84, 86 | 49; 44, 47 |
+| Busy accounts, on their own list | 35 | 46; 48, 49 | 39; 40, 38 |
 
-The last three have one seed each. In one process the third seed gave 90, with 49 true. At 3 million accounts the search adds 1.6 bytes an account on the links.
+Seeds after a semicolon were run later, with the same constants. One of the six plain ones misses the aim by a pattern. In one process the third seed gave 90, with 49 true.
+A new background, with banks of uneven size, 85% of payments between them and patterns that do not conserve amounts, gave 95% and 50 true on its one seed. At 3 million accounts the search adds 1.4 bytes an account on the links.
 
 **CPU.** A fifth of the search went into decoding the sums by day, one at a time through a tournament of runs. They now come in batches that are merged in flat loops. With the smaller pool, a warm search of
 400,000 accounts fell from 2.4 s to 1.5 s. The profile is flat, and mostly cache misses. Ordering the tables by shard and matching names without a hash map gained under 10% together.
