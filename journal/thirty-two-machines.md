@@ -121,3 +121,32 @@ Each has a change since, as have the reading, the sampler, the upload and the so
 1. Which stage is the bottleneck now that the link, the measurement and the hub overlap?
 2. Does a rehearsal's CPU time tell a fast voter from a slow one?
 3. Are huge pages cheaper there? On one machine a fresh gigabyte cost 0.6 s in small pages, and anything from 0.2 to 2.4 s in huge ones.
+
+## The third run
+
+It cost 79 core-hours. f0934dd5 loaded the banks in 517 to 646 s. No round was scored.
+
+| Round | Seconds | Until the last upload | The hub | The close | CPU seconds |
+|---|--:|--:|--:|--:|--:|
+| First, d462bea2 | 285 | 183 | 82 | 19 | |
+| After a restart, 41087b25 | 247 | 154 | 58 | 34 | 7,170 |
+| Later, with a profiler on eleven machines | 272 | 205 | 44 | 22 | 6,420 |
+
+1. **The bottleneck was the hosts.** They withheld over a quarter of the CPU that 12 of the 32 machines asked for in the last round, and 55% of one's. One bank took 114 s to its sorted tiles, where the others took 31 to 65, and all waited for it.
+   Banks that got their cores used 367 to 443 CPU seconds. Only 45% of spans kept their p99.
+2. **A rehearsal tells little.** All processors were of one model, and one machine's three rehearsals differed by up to 45%. The choice can tell unlike hardware apart, but not a busy neighbour.
+3. **Huge pages gain little.** On five machines a gigabyte took 0.45 to 0.62 s in small pages and 0.38 to 0.78 s in huge ones, once the host had supplied it. Freeing it is eight times cheaper.
+   Taking loans, 3% of a bank's profile before, is gone from it, and copying into them rose from 2.2 to 3.6%.
+
+### The close
+
+| Change | By itself, in the logs of the two runs |
+|---|---|
+| What is said about 32 pages of rows goes in one message. Labels, holds, changes and earlier labels were 12,000 messages each, all through the hub's leader. | `labels` at a bank: 8 → 4 s |
+| The ledger is searched for rings' evidence as soon as the watchlist has come, and not after the clusters' ids | `rings`: 8 s → 1 to 4, and 11 behind a starved bank |
+| The labels' arrays are made while the hub solves | 1.3 s of page faults, by the profile |
+
+## The question for the fourth run
+
+How long does the final design take on machines that get their cores, is its result right, and what do a killed voter and k = 2,500 cost now?
+Each machine first runs four busy loops. Any that is clearly short of its cores then is replaced before the load.
