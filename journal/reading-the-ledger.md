@@ -41,6 +41,22 @@ A fresh engine costs what it did, about 10 CPU seconds for a bank of the stand-i
 Some work left one core, and was not timed apart. Arrays by id are fetched side by side, and the kept blocks are read while the peers' keys are on their way, for which a bank had waited 1.3 to 1.9 s.
 One array of 0.4 GB is used twice, and cutting the tiles sums their loads on all cores.
 
+## On real voters
+
+A later round at full size with live ingest, at 41087b25, in seconds and CPU seconds. Before is the nine banks of the earlier run, on other machines. It includes the gain of huge pages for spare memory.
+
+| | `names` | `read` | `build` | `rows` | `tiles` | All |
+|---|--:|--:|--:|--:|--:|--:|
+| The fastest bank, before | 4/7 | 18/42 | 4/10 | 9/27 | 6/18 | 41/104 |
+| The slowest | 4/8 | 28/59 | 6/16 | 17/43 | 10/29 | 65/155 |
+| The fastest, after | 2.6/7 | 15.6/44 | 3.7/11 | 6.8/20 | 5.7/14 | 34/96 |
+| The fourth | 2.5/6 | 17.9/48 | 5.4/14 | 9.3/26 | 6.8/16 | 42/110 |
+
+The first two rows are rounded down, stage by stage. The other five banks took 49 to 117 s, in a run whose hosts took up to half of some machines' CPU. **So only one bank met the aim.**
+
+`read` still left a fifth of the machine idle, so the calls were not the whole cause. All eight readers appended to one block of one file, whose lock is held while its 2 MiB are first touched.
+Copying into blocks took 6% of these stages' CPU. Shards now take the eight files in turn. That gain was not measured.
+
 ## What failed
 
 | Trial | Result |

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Filing.Batch;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
@@ -22,7 +23,10 @@ import org.crosscut.graph.Tables;
  */
 final class Payments implements AutoCloseable {
 
-  /** Each file is freed as soon as its pairs have gone into the share. */
+  /**
+   * Each file is freed as soon as its pairs have gone into the share. Shards take the files in
+   * turn, or all readers would wait whenever one fetched a fresh block of memory.
+   */
   private static final int SHARDS_A_FILE = 32;
 
   private static final int GRAIN = 1 << 16;
@@ -58,7 +62,7 @@ final class Payments implements AutoCloseable {
     byShard.addAll(
         Parallel.mapWithWaits(
             shards.length,
-            i -> readers.lend(reader -> reader.read(shards[i], files.get(i / SHARDS_A_FILE)))));
+            i -> readers.lend(reader -> reader.read(shards[i], files.get(i % files.size())))));
     Parallel.forRange(
         block.length,
         GRAIN,
@@ -113,23 +117,23 @@ final class Payments implements AutoCloseable {
 
   /** What is made of this rank's rows of one third, end to end. The body may use them up. */
   int[] ofThird(int third, Function<RowBatch, int[]> body) {
-    return map(batches(0, byShard.size(), band -> Filing.thirdOf(band) == third), true, body);
+    return map(batches(0, 1, band -> Filing.thirdOf(band) == third), true, body);
   }
 
   /** The same for the payers that had no block. */
   int[] ofNewcomers(Function<RowBatch, int[]> body) {
-    return map(batches(0, byShard.size(), Filing::isOfNewcomers), true, body);
+    return map(batches(0, 1, Filing::isOfNewcomers), true, body);
   }
 
   /** Shows those rows without their weights. */
   void forNewcomers(Consumer<RowBatch> body) {
-    var _ = map(batches(0, byShard.size(), Filing::isOfNewcomers), false, makingNothing(body));
+    var _ = map(batches(0, 1, Filing::isOfNewcomers), false, makingNothing(body));
   }
 
   /** The same for the rows whose lots are below {@code part}, without their weights. */
   int[] ofSample(double part, Function<RowBatch, int[]> body) {
     return map(
-        batches(0, byShard.size(), band -> Filing.leastLot(band) < part),
+        batches(0, 1, band -> Filing.leastLot(band) < part),
         false,
         rows -> {
           if (Filing.splitsABand(part)) rows.retain(id -> Filing.lot(source.hash(id)) < part);
@@ -144,10 +148,9 @@ final class Payments implements AutoCloseable {
 
   /** Shows all of this rank's rows for the last time. */
   void drain(Consumer<RowBatch> body) {
-    for (int first = 0; first < byShard.size(); first += SHARDS_A_FILE) {
-      int end = Math.min(byShard.size(), first + SHARDS_A_FILE);
-      var _ = map(batches(first, end, _ -> true), true, makingNothing(body));
-      files.get(first / SHARDS_A_FILE).close();
+    for (int file = 0; file < files.size(); file++) {
+      var _ = map(batches(file, files.size(), _ -> true), true, makingNothing(body));
+      files.get(file).close();
     }
   }
 
@@ -158,8 +161,9 @@ final class Payments implements AutoCloseable {
     };
   }
 
-  private List<RowFile.Stored> batches(int firstShard, int endShard, IntPredicate bands) {
-    return byShard.subList(firstShard, endShard).stream()
+  private List<RowFile.Stored> batches(int firstShard, int step, IntPredicate bands) {
+    return IntStream.iterate(firstShard, i -> i < byShard.size(), i -> i + step)
+        .mapToObj(byShard::get)
         .flatMap(List::stream)
         .filter(batch -> bands.test(batch.band()))
         .map(Batch::stored)
