@@ -79,9 +79,32 @@ Variants ran side by side on a crowded machine, and none was kept.
 So the guest's page tables, the first suspect, do not seem to be the cause. The last variant gains a fifth, but its reads are unchecked, and a mistake would crash a voter.
 Not tried: a keyed hash of 97 bits beside each number, so that a look-up reads one line and no page. It would double the index.
 
-**Small batches** cost by the call. At 60 batches a second of 111 rows, on machines of their own, the leader needs 4.5 ms a batch and each follower 1.7. The ledger is under a quarter of that, and waking threads 15%.
+**[Small batches](small-batches.md)** cost by the call. At 60 batches a second of 111 rows, on machines of their own, the leader needs 4.5 ms a batch and each follower 1.7. The ledger is under a quarter of that, and waking threads 15%.
 Code that runs once a batch reaches the optimizing compiler only after half an hour, by the nodes' thresholds, so a short run may overstate it.
 
 **A restart** after a kill took 6.8 and 6.7 s with 5 million transfers, and 5.2 and 4.5 s with 56 million, by `crosscut start`. A full-size bank with 740 million had a leader after 6 s.
 
-**Tests.** `BatchesTest`, `KnownAccountsTest`, `OnlyLoadTest`, and every model test of the ledger, whose batches are now numbered.
+## A third pass
+
+A random read in a gigabyte costs 55 to 80 ns under load, even when reads overlap, and a look-up made four or five. So the cure is fewer reads.
+
+| Option | Verdict |
+|---|---|
+| A long hash in the index | Not built. It adds a gigabyte to every voter's disk and doubles the merges, and an entry that a sweep has left stale would give a wrong number. |
+| **A memo from a keyed print of 96 bits to the number** | Chosen. A hit reads one line. It exists only at the node that takes a bulk load, and only meanwhile. A sweep drops it, and no format changes. |
+
+| Change | Measure | Before | After |
+|---|---|--:|--:|
+| The memo | ns a look-up, among 44 of 50 million IBANs, side by side | 257 to 434 | 132 to 146, once warm |
+| `feed` drops another bank's transfer before it works out the accounts | Its CPU seconds for 93 million transfers | 145 | 114 |
+| A node's first 50 MB are parsed one batch at a time, since threads in unoptimized code fight over its counters. Banks are found by one word. | CPU seconds of the request threads, for one bank's file of the stand-in | 12.7, 13.8 | 9.2, 9.5 |
+| [A filter of names, and writing them aside](table-of-names.md#the-thread-that-applies) | Of the thread that applies that file | 8.0, 7.7 | 6.3, 6.3 |
+
+The memo gains only a seventh of the request threads' time in the first seventh of a load, when most ids are new. Lower thresholds for the client's ciphers, and higher ones for its other code, gained nothing.
+
+That file took 23 and 25 s on four crowded cores, against 36 and 33 before, and 33 and 20 in 0.4. Node and client together used 54 and 57 CPU seconds, against 59 and 60, and 53 and 48. The compiler is over a fifth of the node's.
+
+**At full size a bank now loads in 517 to 646 s, so five minutes are still missed.** Look-ups in parsing are a fifth of the leader, and no method has over 6%.
+Its machine is a quarter idle, and that of `feed` a fifth. The leader moves over 100 MB a second, near the 130 that a rank gets on that network, so the next step would be compressed batches.
+
+**Tests.** `DictionaryTest`, `BatchesTest`, `KnownAccountsTest`, `OnlyLoadTest`, and every model test of the ledger, whose batches are now numbered.

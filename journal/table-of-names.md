@@ -55,3 +55,19 @@ repeats recent names, which are cached. Loading a very large file again pays the
 
 **Through HTTP,** `feed --transaction-ids` saved 760,000 owned transfers a second at a bank of three voters, with the table in the page cache. At `--rate 13400`, a bank's share of 60,000 a second,
 the p99 of an acknowledgment was 12 to 17 ms in 13 of 15 spans of ten seconds, and about 30 in the others.
+
+## The thread that applies
+
+One voter and `feed` shared four cores, and 151 million owned rows with ids went in beside their mirrors. Every 2 s a script dropped the cached pages of each file of names over 100 MB, which left 0.5 of 3.7 GB cached.
+The rate fell under the aim, with a core and a half idle: the thread that applies the log searched every file for each name, and stopped to write every full memtable.
+
+- The newest files now share a Bloom filter in the heap, of at most 27 MB for 17 million names. A new name costs one word of it. Only the last two filters are kept, and none is stored.
+- A full memtable is written by another thread, and searched meanwhile. My first version let its older record override a newer one, which the model test found at once.
+
+| One run each, both changes together | Before | After |
+|---|--:|--:|
+| Owned rows a second, in all | 418,000 | 455,000 |
+| In the last whole 30 s | 342,000 | 467,000 |
+| CPU seconds of that thread and its helpers | 355 | 253, and 34 aside |
+
+The machine was less crowded at the end of the second run. At 6,700 owned rows a second afterwards, the p99 was 11 to 23 ms in 11 of 12 spans of ten seconds, and 41 in the first.
