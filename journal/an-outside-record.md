@@ -1,4 +1,4 @@
-# An outside record of names, files and two hubs
+# An outside record of the promises
 
 The [fault test](fault-test.md) shares its language and libraries with the product. Before release 0.5, a separate recorder in Python, which is
 not in this repository, held the new paths to the [guarantees](../docs/guarantees.md). It found no broken promise.
@@ -41,7 +41,41 @@ After the last fixes to the log, seed 506 ran with one hub: 25 faults, 176,441 t
 - `promote` and `declare` printed the JVM's warning about the Vector API, which the launcher gave to every command that it did not list. It now lists those that compute.
 - Once, a download that broke off made Javalin log an error with a stack trace. That is not fixed.
 
+## Deaths at each stage, workers and privacy
+
+Later runs used three banks of three voters, 10,000 to 40,000 accounts and k = 6, on 4 to 18 shared cores. Seeds 8204 and 8206 had two banks.
+
+- **Stages:** a watcher read the leader's log, and killed the computing node or its engine as a stage began. Over all runs, both kinds of death struck each of a bank's
+  16 stages and the hub's 13. Lowered thresholds brought in porters and early uploads.
+- **Damage:** as the leader named the voter that computes, one of that voter's segments was flipped, zeroed, cut short or deleted.
+- **Privacy:** captured links, the hub's files and its replies were searched for account ids, and for planted transaction ids, dates and exact amounts in 11 encodings.
+  Lists of ids and of flow links were decoded, with the product's own readers.
+
+| Seed | Commit | Paths | Faults | Rows sent | Published | Refused |
+|---|---|---|--:|--:|--:|--:|
+| 8101 | 3688fb85 | Stages, at workers | 8 | 533,898 | 6 | 0 |
+| 8102 | 3688fb85 | Damage, at an idle follower | 21 | 221,215 | 15 | 0 |
+| 8103 | 8bf4c8e3 | Stages, at voters | 36 | 286,245 | 18 | 0 |
+| 8104 | 8bf4c8e3 | Damage | 26 | 161,098 | 15 | 0 |
+| 8201 | 674d5a94 | Stages, at voters | 44 | 302,010 | 21 | 0 |
+| 8202 | 674d5a94 | Stages, at workers | 36 | 215,859 | 20 | 0 |
+| 8203 | 674d5a94 | Damage | 34 | 158,168 | 19 | 0 |
+| 8204 | 674d5a94 | Window, voters, members, standby, restore, levels, Kafka | 27 | 255,661 | 10 | 1 |
+| 8205 | 674d5a94 | Stages, at leaders and followers | 17 | 152,145 | 10 | 0 |
+| 8206 | 674d5a94 | Keys, outages and deadlines | 28 | 196,429 | 5 | 6 |
+| 8207 | 674d5a94 | Crashes and lost disks beside workers | 15 | 115,995 | 8 | 0 |
+
+Every clustering matched the model, and no death at a stage or damaged segment cost a round. In 17 exported sparsifiers the quadratic form was within 0.64 to 1.37 of the true one.
+The search found nothing in 166,979 captured messages of 96 MB, 752 files of the hub and 924 of its replies. Each of the 312,637 ids that crossed went from a payer's bank to its own.
+The hub got at most one flow pair for 62 accounts.
+
+- A voter that mends its ledger goes back to an older state. Eight times it answered 404 for a pinned case, always with `Crosscut-Behind`. The recorder counts that as broken,
+  but [the header allows it](../docs/http.md), and every voter had every case at the end. A 503 would be plainer.
+- Seed 8102 missed its aim. It restarted the voter before damaging it, so the leader gave the round to the other follower.
+- Seeds 8101 and 8102 showed another bank's ids in a bank's audit log. The recorder's own reader had looked them up there.
+
 ## Not covered
 
-Workers, five voters, one-way links, windows, the horizon, a takeover by timeout, the sparsifier's error and privacy. Quality was held only against the planted communities.
-With two hubs, no deadline was checked while a promotion ran.
+One-way links and a takeover by timeout. Quality was held only against the planted communities. With two hubs, no deadline was checked while a promotion ran.
+The older release was the same build, held to a lower level. Only segments were damaged under a round, since these small ledgers had no other file in use.
+Entropy-coded messages other than ids and flow links were searched only as bytes.
