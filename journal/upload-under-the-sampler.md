@@ -1,7 +1,9 @@
 # The upload under the sampler
 
 **Problem.** On [32 machines](thirty-two-machines.md) the slowest bank's link idled for the 41 s of its stage `sample`. Its pages then took about 33 s to arrive, where their bytes need 26, and the hub sorted rows for 12 more.
-A repair drew, fitted, measured, sent and merged everything again. The aim was 50 s from a bank's prices to the hub's solver.
+A repair drew, fitted, measured, sent and merged everything again. The aim was 50 s from the start of that stage to the hub's solver.
+
+**That was missed: it went from 86 s to about 60.** That is 33 for the stage, 17 until the last page and 10 at the hub, on the voters whose hosts took no CPU from them, in one run at 41087b25. Other changes were in it too, and no night with a mend was timed there.
 
 Figures are from one bank alone on four cores, with the generator's payments and peers that echo its own support and classes. At full size it keeps 4.89 edges an account in 0.64 GB, as real banks do.
 Most runs have an eighth of that size, with full-size blocks. The machine's load was up to 200, and one build's CPU time varied by a third.
@@ -54,6 +56,8 @@ With the limit lowered to 0.385, five of 20 samples of an eighth failed. Mending
 **A mend can harm.** With a limit of 0.35 on 60,000 to 100,000 accounts, where many vectors err about that much, 50 to 175 moves took the error as high as 0.43. That is why the whole measurement is repeated.
 In 17 such mended samples it was 0.008 to 0.045 below the true error, as it is for others. I then made the moves smaller, and did not repeat these trials.
 
+A run of real processes with a lowered limit showed that an audit kept the provisional index beside the pages of the next sample, and could not be read. It now keeps the final one.
+
 Edges to ghosts are not moved, since only one rank of the hub knows their far ends. A fault among those gets the old repair.
 
 ## CPU
@@ -69,4 +73,4 @@ From single profiles, scaled to full size by loops that did not change.
 | … and numbers outside a window are flagged in one loop | 3 |
 
 None shows in the totals beyond the noise. Batching the symbols before they are split gained nothing, nor did flagging and listing a window's outsiders in the same loop.
-**The hub's sort was not moved under the upload**, and is still nearly a quarter of this path.
+**The hub's sort was not moved under the upload**, and is still a sixth of this path.

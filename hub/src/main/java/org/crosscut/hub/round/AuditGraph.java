@@ -64,7 +64,7 @@ public final class AuditGraph {
                     .formatted(MOST_BYTES >> 20));
           }
         };
-    uploads.forEach(upload -> add.accept(courier.receive(upload.stamp().bank(), Upload.TOPIC)));
+    uploads.forEach(upload -> add.accept(upload.sealed()));
     forEachPart(uploads, (upload, number) -> add.accept(upload.receive(courier, number)));
     return Envelope.seal(NAME, 1, pieces.toArray(byte[][]::new));
   }

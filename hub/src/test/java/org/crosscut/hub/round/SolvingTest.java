@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -43,6 +46,8 @@ import org.junit.jupiter.api.Timeout;
 /** The hub solves the graph that the indexes name, and no other. */
 @Timeout(60)
 class SolvingTest {
+  private static final RoundSpec SPEC =
+      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), false, Weighting.AMOUNT);
   private static final int ROWS = 40;
   private static final List<UploadHeader.Peer> PEERS = List.of(new UploadHeader.Peer(1, 0, 0));
   private static final Roster ROSTER = new Roster(1, new int[ROWS], new int[1][0]);
@@ -124,13 +129,17 @@ class SolvingTest {
   }
 
   @Test
-  void aMendedSampleThatFailsGivesWayToTheNext() {
+  void aMendedSampleThatFailsGivesWayToTheNext() throws IOException {
     byte[] page = sendPage(OTHER);
     courier.send(1, Upload.resentTopic(1, 2), courier.receive(0, Upload.partTopic(1)));
     sendIndex(Upload.TOPIC, sendPage(SAMPLE), Double.NaN, mended(9, true));
     sendIndex(
         Upload.FINAL_TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, List.of(), false));
     assertEquals(entries(OTHER), solve());
+    Upload passed = Upload.open(courier.receive(0, Upload.FINAL_TOPIC), 1, 0);
+    ByteArrayOutputStream audit = new ByteArrayOutputStream();
+    AuditGraph.writeCsv(AuditGraph.encode(SPEC, List.of(passed), courier), audit);
+    assertEquals(1 + entries(OTHER) / 2, audit.toString(StandardCharsets.UTF_8).lines().count());
   }
 
   @Test
@@ -181,11 +190,10 @@ class SolvingTest {
   }
 
   private long attempt(Team team) {
-    RoundSpec spec =
-        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, List.of("a"), false, Weighting.AMOUNT);
+
     LastingTeam lasting = new LastingTeam();
     Rank rank =
-        ranks.computeIfAbsent(team.rank(), _ -> new Rank(lasting, new Solving(spec, lasting)));
+        ranks.computeIfAbsent(team.rank(), _ -> new Rank(lasting, new Solving(SPEC, lasting)));
     rank.team.renew(team);
     Progress listener = team.rank() == 0 ? this::reach : Progress.NONE;
     Graph graph = rank.solving.run(courier, listener).merged().graph();

@@ -51,6 +51,7 @@ public final class Upload {
 
   private static final String PART = "upload-part";
 
+  private final byte[] sealed;
   private final Stamp stamp;
   private final UploadHeader header;
   private final int layers;
@@ -75,8 +76,9 @@ public final class Upload {
     return unseal(new Stamp(round, bank, cut, ""), number, part);
   }
 
-  private Upload(int version, Stamp stamp, byte[] contents, ByteReader rest) {
+  private Upload(byte[] sealed, int version, Stamp stamp, byte[] contents, ByteReader rest) {
     ByteReader in = new ByteReader(contents);
+    this.sealed = sealed;
     this.stamp = stamp;
     this.header = UploadHeader.read(in).withErrorsFrom(version == 1 ? in : rest);
     if (version == 2) rest.readBoolean();
@@ -144,7 +146,7 @@ public final class Upload {
     Stamp stamp = Stamp.read(in);
     byte[] contents = in.readBytes();
     requireStamp(new Stamp(round, bank, stamp.cut, Sha256.hexOf(contents)), stamp);
-    Upload upload = new Upload(version, stamp, contents, in);
+    Upload upload = new Upload(index, version, stamp, contents, in);
     requireStamp(new Stamp(round, bank, upload.header.peers().get(bank).cut(), stamp.hash), stamp);
     return upload;
   }
@@ -159,6 +161,11 @@ public final class Upload {
     return terms.pages() == UploadTerms.Pages.RESENT && number >= rosterPages()
         ? resentTopic(number, parts())
         : partTopic(number);
+  }
+
+  /** The bytes that it was read from. */
+  public byte[] sealed() {
+    return sealed;
   }
 
   public Stamp stamp() {
