@@ -15,7 +15,7 @@ Figures are from one generated bank on four cores of a crowded AMD EPYC, with pe
 | After, in turn with those | 20, 16 | 92, 79 | 32, 22 | 144, 117 |
 
 At full size that is 31 and 26 s of wall time, for 51 and 44. A third run, under the profiler and with its files spilling to disk, took 37 s. In a fresh JVM the stand-in's bank takes 10.9 and 8.9 CPU seconds, for 11.8 and 11.3.
-On real voters whose hosts left them their CPU, `resistances` took 18 s and 58 CPU seconds (41087b25). Those were other machines than before, and the earlier run's banks had taken 26 to 45 s.
+On real voters, 27 runs of `resistances` took 16 to 31 s and 54 to 90 CPU seconds, with medians of 20 and 62 (41087b25). Some hosts were short of CPU. Those were other machines than before, and the earlier run's banks had taken 26 to 45 s.
 Eight ranks that build and thin 300,000 accounts send each other a third fewer bytes. The stand-in keeps 0.5% more edges.
 
 ## A test of expansion that fits one tile
