@@ -1,5 +1,9 @@
 package org.crosscut.lab.guarantees;
 
+import org.crosscut.protocol.wire.LabelChanges;
+import org.crosscut.protocol.wire.PageBundles;
+import org.crosscut.protocol.wire.EarlierLabels;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -213,7 +217,7 @@ class PrivacyTest {
     hubPages.forEach(page -> assertFalse(allPlanted().anyMatch(page::contains), page));
     for (Capture.Entry entry : capture("hub")) {
       assertTrue(
-          isControl(entry) || entry.sent() || TO_THE_HUB.contains(format(entry)), entry.topic());
+          isControl(entry) || entry.sent() || TO_THE_HUB.containsAll(formatsToTheHub(entry)), entry.topic());
     }
   }
 
@@ -336,7 +340,13 @@ class PrivacyTest {
   }
 
   /** Every message begins with the name of its format. */
-  private static String format(Capture.Entry entry) {
+  /** That of each page in a bundle, or else the message's own. */
+private static List<String> formatsToTheHub(Capture.Entry entry) {
+ if (!entry.topic().matches("(%s|%s)/\\d+".formatted(EarlierLabels.TOPIC, LabelChanges.TOPIC))) return List.of(format(entry));
+ return PageBundles.decode(entry.body()).stream().map(page -> new ByteReader(page).readString()).toList();
+}
+
+private static String format(Capture.Entry entry) {
     return new ByteReader(entry.body()).readString();
   }
 

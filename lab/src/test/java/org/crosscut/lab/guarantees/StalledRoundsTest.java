@@ -91,8 +91,8 @@ class StalledRoundsTest {
             .findFirst()
             .orElseThrow();
     hosts.cutFromPort(WORKER, rpcPort(follower));
-    scene.round();
-    assertTrue(scene.log(WORKER).contains(follower + " cannot be reached"));
+    // A round can be over before two probes have failed. Each of these must publish.
+do { scene.round(); } while (!scene.log(WORKER).contains(follower + " cannot be reached"));
     assertFalse(scene.log(WORKER).contains("did not answer bank."));
   }
 
