@@ -150,3 +150,6 @@ It cost 79 core-hours. f0934dd5 loaded the banks in 517 to 646 s. No round was s
 
 How long does the final design take on machines that get their cores, is its result right, and what do a killed voter and k = 2,500 cost now?
 Each machine first runs four busy loops. Any that is clearly short of its cores then is replaced before the load.
+
+**It gave no answer.** All machines had their cores and the load was begun, but I left them unattended for half an hour, and they were taken back before any round. That wasted about 68 core-hours.
+Adding up the third run's stages on machines that got their cores gives about 170 s. That is an estimate, and no round has shown it.

@@ -1,9 +1,5 @@
 package org.crosscut.lab.guarantees;
 
-import org.crosscut.protocol.wire.LabelChanges;
-import org.crosscut.protocol.wire.PageBundles;
-import org.crosscut.protocol.wire.EarlierLabels;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -44,6 +40,9 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.flows.FlowLinks;
+import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.protocol.wire.LabelChanges;
+import org.crosscut.protocol.wire.PageBundles;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -217,7 +216,8 @@ class PrivacyTest {
     hubPages.forEach(page -> assertFalse(allPlanted().anyMatch(page::contains), page));
     for (Capture.Entry entry : capture("hub")) {
       assertTrue(
-          isControl(entry) || entry.sent() || TO_THE_HUB.containsAll(formatsToTheHub(entry)), entry.topic());
+          isControl(entry) || entry.sent() || TO_THE_HUB.containsAll(formatsToTheHub(entry)),
+          entry.topic());
     }
   }
 
@@ -341,12 +341,15 @@ class PrivacyTest {
 
   /** Every message begins with the name of its format. */
   /** That of each page in a bundle, or else the message's own. */
-private static List<String> formatsToTheHub(Capture.Entry entry) {
- if (!entry.topic().matches("(%s|%s)/\\d+".formatted(EarlierLabels.TOPIC, LabelChanges.TOPIC))) return List.of(format(entry));
- return PageBundles.decode(entry.body()).stream().map(page -> new ByteReader(page).readString()).toList();
-}
+  private static List<String> formatsToTheHub(Capture.Entry entry) {
+    if (!entry.topic().matches("(%s|%s)/\\d+".formatted(EarlierLabels.TOPIC, LabelChanges.TOPIC)))
+      return List.of(format(entry));
+    return PageBundles.decode(entry.body()).stream()
+        .map(page -> new ByteReader(page).readString())
+        .toList();
+  }
 
-private static String format(Capture.Entry entry) {
+  private static String format(Capture.Entry entry) {
     return new ByteReader(entry.body()).readString();
   }
 

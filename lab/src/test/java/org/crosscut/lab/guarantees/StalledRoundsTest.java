@@ -92,7 +92,9 @@ class StalledRoundsTest {
             .orElseThrow();
     hosts.cutFromPort(WORKER, rpcPort(follower));
     // A round can be over before two probes have failed. Each of these must publish.
-do { scene.round(); } while (!scene.log(WORKER).contains(follower + " cannot be reached"));
+    do {
+      scene.round();
+    } while (!scene.log(WORKER).contains(follower + " cannot be reached"));
     assertFalse(scene.log(WORKER).contains("did not answer bank."));
   }
 
