@@ -11,7 +11,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | Links | [The transport](transport.md), [sessions](sessions.md), [many banks](many-banks.md), [full links](full-links.md), [porters](porters.md), [the order of messages](messages.md), [their encoding](encoding.md) |
 | A bank's round | [Its work](bank-round.md), [from disk](streamed-bank.md), [cheaper](cheaper-share.md), [reading the ledger](reading-the-ledger.md), [spare memory](spare-memory.md), [who owns an edge](ownership.md), [ghosts](ghosts.md), [blocks](blocks.md), [the halo](halo-order.md), [names by slice](names-by-slice.md), [streamed names](streamed-names.md), [crossing traffic](crossing-traffic.md), [kept blocks](kept-blocks.md), [its start](start-of-a-round.md), [strips](strips.md), [groups](groups.md) |
 | The sparsifier | [Its design](sparsifier.md), [its cost](sparsifier-cost.md), [pairs on disk](pairs-on-disk.md), [a streamed sample](streamed-sample.md), [ripples](ripples.md), [a sample that only grows](growing-sample.md), [a busy link](busy-link.md), [edges between banks](boundary-bound.md), [small communities](small-communities.md), [weak cuts and the measurement, streamed](streamed-cuts.md), [the sampler in columns](sampler-in-columns.md), [the upload under the sampler](upload-under-the-sampler.md), [cores](cores.md) |
-| The hub | [The merge](merge.md), [fitting five voters](compact-hub.md), [the full size on 32 machines](thirty-two-machines.md), [the round around the solver](around-the-solver.md), [the eigensolver](eigensolver.md), [k-means](k-means.md), [multilevel](multilevel.md), [refinement](refinement.md), [spare labels](spare-labels.md), [small graphs](small-graphs.md), [the solver's cost](solver-cost.md), [tiles](tiles.md), [one objective](one-objective.md), [why two runs part](two-runs.md), [one solver for all sizes](one-solver.md), [the solver on compact rows](solver-on-compact-rows.md), [a clear solve in three passes](three-passes.md) |
+| The hub | [The merge](merge.md), [fitting five voters](compact-hub.md), [the full size on 32 machines](thirty-two-machines.md), [smaller graphs beside 0.4](beside-the-last-release.md), [the round around the solver](around-the-solver.md), [the eigensolver](eigensolver.md), [k-means](k-means.md), [multilevel](multilevel.md), [refinement](refinement.md), [spare labels](spare-labels.md), [small graphs](small-graphs.md), [the solver's cost](solver-cost.md), [tiles](tiles.md), [one objective](one-objective.md), [why two runs part](two-runs.md), [one solver for all sizes](one-solver.md), [the solver on compact rows](solver-on-compact-rows.md), [a clear solve in three passes](three-passes.md) |
 | Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [households](households.md), [flows](flows.md), [cluster ids](lasting-ids.md), [the console](console.md) |
 | Operating | [A site on its own](operating.md), [a standby hub](standby.md), [members](members.md), [upgrades by levels](levels.md), [backups](backups.md), [the audit log](audit-log.md), [Kubernetes](kubernetes.md) |
 | Testing | [Hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md), [an outside record](an-outside-record.md) |
