@@ -339,7 +339,6 @@ class PrivacyTest {
         || entry.body().length == 0;
   }
 
-  /** Every message begins with the name of its format. */
   /** That of each page in a bundle, or else the message's own. */
   private static List<String> formatsToTheHub(Capture.Entry entry) {
     if (!entry.topic().matches("(%s|%s)/\\d+".formatted(EarlierLabels.TOPIC, LabelChanges.TOPIC)))
@@ -349,6 +348,7 @@ class PrivacyTest {
         .toList();
   }
 
+  /** Every message begins with the name of its format. */
   private static String format(Capture.Entry entry) {
     return new ByteReader(entry.body()).readString();
   }

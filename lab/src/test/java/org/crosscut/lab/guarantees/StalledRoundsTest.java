@@ -91,10 +91,14 @@ class StalledRoundsTest {
             .findFirst()
             .orElseThrow();
     hosts.cutFromPort(WORKER, rpcPort(follower));
-    // A round can be over before two probes have failed. Each of these must publish.
+    // A small round may not call that follower at all.
+    String noticed = follower + " cannot be reached";
+    int rounds = 0;
     do {
-      scene.round();
-    } while (!scene.log(WORKER).contains(follower + " cannot be reached"));
+      assertEquals(1, scene.round().attempts());
+      assertTrue(scene.leaderOf(BANK).team().contains(WORKER));
+    } while (++rounds < 10 && !scene.log(WORKER).contains(noticed));
+    assertTrue(scene.log(WORKER).contains(noticed));
     assertFalse(scene.log(WORKER).contains("did not answer bank."));
   }
 
