@@ -41,7 +41,7 @@ spec:
       initContainers:
         # The secret has an archive for each voter. The node itself sees only its own.
         - name: unpack
-          image: &image crosscut:0.5.0 # EDIT
+          image: &image crosscut:0.6.0 # EDIT
           command: [tar, -xzf, /secret/$(NODE).tgz, --strip-components=1, -C, /etc/crosscut]
           env:
             - name: NODE

@@ -18,6 +18,9 @@ public record Levels(int oldest, int newest) {
   /** A bank's log may have sweeps, by which account ids leave its ledger. */
   public static final int SWEEPS = 2;
 
+  /** The entries, files and messages of release 0.6, and the stricter rules that apply to them. */
+  public static final int GUARDS = 3;
+
   /** Those that this build can write. */
   public static final Levels OFFERED = parse(Release.read("levels.txt"));
 
