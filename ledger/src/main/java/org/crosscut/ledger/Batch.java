@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import java.util.Set;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Terms.Unchecked;
@@ -23,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Both digests are from SHA-256. The part and the file are written as their text, or as "".
  * {@code members} is {@code banks} plus 512 times {@code departures}.
  *
+ * @param guarded whether it was read, and is decided, by the rules of {@link Levels#GUARDS}. One
+ *     that was not keeps the rules of release 0.5 for ever, so that every replay ends alike.
  * @param banks how many had ever been members when it was read
  * @param departures how many of those had left
  * @param known the accounts that its rows may give by number
  */
 record Batch(
+    boolean guarded,
     byte[] keyDigest,
     long bodyDigest,
     String currency,
@@ -84,7 +88,7 @@ record Batch(
     }
   }
 
-  static Batch read(ByteReader in) {
+  static Batch read(ByteReader in, boolean guarded) {
     byte[] keyDigest = in.readRaw(KEY_DIGEST_BYTES);
     long bodyDigest = in.readLong();
     String currency = in.readString();
@@ -94,6 +98,7 @@ record Batch(
     String file = in.readString();
     int members = in.readVarInt();
     return new Batch(
+        guarded,
         keyDigest,
         bodyDigest,
         currency,
@@ -110,7 +115,8 @@ record Batch(
 
   @Override
   public byte[] encode() {
-    ByteWriter out = new ByteWriter(rows.length + 1024).writeByte(Entry.BATCH);
+    ByteWriter out =
+        new ByteWriter(rows.length + 1024).writeByte(guarded ? Entry.GUARDED_BATCH : Entry.BATCH);
     out.writeRaw(keyDigest, 0, KEY_DIGEST_BYTES).writeLong(bodyDigest).writeString(currency);
     sender.write(out);
     out.writeString(way.name());

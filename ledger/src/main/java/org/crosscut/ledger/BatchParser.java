@@ -45,6 +45,7 @@ final class BatchParser {
   }
 
   private final Members members;
+  private final boolean guarded;
   private final BankIndex bankNames;
   private final Profile profile;
   private final CsvScanner row;
@@ -74,7 +75,13 @@ final class BatchParser {
 
   /** Reads the header, and stops at the first row. */
   private BatchParser(
-      Members members, byte[] csv, Terms terms, Profile stored, @Nullable KnownAccounts known) {
+      Members members,
+      boolean guarded,
+      byte[] csv,
+      Terms terms,
+      Profile stored,
+      @Nullable KnownAccounts known) {
+    this.guarded = guarded;
     this.members = members;
     this.known = known;
     hasLeft = new boolean[members.names().size()];
@@ -114,6 +121,7 @@ final class BatchParser {
    */
   static Parsed parse(
       Members members,
+      boolean guarded,
       String key,
       byte[] csv,
       Terms terms,
@@ -123,7 +131,7 @@ final class BatchParser {
       throw new BadBatch("this bank has left the consortium, and saves no more transfers");
     }
     try {
-      BatchParser parser = new BatchParser(members, csv, terms, stored.profile(), known);
+      BatchParser parser = new BatchParser(members, guarded, csv, terms, stored.profile(), known);
       parser.readRows();
       return parser.finish(key, csv, terms, stored.position());
     } catch (Misread misread) {
@@ -197,6 +205,7 @@ final class BatchParser {
             terms.unchecked());
     Batch batch =
         new Batch(
+            guarded,
             RowNames.ofKey(key),
             RowNames.ofBody(csv),
             currencies.one(),

@@ -5,14 +5,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
- * One entry of a bank's log, version 4, or 5 if it has a sweep. Its first byte is the length of the
- * format's name, which is below 64 as the ledger's entries must be.
+ * One entry of a bank's log, version 4, or 5 if it has a sweep, or 6 if it has the tag 6 or 7. Its
+ * first byte is the length of the format's name, which is below 64 as the ledger's entries must be.
  *
  * <pre>
  * Entry  = Envelope(Stamp Record*)
@@ -21,6 +22,8 @@ import org.crosscut.base.codec.UnsupportedFormat;
  *        | 3:u8 code:string                                        the cluster's currency
  *        | 4:u8 names:varint                                       the horizon's limit
  *        | 5:u8 leftBanks:bytes                                    a sweep; a bit for each bank
+ *        | 6:u8 Batch                                              a {@linkplain Batch#guarded guarded} one
+ *        | 7:u8                                                    the guards begin
  * Sources = count:varint name:string{count}
  * </pre>
  *
@@ -32,14 +35,17 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
   private static final int VERSION = 4;
   private static final int VERSION_OF_SWEEPS = 5;
 
+  private static final int VERSION_OF_GUARDS = 6;
   static final int BATCH = 1;
   private static final int SOURCE = 2;
   private static final int CURRENCY = 3;
   private static final int LIMIT = 4;
   private static final int SWEEP = 5;
+  static final int GUARDED_BATCH = 6;
+  private static final int GUARDS = 7;
 
   /** One record. */
-  sealed interface Change permits Batch, Source, Currency, Limit, Sweep {
+  sealed interface Change permits Batch, Source, Currency, Limit, Sweep, Guards {
     /** With its tag. */
     byte[] encode();
   }
@@ -78,12 +84,27 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
     }
   }
 
+  /** The rules of {@link Levels#GUARDS} hold from here on, as they do after any guarded batch. */
+  record Guards() implements Change {
+    @Override
+    public byte[] encode() {
+      return new byte[] {GUARDS};
+    }
+  }
+
+  private static int versionOf(byte[] change) {
+    return switch (change[0]) {
+      case GUARDED_BATCH, GUARDS -> VERSION_OF_GUARDS;
+      case SWEEP -> VERSION_OF_SWEEPS;
+      default -> VERSION;
+    };
+  }
+
   static byte[] encode(Stamp stamp, List<byte[]> encodedChanges) {
     List<byte[]> parts = new ArrayList<>(encodedChanges);
     parts.addFirst(stamp.write(new ByteWriter()).toArray());
-    boolean sweeps = encodedChanges.stream().anyMatch(change -> change[0] == SWEEP);
-    return Envelope.seal(
-        FORMAT, sweeps ? VERSION_OF_SWEEPS : VERSION, parts.toArray(byte[][]::new));
+    int version = encodedChanges.stream().mapToInt(Entry::versionOf).reduce(VERSION, Math::max);
+    return Envelope.seal(FORMAT, version, parts.toArray(byte[][]::new));
   }
 
   /** The log has checked the bytes, so an entry of another kind is from a later release. */
@@ -91,11 +112,11 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
     if (bytes[0] != FORMAT.length() || !new ByteReader(bytes).readString().equals(FORMAT)) {
       throw UnsupportedFormat.newer("it is of a kind that this release does not know");
     }
-    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), VERSION, VERSION_OF_SWEEPS);
+    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), VERSION, VERSION_OF_GUARDS);
   }
 
   static Entry decode(byte[] bytes) {
-    int version = Math.clamp(Envelope.version(bytes), VERSION, VERSION_OF_SWEEPS);
+    int version = Math.clamp(Envelope.version(bytes), VERSION, VERSION_OF_GUARDS);
     ByteReader in = Envelope.read(FORMAT, version, bytes);
     Stamp stamp = Stamp.read(in);
     List<Change> changes = new ArrayList<>();
@@ -103,7 +124,8 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
       int tag = in.readByte();
       changes.add(
           switch (tag) {
-            case BATCH -> Batch.read(in);
+            case BATCH, GUARDED_BATCH -> Batch.read(in, tag == GUARDED_BATCH);
+            case GUARDS -> new Guards();
             case SOURCE -> new Source(in.readString(), in.readString(), readSources(in));
             case CURRENCY -> new Currency(in.readString());
             case LIMIT -> new Limit(in.readVarLong());

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.BatchParser.Parsed;
 import org.crosscut.ledger.rows.Ids;
@@ -37,6 +39,7 @@ public final class Intake {
   private final GroupCommit log;
   private final Semaphore room = new Semaphore(ROOM_BYTES);
   private final ColdStart coldStart = new ColdStart();
+  private volatile BooleanSupplier mayGuard = () -> true;
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable confirmMembers = () -> {};
   private volatile Consumer<String> agree = _ -> {};
@@ -48,6 +51,16 @@ public final class Intake {
   public Intake(Ledger ledger, Function<byte[], CompletableFuture<byte[]>> append) {
     this.ledger = ledger;
     log = new GroupCommit(append, ledger::stamp);
+  }
+
+  /** Has batches logged as release 0.5 did until the site's level allows {@link Levels#GUARDS}. */
+  public void guardOnce(BooleanSupplier allowed) {
+    this.mayGuard = allowed;
+  }
+
+  /** Whether batches are now logged under the rules of {@link Levels#GUARDS}. */
+  public boolean isGuarded() {
+    return ledger.isGuarded() || mayGuard.getAsBoolean();
   }
 
   /** Has a batch that seems wrong wait until the ledger knows the latest keys and profiles. */
@@ -180,10 +193,10 @@ public final class Intake {
     return save(key, csv, terms);
   }
 
-  private record Rules(long profileAt, Members members) {}
+  private record Rules(long profileAt, Members members, boolean guarded) {}
 
   private Rules rulesFor(Terms terms) {
-    return new Rules(ledger.source(terms.source()).position(), ledger.members());
+    return new Rules(ledger.source(terms.source()).position(), ledger.members(), isGuarded());
   }
 
   private Parsed parse(String key, byte[] csv, Terms terms, @Nullable KnownAccounts known) {
@@ -199,7 +212,7 @@ public final class Intake {
     if (source.profile().outsiders() || terms.declared().outsiders()) confirmMembers.run();
     Members members = ledger.members();
     return coldStart.parse(
-        csv.length, () -> BatchParser.parse(members, key, csv, terms, source, known));
+        csv.length, () -> BatchParser.parse(members, isGuarded(), key, csv, terms, source, known));
   }
 
   private Receipt commit(String key, byte[] csv, Terms terms) {

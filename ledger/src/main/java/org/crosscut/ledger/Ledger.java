@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Scratch;
@@ -119,6 +120,21 @@ public final class Ledger implements AutoCloseable {
     return state.books.wantsSweep(left)
         ? Optional.of(Entry.encode(stamp(), List.of(new Entry.Sweep(left).encode())))
         : Optional.empty();
+  }
+
+  /**
+   * An entry that puts the rows of an earlier release under the rules of {@link Levels#GUARDS}, so
+   * that cuts keep them even if no batch comes; or none, if there is no call for it. It never
+   * waits.
+   */
+  public Optional<byte[]> guardsEntry() {
+    return isGuarded() || watermark().rows() == 0
+        ? Optional.empty()
+        : Optional.of(Entry.encode(stamp(), List.of(new Entry.Guards().encode())));
+  }
+
+  boolean isGuarded() {
+    return state.guarded;
   }
 
   Members members() {

@@ -7,12 +7,14 @@ import java.util.BitSet;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 7, beside the files that it names:
+ * the file {@code ledger.manifest}, version 7, or 8 once it is guarded, beside the files that it
+ * names:
  *
  * <pre>
  * Manifest = Envelope(Books Peers currency:string Watermark Sources Ways Loads KeyTable SavedNames)
@@ -22,6 +24,7 @@ final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
   private static final int VERSION = 7;
+  private static final int VERSION_OF_GUARDS = 8;
 
   /** A key takes more heap than a row, and they come far more slowly. */
   private static final int ROWS_A_KEY = 8;
@@ -40,6 +43,9 @@ final class LedgerState implements AutoCloseable {
   final Postings.Block block = new Postings.Block();
   volatile Watermark watermark = Watermark.ofRowsAlone(0);
   private volatile String currency = "";
+
+  /** Whether the log has had an entry that release 0.5 cannot read, and so has left its rules. */
+  volatile boolean guarded;
 
   /** Null until the log names the members. Its state for rounds keeps them across a restore. */
   volatile @Nullable Members seated;
@@ -62,7 +68,9 @@ final class LedgerState implements AutoCloseable {
 
   Verdict apply(long position, Stamp stamp, Entry.Change change) throws IOException {
     switch (change) {
+      case Entry.Guards _ -> guarded = true;
       case Batch batch -> {
+        if (batch.guarded()) guarded = true;
         return apply(position, stamp, batch);
       }
       case Entry.Source source -> sources.set(source, position);
@@ -138,6 +146,9 @@ final class LedgerState implements AutoCloseable {
   void check(Batch batch, boolean dryRun) {
     if (!books.has(batch.known())) {
       throw new Refused(Refusal.of(Refusal.OTHER_NUMBERS, "the accounts have other numbers here"));
+    }
+    if (guarded && !batch.guarded()) {
+      throw new Refused(Refusal.of(Refusal.STALE_RULES, "the site's level has just risen"));
     }
     Members members = seated;
     if (members != null && !members.areThoseOf(batch)) {
@@ -231,13 +242,19 @@ final class LedgerState implements AutoCloseable {
     loads.write(manifest);
     keys.checkpoint(folder, manifest);
     names.checkpoint(folder, manifest);
-    Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
+    int version = guarded ? VERSION_OF_GUARDS : VERSION;
+    Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, version, manifest.toArray()));
   }
 
   /** Fills a new state from a checkpoint. */
   void restore(Path folder) throws IOException {
     Path file = folder.resolve(MANIFEST_FILE);
-    ByteReader manifest = Envelope.read(file, FORMAT, VERSION, Files.readAllBytes(file));
+    byte[] sealed = Files.readAllBytes(file);
+    int version =
+        UnsupportedFormat.at(
+            file, () -> Envelope.version(FORMAT, VERSION, VERSION_OF_GUARDS, sealed));
+    ByteReader manifest = Envelope.read(FORMAT, version, sealed);
+    guarded = version == VERSION_OF_GUARDS;
     books.restore(folder, manifest);
     peers.read(manifest);
     currency = manifest.readString();

@@ -27,7 +27,7 @@ class BatchParserTest {
   }
 
   private static Batch parse(byte[] csv, Terms terms) {
-    return BatchParser.parse(MEMBERS, "key", csv, terms, Sources.Stored.NONE, null).batch();
+    return BatchParser.parse(MEMBERS, true, "key", csv, terms, Sources.Stored.NONE, null).batch();
   }
 
   @ParameterizedTest

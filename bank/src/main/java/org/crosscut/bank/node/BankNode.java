@@ -62,6 +62,7 @@ public final class BankNode {
       new MemberRoutes(config.site(), servedClusterings, tables).add(api, cases);
       new DeskRoutes(voter, servedClusterings, role.desk(), flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
+      intake.guardOnce(() -> voter.level().allows(Levels.GUARDS));
       intake.beforeRefusing(() -> catchUp(voter));
       intake.beforeOutsiders(role::requireKnownMembers);
       currency.start(node, voter.log(), intake);
@@ -80,7 +81,9 @@ public final class BankNode {
   private static void sweep(Voter<?, ?, ?> voter, Ledger ledger) {
     if (voter.log().isLeader() && voter.level().allows(Levels.SWEEPS)) {
       ledger
-          .sweepEntry()
+          .guardsEntry()
+          .filter(_ -> voter.level().allows(Levels.GUARDS))
+          .or(ledger::sweepEntry)
           .ifPresent(entry -> voter.log().appendControl(entry).exceptionally(_ -> entry).join());
     }
   }

@@ -137,8 +137,10 @@ class NewerFormatTest {
     scene.cluster().launch(node);
     assertTrue(Tasks.await(PATIENCE, () -> !scene.cluster().isRunning(node)), file + " was taken");
     String said = scene.log(node).substring(logged).lines().toList().getLast();
-    // Batches keep the version of level 1. Only a sweep has the next.
-    int newest = envelope.version() + (envelope.format().equals("crosscut.transfers") ? 1 : 0);
+    // These are written in an older version until the level rises.
+    int newest =
+        Map.of("crosscut.transfers", 6, "crosscut.ledger", 8)
+            .getOrDefault(envelope.format(), envelope.version());
     String versions =
         "%s is in a newer format: \"%s\" has version %d, and this release reads up to version %d"
             .formatted(file.getFileName(), envelope.format(), NewerFormats.VERSION, newest);
