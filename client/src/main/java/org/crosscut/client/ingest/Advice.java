@@ -13,7 +13,8 @@ final class Advice {
           ("%s has saved this id with other accounts, or another amount, day or status. If this row"
                   + " corrects that one, add --correct. If it is another transfer, say within what ids are"
                   + " unique: --id-scope day or --id-scope account, or, if each source has its own,"
-                  + " --source NAME --id-scope source.")
+                  + " --source NAME --id-scope source. If this file is the older one, and the row's"
+                  + " status has changed since, leave such rows out with --statuses STATUS=ignore.")
               .formatted(bank);
       case Refusal.HORIZON ->
           ("%s has forgotten the names of its oldest transfers%s, so it cannot tell whether it has"

@@ -182,6 +182,11 @@ final class CheckedFile implements AutoCloseable {
     return settlement.notes();
   }
 
+  /** See {@link Settlement#merged}. */
+  List<String> merged(int line, byte[] row, int from, int length) {
+    return settlement.merged(line, row, from, length);
+  }
+
   String header() {
     return settlement.header();
   }

@@ -179,21 +179,38 @@ final class Spool {
     write(file.header() + further + "\n", csv);
     IntArrayList lines = new IntArrayList();
     while (row.next()) {
-      if (wanted.test(row.line)) {
+      if (!wanted.test(row.line)) {
+        continue;
+      }
+      String end = furtherFields(row, file, again);
+      List<String> merged =
+          file.merged(row.line, row.bytes.array(), row.bytes.position(), row.length);
+      if (merged.isEmpty()) {
         lines.add(row.line);
         csv.write(row.bytes.array(), row.bytes.position(), row.length);
-        csv.write(further.isEmpty() ? '\n' : ',');
-        if (file.hasIds()) {
-          write(notes.corrects(row.line) ? "update\n" : "insert\n", csv);
-        } else if (file.isCompared()) {
-          if (notes.equalBefore(row.line) > 0) {
-            write(Integer.toString(notes.equalBefore(row.line) + 1), csv);
-          }
-          write(again.test(row.kind, row.payerBank, row.day) ? ",true\n" : ",\n", csv);
-        }
+        write(end, csv);
+      }
+      for (String text : merged) {
+        lines.add(row.line);
+        write(text + end, csv);
       }
     }
     return new Batch(csv.toByteArray(), lines);
+  }
+
+  private static String furtherFields(Cursor row, CheckedFile file, Again again) {
+    if (file.hasIds()) {
+      return row.notes.corrects(row.line) ? ",update\n" : ",insert\n";
+    }
+    if (!file.isCompared()) {
+      return "\n";
+    }
+    int before = row.notes.equalBefore(row.line);
+    boolean beside = again.test(row.kind, row.payerBank, row.day);
+    if (before == 0) {
+      return beside ? ",,true\n" : ",,\n";
+    }
+    return "," + (before + 1) + (beside ? ",true\n" : ",\n");
   }
 
   private static void write(String text, FastByteArrayOutputStream csv) {

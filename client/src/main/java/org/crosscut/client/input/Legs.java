@@ -26,7 +26,7 @@ final class Legs implements AutoCloseable {
   }
 
   /**
-   * A debit is the other leg of only one credit. Legs that share an id are one row by now.
+   * A debit is the other leg of only one credit.
    *
    * @param leaveOut whether such credits are left out, and not only counted
    * @return the first such credit's line, or 0
@@ -38,14 +38,14 @@ final class Legs implements AutoCloseable {
       pile.forEach((row, at) -> {
         int number = rows.of(row[at], row[at + 1]);
         debits.size(Math.max(debits.size(), number + 1));
-        if (row[at + 2] < DEBIT && !notes.isLeftOut((int) -row[at + 2])) {
+        if (row[at + 2] < DEBIT && isSingle((int) -row[at + 2], notes)) {
           debits.elements()[number]++;
         }
       });
       pile.forEach((row, at) -> {
         int line = (int) row[at + 2];
         if (line > DEBIT
-            && !notes.isLeftOut(line)
+            && isSingle(line, notes)
             && debits.elements()[rows.of(row[at], row[at + 1])]-- > 0) {
           doubled.increment();
           firstLine.accumulateAndGet(line, Math::min);
@@ -56,6 +56,11 @@ final class Legs implements AutoCloseable {
       });
     });
     return doubled.sum() == 0 ? 0 : firstLine.get();
+  }
+
+  /** Legs that share an id are one row by now, which is no other row's leg. */
+  private static boolean isSingle(int line, Notes notes) {
+    return !notes.isLeftOut(line) && !notes.hasBothLegs(line);
   }
 
   @Override

@@ -20,12 +20,22 @@ final class Namesakes implements AutoCloseable {
   private static final int LINE_AND_FLAGS = 5;
   private static final int WIDTH = 6;
 
+  /** A name is its standing row's record, and then what all its rows add up to. */
+  private static final int NAMES_VERSION = WIDTH;
+
+  private static final int NAMES_DAY = WIDTH + 1;
+  private static final int VERSION_OF_DAY = WIDTH + 2;
+  private static final int NAME_WIDTH = WIDTH + 3;
+
   private static final long PAYMENT = 1L << 32;
   private static final long CORRECTS = 1L << 33;
-  private static final long OWNED = 1L << 34;
+  private static final long MIRROR = 1L << 34;
 
   /** A standing row that took back a payment of this file, and so is no mere forerunner. */
   private static final long WAS_PAID = 1L << 35;
+
+  private static final long DEBIT = 1L << 36;
+  private static final long CREDIT = 1L << 37;
 
   private final Piles piles = new Piles(WIDTH);
   private final boolean correct;
@@ -44,7 +54,7 @@ final class Namesakes implements AutoCloseable {
     this.correct = correct;
   }
 
-  void add(long[] name, long content, Facts facts, int line, boolean owned) {
+  void add(long[] name, long content, Facts facts, int line, boolean mirror) {
     LongArrayList record = piles.add(name[0]);
     record.add(name[1]);
     record.add(content);
@@ -54,26 +64,28 @@ final class Namesakes implements AutoCloseable {
         line
             | (facts.payment() ? PAYMENT | WAS_PAID : 0)
             | (facts.corrects() ? CORRECTS : 0)
-            | (owned ? OWNED : 0));
+            | (facts.credit() ? CREDIT : DEBIT)
+            | (mirror ? MIRROR : 0));
   }
 
-  /** Returns the first conflict of an owned row, or one with lines of 0. */
+  /** Returns the first conflict of a row that is no mirror, or one with lines of 0. */
   Conflict settle(Notes notes) {
     piles.forEach(pile -> {
       Piles.Numbers names = new Piles.Numbers();
       LongArrayList standing = new LongArrayList();
       pile.forEach((row, at) -> {
-        int known = WIDTH * names.of(row[at], row[at + 1]);
+        int known = NAME_WIDTH * names.of(row[at], row[at + 1]);
         if (known == standing.size()) {
           standing.addElements(known, row, at, WIDTH);
+          standing.add(row[at + VERSION]);
+          standing.add(row[at + DAY]);
+          standing.add(row[at + VERSION]);
         } else {
           meet(standing.elements(), known, row, at, notes);
         }
       });
-      for (int at = LINE_AND_FLAGS; at < standing.size(); at += WIDTH) {
-        if ((standing.getLong(at) & CORRECTS) != 0) {
-          notes.setCorrects((int) standing.getLong(at));
-        }
+      for (int known = 0; known < standing.size(); known += NAME_WIDTH) {
+        note(standing.elements(), known, notes);
       }
     });
     long first = firstConflict.get();
@@ -82,31 +94,46 @@ final class Namesakes implements AutoCloseable {
         : new Conflict((int) first, (int) (first >>> 32));
   }
 
+  private static void note(long[] standing, int known, Notes notes) {
+    long flags = standing[known + LINE_AND_FLAGS];
+    int line = (int) flags;
+    if ((flags & CORRECTS) != 0) {
+      notes.setCorrects(line);
+    }
+    if ((flags & DEBIT) != 0 && (flags & CREDIT) != 0) {
+      notes.setBothLegs(line);
+    }
+    long day = standing[known + NAMES_DAY];
+    long version = standing[known + NAMES_VERSION];
+    if (day != standing[known + DAY] || version != standing[known + VERSION]) {
+      notes.setInherited(line, (int) day, version);
+    }
+  }
+
   private void meet(long[] standing, int known, long[] row, int at, Notes notes) {
     long was = standing[known + LINE_AND_FLAGS];
     long is = row[at + LINE_AND_FLAGS];
-    long knownVersion = standing[known + VERSION];
+    long knownVersion = standing[known + NAMES_VERSION];
     long version = row[at + VERSION];
-    boolean undated = standing[known + DAY] == Facts.UNDATED;
+    long knownDay = standing[known + NAMES_DAY];
+    long day = row[at + DAY];
     boolean same =
         (was & PAYMENT) == (is & PAYMENT)
             && ((is & PAYMENT) == 0
                 || (standing[known + CONTENT] == row[at + CONTENT]
-                    && (undated
-                        || row[at + DAY] == Facts.UNDATED
-                        || standing[known + DAY] == row[at + DAY])));
-    // A bank keeps nothing of a row that is pending, unless it has a version.
+                    && (knownDay == Facts.UNDATED || day == Facts.UNDATED || knownDay == day)));
+    // A bank keeps nothing of a row that is no payment, unless it has a version.
     boolean forerunner = (was & WAS_PAID) == 0 && knownVersion == Facts.NO_VERSION;
-    Succession verdict =
-        Succession.of(same, knownVersion, version, forerunner || correct || (is & CORRECTS) != 0);
+    boolean corrects = correct || (is & CORRECTS) != 0;
+    Succession verdict = Succession.of(same, knownVersion, version, forerunner || corrects);
     boolean wins =
         verdict == Succession.CORRECTS
-            || (same && (version > knownVersion || (undated && version == knownVersion)));
+            || (same && (version > knownVersion || (corrects && version == Facts.NO_VERSION)));
     switch (verdict) {
       case REPEATED -> repeated.increment();
       case CORRECTS, OUTDATED -> replaced.increment();
       case CONFLICTS -> {
-        if ((is & OWNED) == 0) {
+        if ((is & MIRROR) != 0) {
           conflictingMirrors.increment();
         } else {
           firstConflict.accumulateAndGet(is << 32 | (int) was, Math::min);
@@ -116,10 +143,30 @@ final class Namesakes implements AutoCloseable {
     notes.leaveOut((int) (wins ? was : is));
     if (wins) {
       System.arraycopy(row, at, standing, known, WIDTH);
-      standing[known + VERSION] = Math.max(version, knownVersion);
     }
     if (wins || same) {
       standing[known + LINE_AND_FLAGS] |= (was | is) & (CORRECTS | WAS_PAID);
+    }
+    standing[known + LINE_AND_FLAGS] |= (was | is) & (DEBIT | CREDIT);
+    if (wins && forerunner) {
+      standing[known + NAMES_DAY] = day;
+    }
+    if (verdict != Succession.CONFLICTS) {
+      merge(standing, known, (int) day, version);
+    }
+  }
+
+  /** The day is that of the latest version that has one, in whatever order the rows come. */
+  private static void merge(long[] standing, int known, int day, long version) {
+    int knownDay = (int) standing[known + NAMES_DAY];
+    long highest = Succession.version(standing[known + NAMES_VERSION], version);
+    long rank = version == Facts.NO_VERSION ? highest : version;
+    standing[known + NAMES_VERSION] = highest;
+    if (knownDay == Facts.UNDATED || rank >= standing[known + VERSION_OF_DAY]) {
+      standing[known + NAMES_DAY] = Succession.day(knownDay, day);
+      if (day != Facts.UNDATED) {
+        standing[known + VERSION_OF_DAY] = rank;
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package org.crosscut.client.input;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.crosscut.client.Scratch;
+import org.crosscut.ledger.rows.Facts;
 
 /**
  * What the rest of its file shows about each row, by its line. Threads may write the notes of
@@ -13,15 +14,22 @@ public final class Notes {
   private static final int LEFT_OUT = 1;
   private static final int CORRECTS = 2;
   private static final int LONE_MINUS = 4;
-  private static final int FLAG_BITS = 3;
+  private static final int BOTH_LEGS = 8;
+  private static final int INHERITS = 16;
+  private static final int FLAG_BITS = 5;
 
+  /** For each line, its flags and a number. In a file with versions, one for each line follows. */
   private final MemorySegment notes;
 
-  Notes(int lastLine, Scratch scratch) {
+  private final long lines;
+
+  Notes(int lastLine, boolean withVersions, Scratch scratch) {
+    lines = lastLine + 1L;
+    long longs = withVersions ? 2 * lines : lines;
     notes =
         lastLine < MOST_LINES_IN_HEAP
-            ? MemorySegment.ofArray(new long[lastLine + 1])
-            : scratch.map((lastLine + 1L) * Long.BYTES);
+            ? MemorySegment.ofArray(new long[(int) longs])
+            : scratch.map(longs * Long.BYTES);
   }
 
   /** Whether another row has its name, and stands in its place. */
@@ -42,6 +50,35 @@ public final class Notes {
   /** Of a row with no id: how many equal rows come before it. */
   public int equalBefore(int line) {
     return (int) (get(line) >>> FLAG_BITS);
+  }
+
+  /** Whether its name is on a debit and on a credit, which are then each other's legs. */
+  boolean hasBothLegs(int line) {
+    return (get(line) & BOTH_LEGS) != 0;
+  }
+
+  /** Whether it has its {@link #day} or its {@link #version} from a row that it stands for. */
+  boolean inherits(int line) {
+    return (get(line) & INHERITS) != 0;
+  }
+
+  int day(int line) {
+    return (int) (get(line) >>> FLAG_BITS);
+  }
+
+  long version(int line) {
+    return notes.getAtIndex(ValueLayout.JAVA_LONG, lines + line) + Facts.NO_VERSION;
+  }
+
+  void setBothLegs(int line) {
+    add(line, BOTH_LEGS);
+  }
+
+  void setInherited(int line, int day, long version) {
+    add(line, INHERITS | Integer.toUnsignedLong(day) << FLAG_BITS);
+    if (version != Facts.NO_VERSION) {
+      notes.setAtIndex(ValueLayout.JAVA_LONG, lines + line, version - Facts.NO_VERSION);
+    }
   }
 
   void leaveOut(int line) {

@@ -1,5 +1,7 @@
 package org.crosscut.client.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.LocalDate;
@@ -14,6 +16,7 @@ import org.crosscut.client.input.InputFile.Summary;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.Credits;
 import org.crosscut.ledger.rows.Profile.Minus;
@@ -61,7 +64,7 @@ public final class Settlement implements AutoCloseable {
   private int lastLine;
   private int lastDay = Facts.UNDATED;
   private String lastDate = "";
-  private Notes notes = new Notes(0, scratch);
+  private Notes notes = new Notes(0, false, scratch);
 
   /**
    * @param lines null if the rows are not to be sent
@@ -94,12 +97,21 @@ public final class Settlement implements AutoCloseable {
     return hasIds() && layout.has(Column.VERSION);
   }
 
+  public boolean hasDates() {
+    return layout.has(Column.BOOKING_DATE);
+  }
+
+  private boolean numbersEntries() {
+    return hasIds() && profile.idScope().contains(Scope.ACCOUNT);
+  }
+
   /** The columns of the {@link Line}s. */
   public String header() {
     List<String> names = new ArrayList<>(List.of(PlainLines.HEADER));
-    names.add(layout.has(Column.BOOKING_DATE) ? "booking_date" : "");
     names.add(file.hasRates() ? "written_amount" : "");
     names.add(hasIds() ? "transaction_id,status" : "");
+    names.add(numbersEntries() ? "payees_entry" : "");
+    names.add(hasDates() ? "booking_date" : "");
     names.add(hasVersions() ? "version" : "");
     names.removeIf(String::isEmpty);
     return String.join(",", names);
@@ -108,6 +120,33 @@ public final class Settlement implements AutoCloseable {
   /** Ask after the reading. */
   public Notes notes() {
     return notes;
+  }
+
+  /**
+   * Ask after the reading what to send in place of a {@link Line}: the same with the day and the
+   * version that it has from its namesakes. A correction with no version of its own follows once
+   * more without, since it replaces any version that a bank has.
+   *
+   * @return nothing if the line is to be sent as it is
+   */
+  public List<String> merged(int line, byte[] row, int from, int length) {
+    if (!notes.inherits(line)) {
+      return List.of();
+    }
+    String own = new String(row, from, length, UTF_8);
+    String start = hasVersions() ? own.substring(0, own.lastIndexOf(',')) : own;
+    if (notes.day(line) != Facts.UNDATED) {
+      start =
+          start.substring(0, start.lastIndexOf(',') + 1) + LocalDate.ofEpochDay(notes.day(line));
+    }
+    if (!hasVersions()) {
+      return List.of(start);
+    }
+    if (notes.version(line) == Facts.NO_VERSION) {
+      return List.of(start + ",");
+    }
+    String versioned = start + "," + notes.version(line);
+    return own.endsWith(",") ? List.of(versioned, start + ",") : List.of(versioned);
   }
 
   /**
@@ -181,7 +220,8 @@ public final class Settlement implements AutoCloseable {
       legs.add(digest, facts.credit(), row.line());
     }
     if (name != null) {
-      namesakes.add(name, text.digest(0)[0], facts, row.line(), file.owns(transfer.fromBank()));
+      boolean mirror = !transfer.isOutside() && !file.owns(transfer.fromBank());
+      namesakes.add(name, text.digest(0)[0], facts, row.line(), mirror);
     } else if (compared) {
       addEqual(digest, row.line());
     }
@@ -217,18 +257,25 @@ public final class Settlement implements AutoCloseable {
         .length;
   }
 
-  /** In the payee's statement, it is the payee's entries that are numbered by account. */
+  /** Each bank keeps its own names for what non-members pay it. A file has only one source. */
   private long[] nameOf(Posting row) {
     Transfer transfer = row.transfer();
-    boolean byAccount = profile.idScope().contains(Scope.ACCOUNT);
+    boolean fromNonMember = transfer.fromBank() == Transfer.OUTSIDER;
+    NameParts parts = NameParts.of(profile.idScope(), fromNonMember, isPayeesEntry(row));
     return text.clear()
         .add(bankName(transfer.fromBank(), ""))
-        .add(transfer.fromBank() == Transfer.OUTSIDER ? bankName(transfer.toBank(), "") : "")
+        .add(fromNonMember ? bankName(transfer.toBank(), "") : "")
         .add(row.isNegative() ? "-" : "")
-        .add(byAccount ? transfer.fromAccount() : "")
-        .add(byAccount && !file.owns(transfer.fromBank()) ? transfer.toAccount() : "")
+        .add(parts.payer() ? transfer.fromAccount() : "")
+        .add(parts.payee() ? transfer.toAccount() : "")
         .add(row.facts().id())
-        .digest(profile.idScope().contains(Scope.DAY) ? row.facts().day() : 0);
+        .digest(parts.day() ? row.facts().day() : 0);
+  }
+
+  private boolean isPayeesEntry(Posting row) {
+    return row.facts().swapped()
+        || (row.facts().credit() && profile.credits() == Credits.PAYMENTS)
+        || !file.owns(row.transfer().fromBank());
   }
 
   private String bankName(int bank, String outsider) {
@@ -268,18 +315,21 @@ public final class Settlement implements AutoCloseable {
   private void addFurtherFields(Posting row, String written) {
     Facts facts = row.facts();
     text.add(row.transfer().amount());
-    if (layout.has(Column.BOOKING_DATE)) {
-      if (facts.day() != lastDay) {
-        lastDay = facts.day();
-        lastDate = lastDay == Facts.UNDATED ? "" : LocalDate.ofEpochDay(lastDay).toString();
-      }
-      text.add(lastDate);
-    }
     if (file.hasRates()) {
       text.add(written);
     }
     if (hasIds()) {
       text.add(facts.id()).add(facts.payment() ? "booked" : "void");
+    }
+    if (numbersEntries()) {
+      text.add(isPayeesEntry(row) ? "true" : "");
+    }
+    if (hasDates()) {
+      if (facts.day() != lastDay) {
+        lastDay = facts.day();
+        lastDate = lastDay == Facts.UNDATED ? "" : LocalDate.ofEpochDay(lastDay).toString();
+      }
+      text.add(lastDate);
     }
     if (hasVersions()) {
       text.add(facts.version() == Facts.NO_VERSION ? "" : Long.toString(facts.version()));
@@ -287,7 +337,7 @@ public final class Settlement implements AutoCloseable {
   }
 
   private Summary settle(Summary read) {
-    notes = new Notes(lastLine, scratch);
+    notes = new Notes(lastLine, hasVersions(), scratch);
     refuse(namesakes.settle(notes));
     settleLegs();
     reversals.settle(notes);

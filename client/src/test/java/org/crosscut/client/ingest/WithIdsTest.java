@@ -119,6 +119,72 @@ class WithIdsTest extends Loading {
     assertSaved(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"status, pending, settled", "pending, true, false", "is_settled, false, true"})
+  void anEarlierFileTakesBackNothingThatHasSettledSince(
+      String column, String before, String after) {
+    String columns = WITH_IDS + "," + column;
+    String pending = "a,1,b,2,1,2027-03-01,T1," + before;
+    Path monday = file(columns, pending, "a,1,b,3,1,2027-03-01,T2," + after);
+    load(monday);
+    load(file(columns, "a,1,b,2,1,2027-03-01,T1," + after, pending));
+    load(monday);
+    load(monday, "--correct");
+    banks.post(0, "key", PlainLines.HEADER + columns + "\n" + pending + "\n");
+    assertSaved(2);
+  }
+
+  @Test
+  void legsThatShareAnIdAreNoOtherPaymentsLegs() {
+    Path file =
+        file(
+            ",txn_id,dc",
+            "a,1,a,2,5,T1,D",
+            "a,2,a,1,5,T1,C",
+            "a,2,a,1,5,T2,C",
+            "a,1,a,2,5,T2,D",
+            "a,2,a,1,5,T3,C");
+    load(file, "--credits incoming --skip legs");
+    assertSaved(3, "15");
+    assertEquals(0, load(file, "--credits incoming").added());
+  }
+
+  @Test
+  void aReceiptIsNumberedInItsPayeesStatement() {
+    Path file = file(",txn_id,dc", "a,1,b,9,5000,1,D", "a,1,a,2,50,2,D", "a,2,a,1,50,1,C");
+    load(file, "--bank a --id-scope account --credits incoming --skip legs");
+    assertSaved(2, "5050");
+  }
+
+  @Test
+  void eachNonMemberNumbersItsOwnPayments() {
+    assertEquals(2, load(file(",txn_id", "x,X1,a,1,5,1", "y,Y1,a,2,6,1"), "--outsiders").added());
+    assertRefused(
+        file(",txn_id", "x,X1,a,1,5,2", "x,X1,a,2,6,2"), "--outsiders", "the id of line 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 2", "2, 1, 0", "2, 0, 1"})
+  void aVersionWithNoDayKeepsThatOfTheOneBefore(int first, int second, int third) {
+    String[] rows = {"a,1,b,2,7,2027-03-01,T1,1", "a,1,b,2,8,2027-03-02,T1,2", "a,1,b,2,1,,T1,3"};
+    String columns = WITH_IDS + ",version";
+    load(file(columns, rows[first], rows[second], rows[third]));
+    assertRefused(file(columns, "a,1,b,2,1,2027-03-01,T1,3"), "", "has saved this id");
+    assertEquals(0, load(file(columns, "a,1,b,2,1,2027-03-02,T1,3")).corrected());
+    assertSaved(1);
+  }
+
+  @Test
+  void aDeleteWithNoVersionKeepsTheHighestAndReplacesAny() {
+    String columns = ",txn_id,version,op";
+    load(file(columns, "a,1,b,2,1,T2,5,c"));
+    load(
+        file(
+            columns, "a,1,b,2,1,T1,2,c", "a,1,b,2,1,T1,,d", "a,1,b,2,1,T2,2,c", "a,1,b,2,1,T2,,d"));
+    load(file(columns, "a,1,b,2,1,T1,1,c"));
+    assertSaved(0);
+  }
+
   @Test
   void aRevertedPaymentIsTakenBackOnceThatIsSaid() {
     load(file(",txn_id,State", "a,1,b,2,1,T1,COMPLETED", "a,1,b,3,1,T2,COMPLETED"));

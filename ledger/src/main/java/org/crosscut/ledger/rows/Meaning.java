@@ -162,6 +162,7 @@ public final class Meaning {
   public @Nullable Facts read(Row row, int sign, boolean ownsFrom, boolean ownsTo) {
     boolean payment = true;
     boolean corrects = false;
+    boolean undone = false;
     for (Standing standing : standings) {
       Says says = standing.of(row);
       if (says == Says.IGNORE) {
@@ -169,6 +170,7 @@ public final class Meaning {
       }
       payment &= says != Says.NONE && says != Says.DELETE;
       corrects |= says == Says.UPDATE || says == Says.DELETE;
+      undone |= says == Says.NONE && !standing.saysPending(row);
     }
     boolean credit = profile.minus() == Minus.DEBIT ? sign > 0 : readsMarks && isCredit(row);
     if (credit && profile.skip().contains(Skip.CREDITS)) {
@@ -181,7 +183,8 @@ public final class Meaning {
           "this updates or deletes a row, but no column says which. Name the one with its id: "
               + medium.declare("columns", Column.TRANSACTION_ID, "NAME"));
     }
-    if (!payment && !corrects && lacksId(row)) {
+    // A payment is pending before it is booked, so only a version can put such a row after that.
+    if (!payment && !corrects && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
       return leave(LeftOut.NO_PAYMENT);
     }
     boolean swapped = credit && swapsCredits();

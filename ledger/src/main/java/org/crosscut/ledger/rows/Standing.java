@@ -27,6 +27,9 @@ final class Standing {
           "(?:is)?(?:(?<none>pending|cancell?ed|failed|declined|rejected|void(?:ed)?)"
               + "|(?<deleted>(?:fivetran)?deleted)|reversed|reverted|refunded|returned)(?:flag)?"
               + "|is(?<paid>settled|completed?|posted|booked|cleared|paid|success(?:ful)?)");
+  private static final Predicate<String> NOT_YET =
+      Pattern.compile("(is)?pending(flag)?|is(settled|completed?|posted|booked|cleared|paid)")
+          .asMatchPredicate();
   private static final Predicate<String> OPERATION =
       Pattern.compile("(cdc)?(op|operation|optype)|changetype|metadataaction|rowkind")
           .asMatchPredicate();
@@ -42,6 +45,7 @@ final class Standing {
   final int field;
   private final Column column;
   private final Medium medium;
+  private final boolean flagsPending;
   private final Map<String, Says> words = new HashMap<>();
 
   private Standing(String name, int field, Column column, Profile profile, Medium medium) {
@@ -51,6 +55,7 @@ final class Standing {
     this.medium = medium;
     String simple = Row.simplify(name);
     Matcher flag = FLAG.matcher(simple);
+    flagsPending = NOT_YET.test(simple);
     if (column == Column.OPERATION) {
       learnOperations(simple);
     } else if (flag.matches()) {
@@ -130,6 +135,12 @@ final class Standing {
 
   boolean mayBeEmpty() {
     return words.get("") == Says.PAYMENT;
+  }
+
+  /** Of a row that it calls no payment: whether that only means not yet. */
+  boolean saysPending(Row row) {
+    String value = word(row.bare(field));
+    return flagsPending || value.equals("pending") || value.equals("pdng");
   }
 
   boolean knows(Row row) {

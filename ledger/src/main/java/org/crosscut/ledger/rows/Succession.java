@@ -24,4 +24,14 @@ public enum Succession {
     }
     return version > knownVersion || corrects ? CORRECTS : CONFLICTS;
   }
+
+  /** The booking day of a name once a row has taken its place: one with no day keeps the known. */
+  public static int day(int knownDay, int day) {
+    return day == Facts.UNDATED ? knownDay : day;
+  }
+
+  /** The version of a name once it has met a row, which is the highest that it has had. */
+  public static long version(long knownVersion, long version) {
+    return Math.max(knownVersion, version);
+  }
 }
