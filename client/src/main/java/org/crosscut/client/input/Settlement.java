@@ -46,6 +46,9 @@ public final class Settlement implements AutoCloseable {
 
     /** The same for any spelling of the row, and at any rate. */
     public long digest;
+
+    /** What the digest would gain if the row's non-member joined; 0 if it has none, or an id. */
+    public long onJoining;
   }
 
   private final InputFile file;
@@ -226,7 +229,13 @@ public final class Settlement implements AutoCloseable {
       addEqual(digest, row.line());
     }
     if (lines != null) {
-      text.length = transfer.isOutside() ? addEnds(transfer, row.outsider()) : ends;
+      shown.onJoining = 0;
+      if (transfer.isOutside()) {
+        ends = addEnds(transfer, row.outsider());
+        text.add(written.isEmpty() ? row.written() : written);
+        shown.onJoining = name == null ? text.digest(facts.day())[0] - digest[0] : 0;
+      }
+      text.length = ends;
       addFurtherFields(row, written);
       shown.day = facts.day();
       shown.payment = facts.payment();
