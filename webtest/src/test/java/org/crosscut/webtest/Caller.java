@@ -48,6 +48,12 @@ record Caller(SiteClient client, Description description) {
     return expect(status, Request.get(path));
   }
 
+  /** Reads a page, and gives the call that its reader would send. */
+  Request afterReading(String page, String path, Object body) {
+    String tag = expect(200, page).headers().firstValue("ETag").orElseThrow();
+    return Request.postJson(path, body).withHeader("If-Match", tag);
+  }
+
   /** Every sample, by its name and labels. */
   Map<String, Double> metrics() {
     return get("/metrics")

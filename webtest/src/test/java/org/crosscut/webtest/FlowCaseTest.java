@@ -87,7 +87,11 @@ class FlowCaseTest {
       assertEquals(List.of(id), ids(analyst, "flows", "?dismissed=only"));
       assertEquals(NOTE.get("note"), analyst.json(flow).at("/dismissed/note").asString());
       assertTrue(ids(cluster.at("bank1"), "flows", "").contains(id));
-      analyst.expect(200, Request.postJson(LATEST + "/candidates/" + ring + "/restore", Map.of()));
+      String lead = LATEST + "/candidates/" + ring;
+      analyst.expect(428, Request.postJson(lead + "/restore", Map.of()));
+      analyst.expect(409, Request.postJson(lead + "/dismiss", Map.of("note", "another view")));
+      analyst.expect(412, analyst.afterReading(flow, lead + "/restore", Map.of()));
+      analyst.expect(200, analyst.afterReading(lead, lead + "/restore", Map.of()));
       assertTrue(ids(analyst, "candidates", "").contains(ring));
 
       Export.write(
@@ -108,7 +112,8 @@ class FlowCaseTest {
 
       // An account joins at the other bank. The flow stays listed on later nights too.
       weeks.pay(account(4), account(7), 9000, 74);
-      analyst.expect(200, Request.postJson(watch.replace("add", "remove"), Map.of()));
+      analyst.expect(
+          200, analyst.afterReading("/v1/watchlist", watch.replace("add", "remove"), Map.of()));
       night(cluster);
       night(cluster);
       assertTrue(ids(analyst, "flows", "?change=steady").contains(id));

@@ -14,6 +14,7 @@ import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
+import org.crosscut.site.http.Dismissals.Note;
 import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Voter;
@@ -28,7 +29,8 @@ final class AccountRoutes {
       @Nullable Integer candidate,
       @Nullable String ring,
       @Nullable List<String> flows,
-      @Nullable Boolean watched) {}
+      @Nullable Boolean watched,
+      @Nullable Note watch) {}
 
   private final String bank;
   private final FileStore files;
@@ -84,6 +86,7 @@ final class AccountRoutes {
     if (account == null) {
       throw new ApiError(400, "name the account, as in accounts/ID or accounts?account=ID");
     }
+    servedClusterings.catchUpOnDecisions(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     LabelTable.Label label =
         tables
@@ -96,6 +99,9 @@ final class AccountRoutes {
             : Optional.of(servedClusterings.outcome(picked.clustering()));
     Optional<Integer> rank = outcome.flatMap(found -> found.rankOf(label.candidate()));
     String ring = rank.flatMap(r -> outcome.orElseThrow().trail(r)).map(Trail::id).orElse(null);
+    String id = Ids.canonical(label.account());
+    Note watch = desk.watchOn(id);
+    DeskRoutes.notesOn(id, watch).show(request);
     Api.json(
         request,
         new Account(
@@ -105,7 +111,8 @@ final class AccountRoutes {
             rank.orElse(null),
             ring,
             flows.idsWith(label.account(), picked.clustering()),
-            desk.watched().contains(Ids.canonical(label.account())) ? true : null));
+            watch != null ? true : null,
+            watch));
   }
 
   private void pseudonyms(Context request) {

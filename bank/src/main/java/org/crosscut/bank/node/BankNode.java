@@ -55,12 +55,14 @@ public final class BankNode {
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, role.desk());
-      CaseRoutes cases = new CaseRoutes(voter, role.pins());
+      Decisions decisions = new Decisions(voter);
+      CaseRoutes cases =
+          new CaseRoutes(voter, servedClusterings, role.pins(), role.desk(), decisions);
       cases.add(api);
       FlowEvidenceRoutes flows = new FlowEvidenceRoutes(voter, servedClusterings, role.desk());
       flows.add(api, cases);
       new MemberRoutes(config.site(), servedClusterings, tables).add(api, cases);
-      new DeskRoutes(voter, servedClusterings, role.desk(), flows).add(api);
+      new DeskRoutes(voter, servedClusterings, role.desk(), decisions, flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
       intake.guardOnce(() -> voter.level().allows(Levels.GUARDS));
       intake.beforeRefusing(() -> catchUp(voter));

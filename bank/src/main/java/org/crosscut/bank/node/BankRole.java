@@ -108,14 +108,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     if (currency.apply(entry) || upgrade.apply(index, entry)) {
       return new byte[0];
     }
-    if (Desk.takes(entry)) {
-      desk.apply(Desk.Change.of(entry));
-      return new byte[0];
-    }
-    if (Pins.takes(entry)) {
-      pins.apply(Pins.open(entry));
-      return new byte[0];
-    }
+    if (Desk.takes(entry)) return Decisions.reply(desk.apply(Desk.open(entry)));
+    if (Pins.takes(entry)) return Decisions.reply(pins.apply(Pins.open(entry)));
     if (!RoundEntry.begins(entry)) {
       Ledger.checkFormat(entry);
       return ledger.apply(index, entry);
@@ -147,7 +141,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     } else if (RoundEntry.begins(entry)) {
       var _ = RoundEntry.decode(entry);
     } else if (Desk.takes(entry)) {
-      var _ = Desk.Change.of(entry);
+      var _ = Desk.open(entry);
     } else if (Pins.takes(entry)) {
       var _ = Pins.open(entry);
     } else if (!SharedCurrency.isWish(entry)) {

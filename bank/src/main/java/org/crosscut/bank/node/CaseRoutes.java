@@ -21,9 +21,14 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The calls that pin a case, and read the {@link Pins}. A voter that has once caught up reads with
- * no quorum.
+ * no quorum, but only a current one says that a case does not exist.
  */
-record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
+record CaseRoutes(
+    Voter<?, ?, ?> voter,
+    ServedClusterings servedClusterings,
+    Pins pins,
+    Desk desk,
+    Decisions decisions) {
   private static final String ONE = "/v1/cases/{case}";
 
   /** What a request to pin names: two replies of one clustering. */
@@ -37,7 +42,7 @@ record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
 
   private record Page(int limit, int total, List<Row> cases) {}
 
-  private record Whole(String name, @JsonUnwrapped PinnedCase rest) {}
+  private record Whole(String name, @JsonUnwrapped PinnedCase rest, List<String> watched) {}
 
   void add(Api api) {
     api.get("/v1/cases", Api.ANALYSIS, this::page);
@@ -74,13 +79,17 @@ record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
           "its evidence is over the %d MiB that a case may have; download it instead"
               .formatted(Pins.MOST_BYTES_A_CASE >> 20));
     }
-    DeskRoutes.log(voter, Pins.pinning(asked.name(), json));
+    decisions.make(_ -> Optional.of(Pins.pinning(asked.name(), json)));
     PinnedCase kept = pins.get(asked.name()).orElseThrow(CaseRoutes::full);
     Note first = kept.pinned();
-    if (!first.note().equals(note.note()) || !first.by().equals(note.by())) {
-      throw new ApiError(
-          409, "%s has already pinned %s, with another note".formatted(first.by(), kept.name()));
+    if (!note.repeats(first)) {
+      throw kept.notes()
+          .refusal(
+              request,
+              409,
+              "%s has already pinned %s, with another note".formatted(first.by(), kept.name()));
     }
+    kept.notes().show(request);
     Api.json(request, new Row(kept));
   }
 
@@ -92,10 +101,15 @@ record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
   }
 
   private void unpin(Context request) {
-    voter.log().awaitCurrent();
-    PinnedCase gone = named(request, request.pathParam("case"));
-    DeskRoutes.log(voter, Pins.unpinning(gone.name()));
-    Api.json(request, new Row(gone));
+    String name = request.pathParam("case").toUpperCase(Locale.ROOT);
+    decisions.make(guarded -> {
+      // Taken first, it cannot be that of a later case than the one that is judged.
+      String digest = pins.digest(name);
+      PinnedCase gone = named(request, name);
+      gone.notes().requireSeen(request);
+      Api.json(request, new Row(gone));
+      return Optional.of(guarded ? Pins.unpinning(name, digest) : Pins.unpinning(name));
+    });
   }
 
   private void page(Context request) {
@@ -105,7 +119,7 @@ record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
     String start = id == null ? "" : id.toUpperCase(Locale.ROOT) + "@";
     List<String> names = pins.names().stream().filter(name -> name.startsWith(start)).toList();
     List<Row> rows =
-        paging.rows(names.size(), i -> pins.get(names.get(i)).map(Row::new)).stream()
+        paging.rows(names.size(), i -> find(names.get(i)).map(Row::new)).stream()
             .flatMap(Optional::stream)
             .toList();
     Api.page(request, rows.size(), new Page(Pins.MOST_CASES, names.size(), rows));
@@ -114,7 +128,12 @@ record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
   private void one(Context request) {
     catchUp(request);
     PinnedCase found = named(request, request.pathParam("case"));
-    Api.json(request, new Whole(found.name(), found));
+    List<String> watched =
+        found.evidence().findValuesAsString("account").stream()
+            .filter(desk.watched()::contains)
+            .toList();
+    found.notes().show(request);
+    Api.json(request, new Whole(found.name(), found, watched));
   }
 
   private void csv(Context request, CaseTable table) {
@@ -127,23 +146,32 @@ record CaseRoutes(Voter<?, ?, ?> voter, Pins pins) {
         table.header(),
         csv -> {
           for (String name : names) {
-            pins.get(name).ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
+            find(name).ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
           }
         });
   }
 
   private PinnedCase named(Context request, String name) {
     PinnedCase found =
-        pins.get(name.toUpperCase(Locale.ROOT))
+        find(name.toUpperCase(Locale.ROOT))
             .orElseThrow(() -> new ApiError(404, "this bank has no pinned case of that name"));
     Call.of(request).aboutRound(found.clustering());
     Call.of(request).aboutCandidate(found.rank());
     return found;
   }
 
+  /** A voter may lag, or have gone back to a checkpoint to mend its ledger. */
+  private Optional<PinnedCase> find(String name) {
+    return pins.get(name)
+        .or(() -> {
+          if (!voter.ready()) throw new CatchingUp();
+          voter.log().awaitCurrent();
+          return pins.get(name);
+        });
+  }
+
   private void catchUp(Context request) {
     if (voter.served().isEmpty()) throw new CatchingUp();
-    voter.tryToCatchUp();
-    ServedClusterings.sayIfBehind(request, !voter.ready());
+    servedClusterings.catchUpOnDecisions(request);
   }
 }

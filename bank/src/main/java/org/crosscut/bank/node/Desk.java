@@ -3,16 +3,22 @@ package org.crosscut.bank.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.protocol.Json;
-import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.http.Dismissals;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * that they have dismissed. It is part of the state of the bank's log.
  *
  * <pre>
- * Entry = 82:u8 Envelope("desk change", 1, JSON)
- * File  = Envelope("desk", 1, JSON)        the changes that still stand; absent if there are none
+ * Entry = 82:u8 Envelope("desk change", 1, JSON of Change)
+ *       | 82:u8 Envelope("desk change", 2, JSON of Guarded)      from {@link Levels#GUARDS}
+ * File  = Envelope("desk", 1 or 2, JSON)   the changes that still stand; absent if there are none.
+ *                                          In version 1 no id has two.
  * </pre>
  */
 final class Desk implements Dismissals {
@@ -34,40 +42,108 @@ final class Desk implements Dismissals {
   private static final byte ENTRY = 82;
   private static final String CHANGE = "desk change";
   private static final String FILE = "desk";
+  private static final int GUARDED = 2;
+
+  /** What the log holds. */
+  sealed interface Entry {}
 
   /**
    * It sets a note on an account or an id or, with none, removes that.
    *
    * @param revision of the trail that is dismissed; null for an account that is watched
    */
-  record Change(String name, @Nullable Integer revision, @Nullable Note note) {
+  record Change(String name, @Nullable Integer revision, @Nullable Note note) implements Entry {
+    /** It takes the place of whatever stands under its name, for any revision. */
     byte[] entry() {
-      return Packed.join(new byte[] {ENTRY}, Envelope.seal(CHANGE, 1, Json.write(this)));
+      return seal(1, this);
     }
 
-    static Change of(byte[] entry) {
-      return Json.readStored(
-          Envelope.open(CHANGE, 1, Arrays.copyOfRange(entry, 1, entry.length)), Change.class);
+    /** It touches only its own revision, and does nothing unless just that note stands there. */
+    byte[] entryReplacing(@Nullable Note seen) {
+      return seal(GUARDED, new Guarded(this, seen));
+    }
+
+    private static byte[] seal(int version, Object body) {
+      return Packed.join(new byte[] {ENTRY}, Envelope.seal(CHANGE, version, Json.write(body)));
     }
   }
 
+  private record Guarded(Change change, @Nullable Note replaces) implements Entry {}
+
   private record Saved(List<Change> changes) {}
 
-  // Both have the oldest first.
+  // All have the oldest first.
   private final SequencedMap<String, Change> watched = new LinkedHashMap<>();
-  private final SequencedMap<String, Change> dismissed = new LinkedHashMap<>();
+  private final SequencedSet<Change> dismissed = new LinkedHashSet<>();
+  private final Map<String, List<Change>> dismissedById = new HashMap<>();
 
   static boolean takes(byte[] entry) {
     return entry[0] == ENTRY;
   }
 
-  /** A change that would overfill the watchlist does nothing. */
-  synchronized void apply(Change change) {
-    SequencedMap<String, Change> list = change.revision == null ? watched : dismissed;
-    list.remove(change.name);
-    if (change.note != null) list.put(change.name, change);
-    if (watched.size() > MOST_WATCHED) watched.pollLastEntry();
-    if (dismissed.size() > MOST_DISMISSED) dismissed.pollFirstEntry();
+  static Entry open(byte[] entry) {
+    byte[] sealed = Arrays.copyOfRange(entry, 1, entry.length);
+    int version = Envelope.version(CHANGE, 1, GUARDED, sealed);
+    byte[] json = Envelope.open(CHANGE, version, sealed);
+    return version == GUARDED
+        ? Json.readStored(json, Guarded.class)
+        : Json.readStored(json, Change.class);
+  }
+
+  /**
+   * A change that would overfill the watchlist does nothing.
+   *
+   * @return false if another note stands than the one that the entry replaces
+   */
+  synchronized boolean apply(Entry entry) {
+    switch (entry) {
+      case Guarded guarded -> {
+        if (!Objects.equals(noteUnder(guarded.change), guarded.replaces)) return false;
+        put(guarded.change);
+      }
+      case Change change -> {
+        if (change.revision != null) dismissalsOf(change.name).forEach(this::forget);
+        put(change);
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Note noteUnder(Change change) {
+    return change.revision == null
+        ? watchOn(change.name)
+        : notesOn(change.name).get(change.revision);
+  }
+
+  private void put(Change change) {
+    if (change.revision == null) {
+      watched.remove(change.name);
+      if (change.note != null && watched.size() < MOST_WATCHED) watched.put(change.name, change);
+      return;
+    }
+    dismissalsOf(change.name).stream()
+        .filter(old -> Objects.equals(old.revision, change.revision))
+        .forEach(this::forget);
+    if (change.note == null) return;
+    dismissed.add(change);
+    dismissedById.computeIfAbsent(change.name, _ -> new ArrayList<>(1)).add(change);
+    if (dismissed.size() > MOST_DISMISSED) forget(dismissed.getFirst());
+  }
+
+  private List<Change> dismissalsOf(String id) {
+    return List.copyOf(dismissedById.getOrDefault(id, List.of()));
+  }
+
+  private void forget(Change dismissal) {
+    dismissed.remove(dismissal);
+    List<Change> ofId = Objects.requireNonNull(dismissedById.get(dismissal.name));
+    ofId.remove(dismissal);
+    if (ofId.isEmpty()) dismissedById.remove(dismissal.name);
+  }
+
+  synchronized @Nullable Note watchOn(String account) {
+    Change watch = watched.get(account);
+    return watch == null ? null : watch.note;
   }
 
   synchronized List<Change> watchlist() {
@@ -79,25 +155,34 @@ final class Desk implements Dismissals {
   }
 
   @Override
-  public synchronized @Nullable Note noteOn(String id, Trail trail) {
-    Change last = dismissed.get(id);
-    return last != null && Objects.equals(last.revision, trail.revision()) ? last.note : null;
+  public synchronized Map<Integer, Note> notesOn(String id) {
+    Map<Integer, Note> notes = new LinkedHashMap<>();
+    dismissalsOf(id).forEach(one -> notes.put(one.revision, one.note));
+    return notes;
   }
 
   synchronized void checkpoint(Path folder) throws IOException {
-    List<Change> all =
-        Stream.concat(watched.values().stream(), dismissed.values().stream()).toList();
-    if (!all.isEmpty())
-      Files.write(folder.resolve(FILE), Envelope.seal(FILE, 1, Json.write(new Saved(all))));
+    List<Change> all = Stream.concat(watched.values().stream(), dismissed.stream()).toList();
+    if (all.isEmpty()) return;
+    int version = dismissed.size() > dismissedById.size() ? GUARDED : 1;
+    Files.write(folder.resolve(FILE), Envelope.seal(FILE, version, Json.write(new Saved(all))));
+  }
+
+  private static List<Change> read(Path file) throws IOException {
+    byte[] sealed = Files.readAllBytes(file);
+    byte[] json = Envelope.open(FILE, Envelope.version(FILE, 1, GUARDED, sealed), sealed);
+    return Json.readStored(json, Saved.class).changes;
   }
 
   synchronized void restore(@Nullable Path folder) throws IOException {
-    List<Change> saved =
-        folder != null && Files.exists(folder.resolve(FILE))
-            ? Json.readStored(folder.resolve(FILE), FILE, 1, Saved.class).changes
-            : List.of();
+    List<Change> saved = List.of();
+    if (folder != null && Files.exists(folder.resolve(FILE))) {
+      Path file = folder.resolve(FILE);
+      saved = UnsupportedFormat.at(file, () -> read(file));
+    }
     watched.clear();
     dismissed.clear();
-    saved.forEach(this::apply);
+    dismissedById.clear();
+    saved.forEach(this::put);
   }
 }

@@ -7,8 +7,8 @@ import io.javalin.http.Context;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
-import org.crosscut.base.Unavailable;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Clustering;
@@ -20,8 +20,10 @@ import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Call;
 import org.crosscut.site.http.CandidateRoutes;
+import org.crosscut.site.http.Dismissals;
 import org.crosscut.site.http.Dismissals.Note;
 import org.crosscut.site.http.FlowRoutes;
+import org.crosscut.site.http.Notes;
 import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Voter;
@@ -34,15 +36,20 @@ record DeskRoutes(
     Voter<?, ?, ?> voter,
     ServedClusterings servedClusterings,
     Desk desk,
+    Decisions decisions,
     FlowEvidenceRoutes flows) {
   private static final int MOST_NOTE_CHARS = 500;
 
   private record Watched(
-      String account, @JsonUnwrapped @Nullable Note note, @Nullable List<String> flows) {}
+      String account,
+      @JsonUnwrapped @Nullable Note note,
+      String etag,
+      @Nullable List<String> flows) {}
 
   private record Watching(int limit, @Nullable Long clustering, List<Watched> accounts) {}
 
-  private record Decided(String id, @Nullable Note dismissed) {}
+  private record Decided(
+      String id, @Nullable Note dismissed, @Nullable List<Note> otherDismissals) {}
 
   void add(Api api) {
     api.get("/v1/watchlist", Api.ANALYSIS, Action.READ_WATCHLIST, this::watchlist);
@@ -57,12 +64,15 @@ record DeskRoutes(
   private void watchlist(Context request) {
     voter.log().awaitCurrent();
     Clustering latest = voter.served().flatMap(SiteState::latest).orElse(null);
+    List<Desk.Change> watches = desk.watchlist();
+    notesOf(watches).show(request);
     List<Watched> all =
-        desk.watchlist().stream()
+        watches.stream()
             .map(one ->
                 new Watched(
                     one.name(),
                     one.note(),
+                    notesOn(one.name(), one.note()).tag(),
                     latest == null ? null : flows.idsWith(one.name(), latest)))
             .toList();
     Api.json(
@@ -70,12 +80,20 @@ record DeskRoutes(
         new Watching(Desk.MOST_WATCHED, latest == null ? null : latest.manifest().id(), all));
   }
 
+  static Notes notesOn(String account, @Nullable Note watch) {
+    return new Notes(account, watch == null ? List.of() : List.of(watch));
+  }
+
+  private static Notes notesOf(List<Desk.Change> watches) {
+    return new Notes("", watches.stream().flatMap(one -> Stream.ofNullable(one.note())).toList());
+  }
+
   private void watch(Context request) {
     Desk.Change change = new Desk.Change(account(request), null, note(request));
     if (!voter.policies().searchesFlows()) {
       throw new ApiError(409, "this bank does not search for flows; set flows in its policy");
     }
-    log(change);
+    setWatch(request, change);
     if (!desk.watched().contains(change.name())) {
       throw new ApiError(
           409, "the watchlist has its %d accounts; remove one first".formatted(Desk.MOST_WATCHED));
@@ -84,8 +102,42 @@ record DeskRoutes(
   }
 
   private void unwatch(Context request) {
-    log(new Desk.Change(account(request), null, null));
+    setWatch(request, new Desk.Change(account(request), null, null));
     watchlist(request);
+  }
+
+  /** The caller may have seen the account's own note, or the whole list. */
+  private void setWatch(Context request, Desk.Change change) {
+    decisions.make(guarded -> {
+      List<Desk.Change> watches = desk.watchlist();
+      Note old =
+          watches.stream()
+              .filter(one -> one.name().equals(change.name()))
+              .findAny()
+              .map(Desk.Change::note)
+              .orElse(null);
+      if (isDone(change.note(), old)) return Optional.empty();
+      if (!notesOf(watches).areSeenBy(request)) {
+        admit(request, notesOn(change.name(), old), change.note(), old);
+      }
+      return Optional.of(guarded ? change.entryReplacing(old) : change.entry());
+    });
+  }
+
+  /** A call that is sent again succeeds, and changes nothing. */
+  private static boolean isDone(@Nullable Note wanted, @Nullable Note old) {
+    return wanted == null ? old == null : wanted.repeats(old);
+  }
+
+  private static void admit(
+      Context request, Notes standing, @Nullable Note wanted, @Nullable Note erased) {
+    if (erased == null) {
+      standing.requireUnchanged(request);
+    } else if (wanted == null) {
+      standing.requireSeen(request);
+    } else {
+      standing.requireSeenToReplace(request, erased);
+    }
   }
 
   private void decide(Context request, String path, @Nullable Note note) {
@@ -97,26 +149,28 @@ record DeskRoutes(
             ? outcome.flows().trails().get(rank - 1)
             : outcome.trail(rank).orElseThrow(DeskRoutes::noIds);
     String id = isFlow ? outcome.flows().id(rank) : trail.id();
-    log(new Desk.Change(id, trail.revision(), note));
-    Api.json(request, new Decided(id, note));
+    Desk.Change change = new Desk.Change(id, trail.revision(), note);
+    decisions.make(guarded -> {
+      Dismissals.Standing standing = desk.standing(id, trail);
+      if (isDone(note, standing.dismissed())) return Optional.empty();
+      if (guarded) {
+        admit(request, standing.all(), note, standing.dismissed());
+        return Optional.of(change.entryReplacing(standing.dismissed()));
+      }
+      // Below that level an id has room for one note.
+      if (desk.notesOn(id).keySet().stream().anyMatch(other -> other > trail.revision())) {
+        throw standing.all().refusal(request, 409, "it is dismissed in a later clustering");
+      }
+      admit(request, standing.all(), note, standing.all().notes().stream().findAny().orElse(null));
+      return Optional.of(change.entry());
+    });
+    Dismissals.Standing after = desk.standing(id, trail);
+    after.all().show(request);
+    Api.json(request, new Decided(id, after.dismissed(), after.others()));
   }
 
   static ApiError noIds() {
     return new ApiError(404, "a release before 0.3 stored this clustering, with no ids");
-  }
-
-  private void log(Desk.Change change) {
-    log(voter, change.entry());
-  }
-
-  /** Returns once this voter has applied the entry. */
-  static void log(Voter<?, ?, ?> voter, byte[] entry) {
-    try {
-      voter.log().appendControl(entry).join();
-    } catch (CompletionException e) {
-      throw new Unavailable("the bank could not log this; it may yet take effect", e);
-    }
-    voter.log().awaitCurrent();
   }
 
   private static String account(Context request) {
@@ -136,7 +190,7 @@ record DeskRoutes(
     }
     if (!note.isString()
         || note.asString().isBlank()
-        || note.asString().length() > MOST_NOTE_CHARS) {
+        || note.asString().codePoints().count() > MOST_NOTE_CHARS) {
       throw new ApiError(
           400, "give note, the reason in up to %d characters".formatted(MOST_NOTE_CHARS));
     }

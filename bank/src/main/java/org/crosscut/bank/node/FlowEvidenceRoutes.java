@@ -66,6 +66,7 @@ final class FlowEvidenceRoutes {
   }
 
   private void evidence(Context request) {
+    servedClusterings.catchUpOnDecisions(request);
     Evidence evidence = evidence(request, servedClusterings.pick(request));
     List<String> watched =
         evidence.flow.accounts().stream().filter(desk.watched()::contains).toList();

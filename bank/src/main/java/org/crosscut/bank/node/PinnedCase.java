@@ -3,6 +3,7 @@ package org.crosscut.bank.node;
 import java.time.Instant;
 import java.util.List;
 import org.crosscut.site.http.Dismissals.Note;
+import org.crosscut.site.http.Notes;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,6 +27,10 @@ record PinnedCase(
   /** As in {@code F12-7@14}. Evidence changes from night to night, so each may be pinned. */
   String name() {
     return id + "@" + clustering;
+  }
+
+  Notes notes() {
+    return new Notes(name(), List.of(pinned));
   }
 
   int rank() {

@@ -9,10 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Entry = 83:u8 Envelope("pin", 1, Pin)
+ *       | 83:u8 Envelope("pin", 2, name:string SHA-256:string)    unpins just that JSON
  * File  = Envelope("pins", 1, Pin*)        absent if there are none
  * Pin   = name:string JSON:bytes           no bytes unpin it
  * </pre>
@@ -38,6 +41,20 @@ final class Pins {
   private static final byte ENTRY = 83;
   private static final String PIN = "pin";
   private static final String FILE = "pins";
+  private static final int GUARDED = 2;
+
+  /** With no JSON it unpins: the case with that digest or, if it names none, any of that name. */
+  static final class Entry {
+    private final String name;
+    private final byte[] json;
+    private final @Nullable String digest;
+
+    private Entry(ByteReader in, int version) {
+      name = in.readString();
+      json = version == GUARDED ? new byte[0] : in.readBytes();
+      digest = version == GUARDED ? in.readString() : null;
+    }
+  }
 
   /** The oldest first. */
   private final SequencedMap<String, byte[]> cases = new LinkedHashMap<>();
@@ -57,13 +74,28 @@ final class Pins {
     return pinning(name, new byte[0]);
   }
 
-  static ByteReader open(byte[] entry) {
-    return Envelope.read(PIN, 1, Arrays.copyOfRange(entry, 1, entry.length));
+  /** Needs {@link Levels#GUARDS}. */
+  static byte[] unpinning(String name, String digest) {
+    byte[] pin = new ByteWriter().writeString(name).writeString(digest).toArray();
+    return Packed.join(new byte[] {ENTRY}, Envelope.seal(PIN, GUARDED, pin));
   }
 
-  synchronized void apply(ByteReader pin) {
-    String name = pin.readString();
-    byte[] json = pin.readBytes();
+  static Entry open(byte[] entry) {
+    byte[] sealed = Arrays.copyOfRange(entry, 1, entry.length);
+    int version = Envelope.version(PIN, 1, GUARDED, sealed);
+    return new Entry(Envelope.read(PIN, version, sealed), version);
+  }
+
+  /** Empty if there is no such case. */
+  String digest(String name) {
+    return json(name).map(Sha256::hexOf).orElse("");
+  }
+
+  /** False if the entry unpins another case than the one that now has the name. */
+  synchronized boolean apply(Entry pin) {
+    String name = pin.name;
+    byte[] json = pin.json;
+    if (pin.digest != null && !pin.digest.equals(digest(name))) return false;
     if (json.length == 0) {
       byte[] gone = cases.remove(name);
       if (gone != null) bytes -= gone.length;
@@ -73,6 +105,7 @@ final class Pins {
       cases.put(name, json);
       bytes += json.length;
     }
+    return true;
   }
 
   /** The newest first. */
@@ -103,6 +136,6 @@ final class Pins {
     }
     cases.clear();
     bytes = 0;
-    while (in.remaining() > 0) apply(in);
+    while (in.remaining() > 0) apply(new Entry(in, 1));
   }
 }

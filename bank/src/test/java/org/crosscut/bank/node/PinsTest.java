@@ -1,11 +1,14 @@
 package org.crosscut.bank.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,17 @@ class PinsTest {
     assertEquals(names(1, room + 1), pins.names());
     pins.restore(null);
     assertEquals(List.of(), pins.names());
+  }
+
+  @Test
+  void anUnpinThatIsLoggedLateLeavesALaterCaseOfThatName() {
+    Pins pins = new Pins();
+    pins.apply(Pins.open(Pins.pinning("c0", new byte[] {1})));
+    byte[] unpin = Pins.unpinning("c0", pins.digest("c0"));
+    assertTrue(pins.apply(Pins.open(unpin)));
+    pins.apply(Pins.open(Pins.pinning("c0", new byte[] {2})));
+    assertFalse(pins.apply(Pins.open(unpin)));
+    assertEquals(names(0, 1), pins.names());
   }
 
   private static List<String> names(int from, int to) {

@@ -224,6 +224,11 @@ public final class Export {
       reporter.note("Any pinned cases of %s are left out: %s".formatted(bank, reply.detail()));
       return false;
     }
+    if (reply.mayBeBehind()) {
+      reporter.note(
+          "No voter of %s is sure to be current, so its newest pinned cases may be missing."
+              .formatted(bank));
+    }
     return reply.orFail().json().path("total").asInt() > 0;
   }
 

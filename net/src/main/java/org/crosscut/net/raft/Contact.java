@@ -14,6 +14,7 @@ final class Contact {
   private long heardNanos;
   private boolean doubted;
   private OptionalLong goalIndex = OptionalLong.empty();
+  private long missedIndex = Position.NONE.index();
   private boolean asking;
   private long askNanos;
 
@@ -56,6 +57,15 @@ final class Contact {
 
   boolean caughtUp(long appliedIndex) {
     return goalIndex.isPresent() && appliedIndex >= goalIndex.getAsLong() && !isSilent();
+  }
+
+  /** The leader has committed so much, and this voter's disk takes no entries. */
+  void missUpTo(long committedIndex) {
+    missedIndex = committedIndex;
+  }
+
+  boolean isHeldBack(long appliedIndex) {
+    return appliedIndex < missedIndex;
   }
 
   void lapse() {

@@ -135,6 +135,10 @@ final class Replica {
     return isLeader() || contact.caughtUp(appliedIndex);
   }
 
+  boolean isHeldBack() {
+    return !isLeader() && contact.isHeldBack(appliedIndex);
+  }
+
   Optional<String> leader() {
     if (isLeader()) return Optional.of(config.self());
     return Optional.ofNullable(followed).filter(_ -> contact.leaderSeemsAlive());
@@ -291,6 +295,7 @@ final class Replica {
   private void store(Append append, List<Entry> fresh, boolean hasRoom, Consumer<Message> reply) {
     boolean takes =
         hasRoom && !storage.hung() && !backlog.isFull(appliedIndex, entries.committedIndex());
+    if (!hasRoom || storage.hung()) contact.missUpTo(append.committedIndex());
     long matchIndex = append.previous().index() + (takes ? append.entries().size() : 0);
     if (takes && !fresh.isEmpty()) {
       put(fresh);

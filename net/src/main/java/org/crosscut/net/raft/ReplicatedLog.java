@@ -96,6 +96,16 @@ public final class ReplicatedLog implements AutoCloseable {
    */
   public void awaitCurrent() {
     requests.awaitCurrent();
+    requireReadable();
+  }
+
+  /** The same, for a caller that would rather go on without. */
+  public void awaitCurrent(Duration patience) {
+    requests.awaitCurrent(patience);
+    requireReadable();
+  }
+
+  private void requireReadable() {
     Optional<String> unreadable = machine.unreadable();
     if (unreadable.isPresent()) throw new Unavailable(unreadable.get());
   }
@@ -166,6 +176,11 @@ public final class ReplicatedLog implements AutoCloseable {
   /** The same, even if the machine is {@linkplain Machine#unreadable unreadable}. */
   public boolean isAbreast() {
     return holds(Replica::isCaughtUp);
+  }
+
+  /** Whether it lacks committed entries that its disk was too full to take, or hung on. */
+  public boolean isHeldBack() {
+    return holds(Replica::isHeldBack);
   }
 
   /** For operators: what this voter is doing, or waiting for. */

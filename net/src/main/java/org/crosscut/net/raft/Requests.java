@@ -63,11 +63,21 @@ final class Requests {
 
   /** Returns once this voter has applied all that was acknowledged before the call. */
   void awaitCurrent() {
+    awaitApplied(submit(Kind.BARRIER, Peers.EMPTY), patience());
+  }
+
+  /** The same, but each of its two steps gives up that soon. */
+  void awaitCurrent(Duration patience) {
+    awaitApplied(
+        submit(Kind.BARRIER, Peers.EMPTY).orTimeout(patience.toNanos(), NANOSECONDS), patience);
+  }
+
+  private void awaitApplied(CompletableFuture<byte[]> barrier, Duration patience) {
     try {
-      long index = new ByteReader(submit(Kind.BARRIER, Peers.EMPTY).get()).readSignedVarLong();
+      long index = new ByteReader(barrier.get()).readSignedVarLong();
       if (!voter.await(
           own -> own.replica().filter(each -> each.appliedIndex() >= index).isPresent(),
-          patience())) {
+          patience)) {
         throw new Unavailable(config.self() + " is catching up");
       }
     } catch (InterruptedException e) {

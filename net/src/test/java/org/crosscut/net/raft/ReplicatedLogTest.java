@@ -84,6 +84,22 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aFollowerWhoseDiskTakesNoEntriesKnowsThatItIsHeldBack() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      List<Node> order = site.leaderFirst();
+      Node full = order.getLast();
+      full.freeBytes.set(0);
+      await("it sees that", () -> full.log().diskTrouble().isPresent());
+      order.getFirst().log().appendControl(IdMachine.entry(1000, 8)).join();
+      await("it is held back", () -> full.log().isHeldBack());
+      assertThrows(Unavailable.class, () -> full.log().awaitCurrent(Duration.ofMillis(100)));
+      full.freeBytes.set(Long.MAX_VALUE);
+      await("it has caught up", () -> !full.log().isHeldBack());
+      assertTrue(full.machine.ids().contains(1000L));
+    }
+  }
+
+  @Test
   void aFullDiskRefusesDataThenControlAndRecovers() throws IOException {
     try (TestSite site = TestSite.started(folder, 1)) {
       Node node = site.nodes.getFirst();

@@ -100,7 +100,11 @@ public final class CandidateRoutes {
       long clustering, boolean stale, @Nullable Long since, int total, List<Row> candidates) {}
 
   private record One(
-      long clustering, boolean stale, @Nullable Long since, @JsonUnwrapped Row candidate) {}
+      long clustering,
+      boolean stale,
+      @Nullable Long since,
+      @JsonUnwrapped Row candidate,
+      @Nullable List<Dismissals.Note> otherDismissals) {}
 
   private final ServedClusterings servedClusterings;
   private final Dismissals dismissals;
@@ -160,6 +164,7 @@ public final class CandidateRoutes {
 
   private void page(Context request) {
     Paging paging = Paging.of(request);
+    servedClusterings.catchUpOnDecisions(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     int[] places = select(request, picked, outcome);
@@ -221,10 +226,22 @@ public final class CandidateRoutes {
   }
 
   private void one(Context request) {
+    servedClusterings.catchUpOnDecisions(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
-    Row row = row(picked, outcome, rank(request, outcome));
-    Api.json(request, new One(picked.id(), picked.stale(), Summary.since(outcome), row));
+    int rank = rank(request, outcome);
+    Optional<Dismissals.Standing> standing =
+        outcome.trail(rank).map(trail -> dismissals.standing(trail.id(), trail));
+    standing.ifPresent(notes -> notes.all().show(request));
+    Row row = row(picked, outcome, rank, standing.map(Dismissals.Standing::dismissed).orElse(null));
+    Api.json(
+        request,
+        new One(
+            picked.id(),
+            picked.stale(),
+            Summary.since(outcome),
+            row,
+            standing.map(Dismissals.Standing::others).orElse(null)));
   }
 
   /** A candidate's row, as every site lists it. */

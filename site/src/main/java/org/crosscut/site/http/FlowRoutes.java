@@ -48,7 +48,11 @@ public final class FlowRoutes {
   private record Page(
       long clustering, boolean stale, List<String> searched, int total, List<Row> flows) {}
 
-  private record One(long clustering, boolean stale, @JsonUnwrapped Row flow) {}
+  private record One(
+      long clustering,
+      boolean stale,
+      @JsonUnwrapped Row flow,
+      @Nullable List<Dismissals.Note> otherDismissals) {}
 
   private final ServedClusterings servedClusterings;
   private final Dismissals dismissals;
@@ -90,6 +94,7 @@ public final class FlowRoutes {
 
   private void page(Context request) {
     Paging paging = Paging.of(request);
+    servedClusterings.catchUpOnDecisions(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     FlowTable table = servedClusterings.outcome(picked.clustering()).flows();
     List<String> banks = picked.banks();
@@ -128,10 +133,16 @@ public final class FlowRoutes {
   }
 
   private void one(Context request) {
+    servedClusterings.catchUpOnDecisions(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
-    Row row = row(outcome.flows(), picked.banks(), rank(request, outcome));
-    Api.json(request, new One(picked.id(), picked.stale(), row));
+    FlowTable table = outcome.flows();
+    int rank = rank(request, outcome);
+    Dismissals.Standing standing =
+        dismissals.standing(table.id(rank), table.trails().get(rank - 1));
+    standing.all().show(request);
+    Row row = row(table, picked.banks(), rank, standing.dismissed());
+    Api.json(request, new One(picked.id(), picked.stale(), row, standing.others()));
   }
 
   private Dismissals.@Nullable Note noteOn(FlowTable table, int rank) {

@@ -2,19 +2,25 @@ package org.crosscut.site.http;
 
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
+import java.util.List;
 import java.util.Map;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
 import org.crosscut.protocol.Json;
 
 /** An error reply. */
-record Problem(int status, String detail) {
+record Problem(int status, String detail, List<Dismissals.Note> notes) {
   static final int UNEXPECTED = 500;
+
+  Problem(int status, String detail) {
+    this(status, detail, List.of());
+  }
 
   static Problem of(Exception failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case ApiError e -> new Problem(e.status(), message);
+      case Notes.Unseen e -> new Problem(e.status, message, e.notes);
       case HttpResponseException e -> new Problem(e.getStatus(), message);
       case Unavailable _, CatchingUp _, Aborted _, InterruptedException _ ->
           new Problem(503, message);
@@ -26,7 +32,8 @@ record Problem(int status, String detail) {
   }
 
   byte[] body() {
-    return Json.write(Map.of("detail", detail));
+    return Json.write(
+        notes.isEmpty() ? Map.of("detail", detail) : Map.of("detail", detail, "notes", notes));
   }
 
   void send(Context request) {

@@ -32,6 +32,7 @@ final class ReadRelay {
   private static final List<String> REPLY_HEADERS =
       List.of(
           "Content-Type",
+          "ETag",
           ServedClusterings.CLUSTERING_HEADER,
           ServedClusterings.STALE_HEADER,
           ServedClusterings.BEHIND_HEADER);

@@ -63,6 +63,15 @@ public final class ServedClusterings {
     return picked;
   }
 
+  /**
+   * Comes first in each read that shows what analysts have decided. Either this voter then has
+   * every decision that was confirmed, or the reply is marked.
+   */
+  public void catchUpOnDecisions(Context request) {
+    boolean atBank = voter.node().config().hub().isEmpty();
+    sayIfBehind(request, atBank && !(voter.ready() && voter.tryToCatchUp()));
+  }
+
   /** Marks a reply that another voter may know better, since this one is out of touch. */
   public static void sayIfBehind(Context request, boolean behind) {
     if (behind) request.header(BEHIND_HEADER, "true");

@@ -314,14 +314,15 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   private boolean inTouch() {
-    return log.caughtUp() && lease.holds(Node.monotonicMillis());
+    return log.caughtUp() && !log.isHeldBack() && lease.holds(Node.monotonicMillis());
   }
 
-  /** Catches up with the leader if that is quick; reads go on without a quorum. */
-  public void tryToCatchUp() {
-    CompletableFuture.runAsync(log::awaitCurrent, Threads.POOL)
+  /** Catches up with the leader if that is quick, and says so; reads go on without a quorum. */
+  public boolean tryToCatchUp() {
+    Duration patience = Duration.ofMillis(BARRIER_MILLIS);
+    return CompletableFuture.runAsync(() -> log.awaitCurrent(patience), Threads.POOL)
         .orTimeout(BARRIER_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> null)
+        .handle((_, failure) -> failure == null)
         .join();
   }
 

@@ -8,8 +8,10 @@ const AMOUNTS = ['amount', 'paid_here', 'received_here', 'paid_abroad', 'receive
 /** A call that failed. The status is 0 if the node did not answer. */
 export class ApiError extends Error {
   /** `inClustering` says that the node had the clustering, and lacked only what was asked of it. */
-  constructor(status, detail, inClustering = false) {
+  constructor(status, detail, inClustering = false, conflict = null) {
     super(detail);
+    /** If a decision was refused for what stands now, `{notes, etag}`. */
+    this.conflict = conflict;
     this.status = status;
     this.inClustering = inClustering;
   }
@@ -38,29 +40,37 @@ async function call(path, options) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(storage.getItem(TOKEN) ?? '')}` };
   let reply;
   try {
-    reply = await fetch(`v1/${path}`, { ...options, headers });
+    reply = await fetch(`v1/${path}`, { ...options, headers: { ...options.headers, ...headers } });
   } catch {
     throw new ApiError(0, 'this node does not answer');
   }
   if (!reply.ok) {
     const body = await reply.json().catch(() => ({}));
     const detail = body.detail ?? `the node answered ${reply.status}`;
-    throw new ApiError(reply.status, detail, reply.headers.has('Crosscut-Clustering'));
+    const etag = reply.headers.get('ETag');
+    const conflict = etag && [409, 412].includes(reply.status) ? { notes: body.notes ?? [], etag } : null;
+    throw new ApiError(reply.status, detail, reply.headers.has('Crosscut-Clustering'), conflict);
   }
   return reply;
 }
 
+/** Adds the `etag` of the notes in a reply, and whether its node may be `behind`. */
+function withMarks(body, { headers }) {
+  return { ...body, etag: headers.get('ETag'), behind: headers.has('Crosscut-Behind') };
+}
+
 export async function get(path, query = {}, patienceMillis = PATIENCE_MILLIS) {
   const reply = await call(path + queryOf(query), { signal: AbortSignal.timeout(patienceMillis) });
-  return reply.json();
+  return withMarks(await reply.json(), reply);
 }
 
 /** Like `get`, but amounts are their digits, of which a float keeps only 15. */
 export async function getExactly(path) {
   const reply = await call(path, { signal: AbortSignal.timeout(PATIENCE_MILLIS) });
-  return JSON.parse(await reply.text(), (field, value, ...[context]) =>
+  const body = JSON.parse(await reply.text(), (field, value, ...[context]) =>
     typeof value === 'number' && AMOUNTS.includes(field) ? (context?.source ?? value) : value,
   );
+  return withMarks(body, reply);
 }
 
 /** Like `get`, but null for a 404. */
@@ -80,7 +90,9 @@ export async function getFile(path, query) {
   return (await call(path + queryOf(query), {})).blob();
 }
 
-export async function post(path, body) {
+/** With an `etag`, it is done only if the notes are still those that came with that. */
+export async function post(path, body, etag = null) {
+  const headers = etag ? { 'If-Match': etag } : {};
   const signal = AbortSignal.timeout(PATIENCE_MILLIS);
-  return (await call(path, { method: 'POST', body: JSON.stringify(body), signal })).json();
+  return (await call(path, { method: 'POST', body: JSON.stringify(body), signal, headers })).json();
 }

@@ -4,7 +4,7 @@ import { href, isRingId, pathOfId } from './address.js';
 import { get, getExactly, post } from './api.js';
 import { bankMix } from './bars.js';
 import { groupFigures } from './columns.js';
-import { askingButton, signed } from './decisions.js';
+import { askingButton, behindCaution, markWatched, signed } from './decisions.js';
 import { el } from './dom.js';
 import { ringEvidence } from './evidence.js';
 import { flowBody } from './flows.js';
@@ -15,7 +15,8 @@ import { PAGE_ROWS, pagedTable } from './table.js';
 
 export async function casesPage(view) {
   const query = { offset: view.address.query.offset ?? 0, limit: PAGE_ROWS };
-  const { cases, total, limit } = await get('cases', query);
+  const page = await get('cases', query);
+  const { cases, total, limit } = page;
   const shown = [
     { title: 'Case', cell: ({ name }) => link(href(`cases/${name}`), name) },
     { title: 'Shape', cell: ({ listing }) => (listing.shape ? shapeName(listing.shape) : 'ring candidate') },
@@ -29,6 +30,7 @@ export async function casesPage(view) {
       `Flows and ring candidates that were pinned at ${view.site}, which keeps up to ${count(limit)}. `,
       'Each has its evidence until it is unpinned.',
     ),
+    behindCaution(page),
     el(
       'div',
       { class: 'card' },
@@ -41,7 +43,9 @@ export async function casesPage(view) {
 
 export async function casePage(view) {
   const path = `cases/${encodeURIComponent(view.address.item.replace('%40', '@'))}`;
-  const { name, id, clustering, requested_at, banks, pinned, listing, evidence } = await getExactly(path);
+  const whole = await getExactly(path);
+  const { name, id, clustering, requested_at, banks, pinned, listing, evidence, watched = [], etag } = whole;
+  for (const { account } of evidence.nodes ?? []) markWatched(account, watched.includes(account));
   const then = { ...view, manifest: { id: clustering, cuts: Object.fromEntries(banks.map((bank) => [bank, {}])) } };
   const save = (what) =>
     downloadButton(`Download ${what}`, `case-${what}.csv`, { case: name }, `${name}-${view.site}-${what}.csv`);
@@ -50,7 +54,9 @@ export async function casePage(view) {
     title: `Unpin ${name}`,
     text: `Its note and evidence are deleted. It can be pinned again only while clustering ${clustering} is kept.`,
     plain: true,
-    submit: () => post(`${path}/unpin`, {}),
+    etag,
+    submit: (_, seen) => post(`${path}/unpin`, {}, seen),
+    giveWay: view.refresh,
     then: () => location.replace(href('cases')),
   });
   return [
@@ -59,6 +65,7 @@ export async function casePage(view) {
       `As it stood at rank ${count(listing.rank)} in clustering ${clustering}, of ${moment(requested_at)}. `,
       link(href(pathOfId(id)), `Open ${id} in the newest clustering`),
     ),
+    behindCaution(whole),
     el(
       'section',
       { class: 'card decisions', 'aria-label': 'Decisions' },

@@ -2,7 +2,7 @@
 
 import { href } from './address.js';
 import { get, post, queryOf } from './api.js';
-import { el } from './dom.js';
+import { el, fill } from './dom.js';
 import { moment } from './format.js';
 import { accountId, actionButton, link, note } from './parts.js';
 
@@ -10,6 +10,9 @@ const MOST_NOTE_CHARS = 500;
 
 /** The accounts that replies have shown to be watched. */
 const watched = new Set();
+
+/** The tag of the notes for which a Restore was just refused, until the page has said so. */
+let unrestored = null;
 
 /** A note as it was typed, with its author and time. */
 export function signed({ note: text, by, at }) {
@@ -26,14 +29,32 @@ export const dismissedColumn = {
   cell: (row) => row.dismissed && signed(row.dismissed),
 };
 
+/** For a page whose replies came from a node that could not ask its leader. */
+export function behindCaution(...replies) {
+  return (
+    replies.some((reply) => reply.behind) &&
+    el('p', { class: 'caution' }, 'This node may lack the newest decisions. Try again, or ask another.')
+  );
+}
+
+/** What stands in a decision's way. */
+function conflictNotes({ notes }) {
+  return notes.length === 0 ? note('No note stands now.') : notes.map((one) => el('p', {}, signed(one)));
+}
+
 /**
  * A button that first asks in a dialog, for a note unless `plain`. What `submit` throws is shown
  * there, and the note stays. `then` runs once the dialog has closed and given the focus back.
+ *
+ * `submit` also gets the tag of the notes that the reader has seen: at first `etag`, and after a
+ * conflict that of the notes in the dialog. `giveWay` runs if the reader then leaves those standing.
  */
-export function askingButton({ label, title, text, plain = false, submit, then }) {
+export function askingButton({ label, title, text, plain = false, etag, submit, then, giveWay = then, final }) {
   const open = () => {
-    const field = el('textarea', { required: true, rows: 4, maxlength: MOST_NOTE_CHARS });
+    let conflict = null;
+    const field = el('textarea', { required: true, rows: 4 });
     const problem = el('p', { class: 'problem', role: 'alert' });
+    const standing = el('div', { 'aria-live': 'polite' });
     const confirm = el('button', { type: 'submit' }, label);
     const send = async (event) => {
       event.preventDefault();
@@ -41,22 +62,41 @@ export function askingButton({ label, title, text, plain = false, submit, then }
       problem.textContent = '';
       confirm.disabled = true;
       try {
-        await submit({ note: field.value });
+        const { length } = Array.from(field.value);
+        if (length > MOST_NOTE_CHARS) {
+          throw new Error(`the note has ${length} characters, and may have ${MOST_NOTE_CHARS}`);
+        }
+        await submit({ note: field.value }, conflict?.etag ?? etag);
+        conflict = null;
         dialog.close();
         then();
       } catch (error) {
         problem.textContent = `That did not work: ${error.message}.`;
-        confirm.disabled = false;
-        confirm.focus();
+        confirm.disabled = Boolean(error.conflict && final);
+        if (error.conflict) {
+          ({ conflict } = error);
+          fill(standing, conflictNotes(conflict));
+          if (!final) confirm.textContent = `${label} all the same`;
+        }
+        // A second Enter must not erase what has only just been shown.
+        (error.conflict ? cancel : confirm).focus();
       }
     };
     const sendOnControlEnter = ({ key, ctrlKey, metaKey }) => {
       if (key === 'Enter' && (ctrlKey || metaKey)) confirm.click();
     };
-    const cancel = { type: 'button', class: 'plain', autofocus: plain, on: { click: () => dialog.close() } };
+    const cancel = el(
+      'button',
+      { type: 'button', class: 'plain', autofocus: plain, on: { click: () => dialog.close() } },
+      'Cancel',
+    );
+    const close = () => {
+      dialog.remove();
+      if (conflict) giveWay();
+    };
     const dialog = el(
       'dialog',
-      { 'aria-labelledby': 'question', on: { close: () => dialog.remove() } },
+      { 'aria-labelledby': 'question', on: { close } },
       el(
         'form',
         { on: { submit: send, keydown: sendOnControlEnter } },
@@ -64,7 +104,8 @@ export function askingButton({ label, title, text, plain = false, submit, then }
         note(text),
         !plain && el('label', {}, el('span', {}, 'Note'), field),
         problem,
-        el('div', { class: 'actions' }, confirm, el('button', cancel, 'Cancel')),
+        standing,
+        el('div', { class: 'actions' }, confirm, cancel),
       ),
     );
     document.body.append(dialog);
@@ -91,7 +132,7 @@ export function watchControl(account) {
     text:
       'From the next round on, the flow around it is listed however it scores. ' +
       'The banks that it deals with can tell that it is watched.',
-    submit: (body) => post(`watchlist/add${queryOf({ account })}`, body),
+    submit: (body, seen) => post(`watchlist/add${queryOf({ account })}`, body, seen),
     then: () => {
       watched.add(account);
       button.replaceWith(done);
@@ -102,25 +143,45 @@ export function watchControl(account) {
 }
 
 /** The bar on the page of a flow or a ring candidate at a bank. `kind` names its list. */
-export async function decisions(view, kind, { id, rank, clustering, dismissed }) {
+export async function decisions(view, kind, lead) {
+  const { id, rank, clustering, dismissed, other_dismissals: others = [], etag } = lead;
   if (!view.atBank || id === undefined) return null;
   const path = `${view.base}/${kind}/${rank}`;
-  const { cases } = await get('cases', { of: id });
+  const pins = await get('cases', { of: id });
+  const { cases } = pins;
+  view.hasChanged = async () => {
+    const [leadNow, pinsNow] = await Promise.all([get(path), get('cases', { of: id })]);
+    if (leadNow.behind || pinsNow.behind) return false;
+    const hasOtherCases = JSON.stringify(pinsNow.cases) !== JSON.stringify(cases);
+    return lead.behind || pins.behind || leadNow.etag !== etag || hasOtherCases;
+  };
   const pin = askingButton({
     label: 'Pin as a case',
     title: `Pin ${id} as a case`,
     text: `${view.site} keeps this page’s evidence under Cases, also once clustering ${clustering} is gone.`,
     submit: (body) => post(`${path}/pin`, body),
+    final: true,
     then: view.refresh,
   });
   const dismiss = askingButton({
     label: 'Dismiss',
     title: `Dismiss ${id}`,
     text: `It stays off the list at ${view.site} until its members change. Other banks still see it.`,
-    submit: (body) => post(`${path}/dismiss`, body),
+    etag,
+    submit: (body, seen) => post(`${path}/dismiss`, body, seen),
     then: view.refresh,
   });
-  const restore = () => post(`${path}/restore`, {}).then(view.refresh);
+  const restore = async () => {
+    try {
+      await post(`${path}/restore`, {}, etag);
+    } catch (error) {
+      if (!error.conflict) throw error;
+      unrestored = error.conflict.etag;
+    }
+    await view.refresh();
+  };
+  const wasRefused = unrestored !== null && unrestored === etag;
+  unrestored = null;
   const pinned = (one) => {
     const focus = one.clustering === clustering && 'Pin as a case';
     const target = el('a', { href: href(`cases/${one.name}`), 'data-focus': focus }, one.name);
@@ -132,9 +193,12 @@ export async function decisions(view, kind, { id, rank, clustering, dismissed })
     el(
       'div',
       {},
+      wasRefused && el('p', { class: 'problem', role: 'alert' }, 'It was not restored: a colleague has decided since.'),
       dismissed && el('p', {}, el('strong', {}, 'Dismissed: '), signed(dismissed)),
+      others.map((one) => el('p', {}, el('strong', {}, 'Dismissed with other members: '), signed(one))),
       cases.map(pinned),
-      !dismissed && cases.length === 0 && note(`Nobody at ${view.site} has decided on it yet.`),
+      behindCaution(lead, pins) ||
+        (!dismissed && others.length + cases.length === 0 && note(`Nobody at ${view.site} has decided on it yet.`)),
     ),
     el(
       'div',

@@ -25,11 +25,13 @@ import { fitTables } from './table.js';
 
 const IDLE_POLL_MILLIS = 1000;
 const ROUND_POLL_MILLIS = 250;
+const DECISIONS_POLL_MILLIS = 3000;
 const STATUS_PATIENCE_MILLIS = 4000;
 
 let session = null;
 let status = null;
 let view = null;
+let decisionsAskedAt = 0;
 
 /** Counts drawings, so that a slow reply cannot replace a later page. */
 let turn = 0;
@@ -109,7 +111,7 @@ async function draw() {
   showPage(content, session?.site);
 }
 
-/** A page that is being worked from is never swapped: it gets a banner instead. */
+/** A page that is being worked from keeps its clustering: it gets a banner instead. */
 async function isOutdated(before, now) {
   const address = currentAddress();
   const hasClustering = Boolean(view?.manifest);
@@ -117,10 +119,17 @@ async function isOutdated(before, now) {
   if (before === null) return !hasClustering;
   const follows = isGeneral(address) || visit().follows;
   if (before.latest !== now.latest && (follows || !hasClustering)) return true;
+  if (view?.hasChanged) return haveColleaguesDecided();
   if (address.page !== 'rounds' || session.atBank) return false;
   // A request that was turned down because of a site must not say so once that site is back.
   if (now.unreachable.length < before.unreachable.length) return true;
   return roundsHaveChanged().catch(() => false);
+}
+
+async function haveColleaguesDecided() {
+  if (Date.now() - decisionsAskedAt < DECISIONS_POLL_MILLIS) return false;
+  decisionsAskedAt = Date.now();
+  return (await view.hasChanged().catch(() => false)) && !document.querySelector('dialog');
 }
 
 async function checkStatus() {

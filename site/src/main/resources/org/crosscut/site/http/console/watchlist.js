@@ -17,13 +17,14 @@ export async function watchlistPage(view) {
     const isNew = !(Date.parse(row.at) < Date.parse(view.manifest?.requested_at));
     return note(isNew ? 'awaits the next round' : 'none');
   };
-  const remove = ({ account }) =>
+  const remove = ({ account, etag }) =>
     askingButton({
       label: 'Remove',
       title: ['Stop watching ', accountId(account)],
       text: 'Its note is deleted. Its flows are then listed only if they score highly enough.',
       plain: true,
-      submit: () => post(`watchlist/remove${queryOf({ account })}`, {}),
+      etag,
+      submit: (_, seen) => post(`watchlist/remove${queryOf({ account })}`, {}, seen),
       then: view.refresh,
     });
   const shown = [
