@@ -3,12 +3,12 @@ package org.crosscut.cli;
 import java.nio.file.Path;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.ingest.ClusterReceivers;
 import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.ingest.Sources;
 import org.crosscut.client.input.Piped;
 import org.crosscut.client.input.TransferInput;
-import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,10 +73,7 @@ final class IngestCommand extends FolderAction {
       Sources stored = new Sources(cluster, source == null ? Ingest.DEFAULT_SOURCE : source);
       TransferInput transfers =
           TransferInput.open(
-              input,
-              flags.options(),
-              cluster.banks(),
-              file -> source == null ? Profile.NONE : stored.forFile(file, terminal));
+              input, flags.options(), new ClusterReceivers(cluster, source, terminal));
       if (allBanks) {
         transfers.requireForAllBanks();
       }

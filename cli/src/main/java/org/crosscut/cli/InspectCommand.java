@@ -60,7 +60,8 @@ final class InspectCommand extends Action {
   void run(Terminal terminal) {
     path = Piped.kept(path);
     if (draft) {
-      terminal.print("%s", TransferInput.draft(path, flags.options()));
+      terminal.print(
+          "%s", TransferInput.draft(path, flags.options(), banks == null ? List.of() : banks));
       return;
     }
     TransferInput input =

@@ -147,6 +147,7 @@ class FilesTest {
         draft
             .replaceAll("\\? (Ref|Tag), [^\"]*", "$1")
             .replaceAll("\\? reversal[^\"]*", "out")
+            .replaceAll("\\? a pattern[^\"]*", "dd.MM.yyyy")
             .replaceFirst("\\? payment[^\"]*", "payment")
             .replaceFirst("\\? payment[^\"]*", "none"));
     succeed("declare", cluster, "core", "--bank", "east", "--profile", profile);

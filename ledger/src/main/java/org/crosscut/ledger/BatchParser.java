@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.rows.BankIndex;
+import org.crosscut.ledger.rows.BankNames;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Meaning;
+import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile;
@@ -103,7 +105,11 @@ final class BatchParser {
         Heading.of(header, headerLine, terms.file() == null ? stored : OF_FILES, terms.declared());
     profile = heading.profile;
     layout = heading.layout;
-    meaning = new Meaning(layout, members.names().get(members.self()));
+    meaning =
+        new Meaning(
+            layout,
+            new BankNames(profile, members.names(), Medium.BATCH),
+            members.names().get(members.self()));
     currencies.see(heading.currency, headerLine);
     way = wayOf(terms);
     named = !way.equals(Way.KEYS);

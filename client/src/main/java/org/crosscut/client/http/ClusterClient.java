@@ -16,6 +16,7 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Ended;
+import org.crosscut.site.http.MemberList;
 import org.crosscut.site.http.NodeStatus;
 import tools.jackson.databind.JsonNode;
 
@@ -35,6 +36,7 @@ public final class ClusterClient implements AutoCloseable {
 
   private final Path folder;
   private volatile ClusterFile file;
+  private volatile List<String> formerBanks = List.of();
   private final Map<String, SiteClient> sites = new ConcurrentHashMap<>();
 
   private final Hubs hubs = new Hubs(this);
@@ -56,8 +58,20 @@ public final class ClusterClient implements AutoCloseable {
   public ClusterClient amongMembers() {
     new MemberChanges(this)
         .newest()
-        .ifPresent(list -> file = file.withoutBanks(bank -> !list.present().contains(bank)));
+        .ifPresent(list -> {
+          file = file.withoutBanks(bank -> !list.present().contains(bank));
+          formerBanks =
+              list.banks().stream()
+                  .filter(MemberList.Bank::left)
+                  .map(MemberList.Bank::name)
+                  .toList();
+        });
     return this;
+  }
+
+  /** The banks that have left, as {@link #amongMembers} heard of them. */
+  public List<String> formerBanks() {
+    return formerBanks;
   }
 
   /** Reads cluster.json again, after a bank or a voter has joined or left. */

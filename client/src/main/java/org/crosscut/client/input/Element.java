@@ -84,11 +84,12 @@ final class Element {
     return firstOf(get("Id").text("IBAN"), get("Id").get("Othr").reference("Id"));
   }
 
-  /** Of an agent, its BIC, or else its clearing code, other id or name. */
+  /** Of an agent, its BIC in the shortest form, or else its clearing code, other id or name. */
   String bank() {
     Element bank = get("FinInstnId");
+    String bic = bank.reference("BICFI", "BIC");
     return firstOf(
-        bank.reference("BICFI", "BIC"),
+        bic.length() == 11 && bic.endsWith("XXX") ? bic.substring(0, 8) : bic,
         bank.get("ClrSysMmbId").text("MmbId"),
         bank.get("Othr").reference("Id"),
         bank.reference("Nm"));

@@ -12,12 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
+import org.crosscut.ledger.rows.BankNames;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Misread;
@@ -37,6 +40,7 @@ public final class InputFile {
   private final InputOptions options;
   private final @Nullable String holderName;
   private final Map<String, Integer> members = new HashMap<>();
+  private final Receivers receivers;
   private final List<String> banks;
   private final int holder;
 
@@ -47,13 +51,19 @@ public final class InputFile {
    * @param skipped how many rows are left out, by the reason
    * @param currency the one currency of its amounts; empty if it is not named
    * @param loneMinus the refusal that is due unless a bank has the payments that it reverses
+   * @param remarks what else its user should know, in sentences
    */
   public record Summary(
-      long rows, Map<String, Long> skipped, String currency, @Nullable String loneMinus) {
+      long rows,
+      Map<String, Long> skipped,
+      String currency,
+      @Nullable String loneMinus,
+      List<String> remarks) {
     /** Says how many rows were left out, so that none goes silently. */
     public void noteSkipped(Path file, Reporter reporter) {
       skipped.forEach((why, count) ->
           reporter.note("%s: skipped %,d of its rows (%s).".formatted(file, count, why)));
+      remarks.forEach(remark -> reporter.note(file + ": " + remark));
     }
 
     /** For a file that is all there is. */
@@ -65,14 +75,15 @@ public final class InputFile {
     }
   }
 
-  InputFile(Path path, InputOptions options, @Nullable String holderName, List<String> banks) {
+  InputFile(Path path, InputOptions options, @Nullable String holderName, Receivers receivers) {
     this.path = path;
-    parts = Files.isDirectory(path) ? new Parts(path) : null;
+    parts = Parts.of(path);
     // A message has no signs of its own: its only minus is that of a marked reversal.
     boolean isMessage = Format.of(parts == null ? path : parts.all.getFirst().file()) == Format.XML;
     this.options = isMessage ? options.withMinusAsReversal() : options;
     this.holderName = holderName;
-    this.banks = banks;
+    this.receivers = receivers;
+    banks = receivers.banks();
     banks.forEach(bank -> members.put(bank, members.size()));
     holder = holderName == null ? -1 : banks.indexOf(holderName);
   }
@@ -80,7 +91,7 @@ public final class InputFile {
   /** The same file, under what a bank has stored for its source too. */
   InputFile under(Profile stored) {
     try {
-      return new InputFile(path, options.over(stored), holderName, banks);
+      return new InputFile(path, options.over(stored), holderName, receivers);
     } catch (IllegalArgumentException contradiction) {
       throw new Failure("with the stored profile, " + contradiction.getMessage() + ".");
     }
@@ -115,7 +126,7 @@ public final class InputFile {
   /** Whether the file, or the folder that it is in, is named after this member. */
   public boolean isNamedAfter(int bank) {
     Path folder = path.toAbsolutePath().normalize().getParent();
-    return TransferInput.isNamedAfter(String.valueOf(path.getFileName()), banks.get(bank), options)
+    return Holders.isNamedAfter(Surroundings.nameOf(path), banks.get(bank), profile())
         || (folder != null && folder.endsWith(banks.get(bank)));
   }
 
@@ -160,41 +171,66 @@ public final class InputFile {
 
   /** Null if the file is not plain, and then what the sink has had must be discarded. */
   @Nullable Summary readIfPlain(PlainLines.Sink sink) {
-    if (parts != null || !options.leavesPlainLines()) {
+    boolean isWhole =
+        parts == null || (Files.isRegularFile(path) && parts.all.getFirst().partition().isEmpty());
+    if (!isWhole || !options.leavesPlainLines()) {
       return null;
     }
     try (InputStream bytes = TextTable.bytesOf(path)) {
       long rows = new PlainLines(banks, holder, sink).read(bytes);
-      return rows == PlainLines.NOT_PLAIN ? null : new Summary(rows, Map.of(), "", null);
+      return rows == PlainLines.NOT_PLAIN ? null : new Summary(rows, Map.of(), "", null, List.of());
     } catch (IOException unreadable) {
       throw failure(path, this::place, unreadable);
     }
   }
 
-  Summary readPostings(Consumer<Posting> sink) {
-    return readPostings(bank -> members.getOrDefault(bank, Transfer.OUTSIDER), sink);
+  /** Its holder, and each bank of a complete row as the profile or else the row calls it. */
+  SortedSet<String> namedBanks() {
+    SortedSet<String> found = new TreeSet<>(Stream.ofNullable(holderName).toList());
+    return withTable(table -> {
+      RowReader reader = readerOf(table);
+      forEachRow(table, row -> reader.addBanks(row, found));
+      return found;
+    });
   }
 
-  Summary readPostings(ToIntFunction<String> bankIndex, Consumer<Posting> sink) {
+  private RowReader readerOf(Table table) {
+    return new RowReader(
+        table,
+        options,
+        holderName,
+        receivers.names(profile()),
+        bank -> members.getOrDefault(bank, Transfer.OUTSIDER));
+  }
+
+  Summary readPostings(Consumer<Posting> sink) {
     return withTable(table -> {
-      RowReader reader = new RowReader(table, options, holderName, bankIndex);
-      long rows = 0;
-      try {
-        for (TableRow row = table.next(); row != null; row = table.next()) {
-          if (row.line() > MOST_LINES) {
-            throw new BadInput("a file has at most %,d lines. Split it.".formatted(MOST_LINES));
-          }
-          Posting posting = reader.read(row);
-          if (posting != null) {
-            sink.accept(posting);
-            rows++;
-          }
-        }
-      } catch (BadInput bad) {
-        throw new BadInput(table.place(table.line()) + ": " + bad.getMessage());
-      }
-      return reader.finish(rows);
+      RowReader reader = readerOf(table);
+      long[] rows = {0};
+      forEachRow(
+          table,
+          row -> {
+            Posting posting = reader.read(row);
+            if (posting != null) {
+              sink.accept(posting);
+              rows[0]++;
+            }
+          });
+      return reader.finish(rows[0]);
     });
+  }
+
+  private static void forEachRow(Table table, Consumer<TableRow> work) throws IOException {
+    try {
+      for (TableRow row = table.next(); row != null; row = table.next()) {
+        if (row.line() > MOST_LINES) {
+          throw new BadInput("a file has at most %,d lines. Split it.".formatted(MOST_LINES));
+        }
+        work.accept(row);
+      }
+    } catch (BadInput bad) {
+      throw new BadInput(table.place(table.line()) + ": " + bad.getMessage());
+    }
   }
 
   Layout layout() {
@@ -205,7 +241,7 @@ public final class InputFile {
   <R> R withTable(Tasks.Task<Table, R> work) {
     try (Table table =
         parts == null
-            ? Table.open(path, options, holderName, List.of())
+            ? Table.open(path, options, holderName, List.of(), false)
             : new PartsTable(parts, options, holderName)) {
       return work.run(table);
     } catch (Misread | BadInput | IOException | UncheckedIOException cause) {
@@ -217,13 +253,14 @@ public final class InputFile {
   void refuseIfSplitByBank() {
     if (parts == null || holderName != null) return;
     Layout layout = layout();
+    BankNames names = receivers.names(profile());
     for (Parts.Part part : parts.all) {
       part.partition()
           .forEach((name, value) -> {
             int field = layout.header().lastIndexOf(name);
             if (field != layout.field(Column.FROM_BANK)
                 && field != layout.field(Column.TO_BANK)
-                && members.containsKey(profile().bankNames().getOrDefault(value, value))) {
+                && names.named(value).kind() != BankNames.Kind.OUTSIDER) {
               throw new Failure(
                   ("%s: %s=%s may be all that one bank sees, and then its receipts would count twice."
                           + " Call the top folders bank=BANK, or give each bank's by itself with --bank.")

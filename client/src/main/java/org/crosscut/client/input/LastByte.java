@@ -30,4 +30,8 @@ final class LastByte extends FilterInputStream {
   boolean endsLine(Charset encoding) {
     return last == '\n' || last == '\r' || new String(new byte[] {last}, encoding).equals("\n");
   }
+
+  boolean endsQuote() {
+    return last == '"';
+  }
 }

@@ -12,14 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.stream.Location;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.codehaus.stax2.XMLInputFactory2;
+import org.crosscut.ledger.rows.BankNames;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Profile;
@@ -30,13 +29,11 @@ final class MessageTable implements Table {
   private static final int MOST_TEXT_CHARS = 1 << 20;
   private static final int ENVELOPE_BYTES = 1 << 16;
   private static final XMLInputFactory XML = factory();
-  private static final Predicate<String> HAS_BRANCH =
-      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{5}").asMatchPredicate();
   private static final String ONLY = "Only pacs.008 and camt.053 are read.";
 
   private final InputStream bytes;
   private final Layout layout;
-  private final Profile profile;
+
   private final @Nullable String holder;
   private final Queue<Payment> ready = new ArrayDeque<>();
   private @Nullable XMLStreamReader xml;
@@ -46,9 +43,8 @@ final class MessageTable implements Table {
   private Entry entry = Entry.NONE;
   private long line;
 
-  MessageTable(Path file, Profile profile, @Nullable String holder, Layout layout)
-      throws IOException {
-    this.profile = profile;
+  MessageTable(Path file, @Nullable String holder, Layout layout) throws IOException {
+
     this.holder = holder;
     this.layout = layout;
     bytes = TextTable.bytesOf(file);
@@ -59,7 +55,7 @@ final class MessageTable implements Table {
       throws IOException {
     List<String> names = Table.header(Payment.HEADER, partition);
     return new MessageTable(
-        file, profile, holder, new Layout(names, 0, profile, Medium.FILE, holder != null));
+        file, holder, new Layout(names, 0, profile, Medium.FILE, holder != null));
   }
 
   private static XMLInputFactory factory() {
@@ -72,14 +68,15 @@ final class MessageTable implements Table {
     return factory;
   }
 
-  /** Tells a message from other XML that a delivery may come with. */
+  /** Tells a message, or what is left of one, from other XML that a delivery may come with. */
   static boolean isMessage(Path file) {
     String head = Format.head(file, ENVELOPE_BYTES).replace("\0", "");
-    return Stream.of("iso:20022", CreditTransfers.TAG, Statements.TAG).anyMatch(head::contains);
+    return Stream.of("iso:20022", CreditTransfers.TAG, Statements.TAG).anyMatch(head::contains)
+        || !(head.contains("</") || head.contains("/>"));
   }
 
   /** The bank that wrote a statement, or "" if it does not say. Null for any other file. */
-  static @Nullable String servicer(Path file, Profile profile) {
+  static @Nullable String servicer(Path file, BankNames names) {
     if (Format.of(file) != Format.XML) return null;
     try (InputStream in = TextTable.bytesOf(file)) {
       XMLStreamReader start = XML.createXMLStreamReader(in);
@@ -87,8 +84,11 @@ final class MessageTable implements Table {
         String tag = start.isStartElement() ? start.getLocalName() : "";
         if (tag.equals(CreditTransfers.TAG)) break;
         if (tag.equals("Acct")) {
-          String bank = withoutBranch(Element.read(start).get("Svcr").bank(), profile);
-          return profile.bankNames().getOrDefault(bank, bank);
+          Element account = Element.read(start);
+          return names
+              .of(account.get("Svcr").bank(), account.account())
+              .map(BankNames.Bank::name)
+              .orElse("");
         }
       }
       return null;
@@ -96,15 +96,6 @@ final class MessageTable implements Table {
       // Reading it will say what is wrong.
       return null;
     }
-  }
-
-  /** A bank's branches are one bank, unless the source has a name for one. */
-  private static String withoutBranch(String bank, Profile profile) {
-    if (profile.bankNames().containsKey(bank)) return bank;
-    String head = bank.length() == 11 && HAS_BRANCH.test(bank) ? bank.substring(0, 8) : bank;
-    boolean namedInFull =
-        !profile.bankNames().containsKey(head) && profile.bankNames().containsKey(head + "XXX");
-    return namedInFull ? head + "XXX" : head;
   }
 
   @Override
@@ -129,9 +120,9 @@ final class MessageTable implements Table {
     entry = payment.entry();
     String day = payment.day();
     String[] values = {
-      withoutBranch(payment.from().bank(), profile),
+      payment.from().bank(),
       payment.from().account(),
-      withoutBranch(payment.to().bank(), profile),
+      payment.to().bank(),
       payment.to().account(),
       payment.amount(),
       payment.currency(),

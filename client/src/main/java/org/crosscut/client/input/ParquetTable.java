@@ -5,13 +5,16 @@ import static org.crosscut.ledger.rows.Misread.show;
 
 import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.temporal.JulianFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -21,10 +24,13 @@ import org.apache.parquet.column.ColumnReadStore;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
 import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -53,8 +59,14 @@ final class ParquetTable implements Table {
   private final List<String> names = new ArrayList<>();
   private final boolean literalIds;
   private List<ColumnReader> columns = List.of();
+  private final Iterator<BlockMetaData> groups;
+
+  /** What the footer says of the present group's amounts, if it says anything. */
+  private @Nullable Statistics<?> bounds;
+
   private long leftInGroup;
   private long row;
+  private boolean lacksChecksums;
 
   /** A column of values, and the field that shows it. */
   private record Leaf(int field, ColumnDescriptor column) {}
@@ -62,6 +74,7 @@ final class ParquetTable implements Table {
   private ParquetTable(
       ParquetFileReader reader, InputOptions options, boolean hasHolder, List<String> partition) {
     this.reader = reader;
+    groups = reader.getRowGroups().stream().filter(group -> group.getRowCount() > 0).iterator();
     schema = reader.getFileMetaData().getSchema();
     schema.getFields().forEach(field -> names.add(field.getName()));
     for (ColumnDescriptor column : schema.getColumns()) {
@@ -101,11 +114,34 @@ final class ParquetTable implements Table {
       throw new BadInput("this is not a whole Parquet file.");
     }
     try {
-      return new ParquetTable(reader, options, hasHolder, partition);
+      ParquetTable table = new ParquetTable(reader, options, hasHolder, partition);
+      table.lacksChecksums = lacksChecksums(file, reader);
+      return table;
     } catch (RuntimeException refused) {
       reader.close();
       throw refused;
     }
+  }
+
+  /** A writer gives all pages a checksum or none, so the first tells. */
+  private static boolean lacksChecksums(Path file, ParquetFileReader reader) {
+    if (reader.getRecordCount() == 0) return false;
+    try (InputStream bytes = Files.newInputStream(file)) {
+      bytes.skipNBytes(reader.getRowGroups().getFirst().getStartingPos());
+      return !Util.readPageHeader(bytes).isSetCrc();
+    } catch (IOException _) {
+      // Reading it will say what is wrong.
+      return false;
+    }
+  }
+
+  @Override
+  public List<String> remarks() {
+    return lacksChecksums
+        ? List.of(
+            "its Parquet pages have no checksums, so a flipped bit may go unnoticed. PyArrow writes"
+                + " them with write_page_checksum=True.")
+        : List.of();
   }
 
   private PrimitiveType typeOf(Column column) {
@@ -205,7 +241,9 @@ final class ParquetTable implements Table {
       String[] values = new String[names.size()];
       Arrays.fill(values, "");
       for (int column = 0; column < leaves.size(); column++) {
-        values[leaves.get(column).field] = take(columns.get(column));
+        int field = leaves.get(column).field;
+        if (field == layout.field(Column.AMOUNT)) requireWithinBounds(columns.get(column));
+        values[field] = take(columns.get(column));
       }
       return new TableRow(values, row, false);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError | SnappyError noLibrary) {
@@ -230,6 +268,31 @@ final class ParquetTable implements Table {
             reader.getFileMetaData().getCreatedBy());
     columns = leaves.stream().map(Leaf::column).map(store::getColumnReader).toList();
     leftInGroup = group.getRowCount();
+    int amount = leaves.stream().map(Leaf::field).toList().indexOf(layout.field(Column.AMOUNT));
+    bounds = groups.next().getColumns().get(amount).getStatistics();
+  }
+
+  /** Without checksums this is all that shows damage. Writers disagree on the order of bytes. */
+  private void requireWithinBounds(ColumnReader amount) {
+    if (bounds == null
+        || !bounds.hasNonNullValue()
+        || amount.getCurrentDefinitionLevel() < amount.getDescriptor().getMaxDefinitionLevel()
+        || !(bounds.genericGetMin() instanceof Number least)
+        || !(bounds.genericGetMax() instanceof Number most)
+        || least.doubleValue() > most.doubleValue()) {
+      return;
+    }
+    double value =
+        switch (least) {
+          case Integer _ -> amount.getInteger();
+          case Long _ -> (double) amount.getLong();
+          default -> amount.getDouble();
+        };
+    if (value < least.doubleValue() || value > most.doubleValue()) {
+      throw new BadInput(
+          "the amount is outside the range that the file's footer gives, so the file is damaged."
+              + " Copy or export it again.");
+    }
   }
 
   /** The row's value, or its list of them. */

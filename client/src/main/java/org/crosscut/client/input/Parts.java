@@ -1,8 +1,11 @@
 package org.crosscut.client.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.crosscut.client.input.Surroundings.nameOf;
 
-import java.net.URLDecoder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,36 +14,82 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A folder that holds one table: parts as Spark and Hive write them, or ISO 20022 messages. Each
- * folder {@code NAME=VALUE} gives a column to the parts below it. Lines are numbered through all.
+ * The files of one table: parts as Spark and Hive write them, or ISO 20022 messages. Each folder
+ * {@code NAME=VALUE} gives a column to the parts below it. Lines are numbered through all.
  */
 final class Parts {
+  /** As Spark, Hadoop, DuckDB, Hive, Redshift and PyArrow name them. */
   private static final Predicate<String> PART =
-      Pattern.compile("(?i)^(part[-_.]([mr]-)?\\d|data_\\d|\\d{6}_\\d)").asPredicate();
-  private static final Pattern PARTITION = Pattern.compile("([^=]+)=(.*)");
-  private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+      Pattern.compile(
+              "(?i)^(part[-_.]([mr]-)?\\d|data_\\d|\\d{6}_\\d|\\d{4}_part_\\d|\\p{XDigit}{32}-\\d)")
+          .asPredicate();
 
-  /** Such a table keeps files that are no longer, or not yet, part of it. */
-  private static final List<String> LOGS =
-      List.of("_delta_log", "_spark_metadata", ".hoodie", "metadata");
+  private static final Predicate<String> DATA =
+      Pattern.compile(
+              "(?i)[^.]*|part\\.\\d+|.*\\.([cpt]sv|t(xt|ab)|dat|parq(uet)?|pq|xml|gz|c\\d{3})")
+          .asMatchPredicate();
 
-  record Part(Path file, SequencedMap<String, String> partition) {}
+  /** What copying tools, browsers and editors leave behind. */
+  private static final Predicate<String> LEFTOVER =
+      Pattern.compile(
+              "(?i)\\.(_COPYING_|(gs)?te?mp|(file)?part(ial)?|crdownload|inprogress|bak|old|orig)$"
+                  + "|~$|(\\(\\d+\\)| copy( \\d+)?)(\\.|$)")
+          .asPredicate();
+
+  /** Hadoop's checksums: "crc\0", how many bytes each covers, and then four bytes for each. */
+  private static final int CHECKSUMS = 0x63726300;
+
+  record Part(Path file, SequencedMap<String, String> partition) {
+    List<String> columns() {
+      return List.copyOf(partition.keySet());
+    }
+  }
 
   final List<Part> all = new ArrayList<>();
-  private final Path folder;
+
+  /** How many files are not read, by the reason. */
+  final Map<String, Long> passedOver = new TreeMap<>();
+
+  /** All columns that any part has, once a {@link PartsTable} has looked. */
+  volatile @Nullable List<String> header;
+
+  private final Path root;
+  private final List<Path> empty = new ArrayList<>();
+  private final Map<Path, Boolean> backslashed = new ConcurrentHashMap<>();
   private final NavigableMap<Long, Path> byLinesBefore = new ConcurrentSkipListMap<>();
 
-  Parts(Path folder) {
-    this.folder = folder;
-    gather(folder, new LinkedHashMap<>());
-    if (all.isEmpty()) throw new Failure(folder + " holds only empty parts.");
+  private Parts(Path root) {
+    this.root = root;
+  }
+
+  /** Null for a file that is a table by itself. */
+  static @Nullable Parts of(Path path) {
+    Surroundings.requirePlain(path);
+    SequencedMap<String, String> partition = Surroundings.partitionOf(path);
+    partition.remove(Surroundings.BANK);
+    Parts parts = new Parts(path);
+    if (Files.isDirectory(path)) {
+      parts.gather(path, partition);
+    } else if (PART.test(nameOf(path)) && nameOf(path).contains("-tid-")) {
+      parts.add(path, partition, new CommitMarkers(path.toAbsolutePath().resolveSibling("")));
+    } else if (PART.test(nameOf(path)) || !partition.isEmpty()) {
+      parts.all.add(new Part(path, partition));
+    } else {
+      return null;
+    }
+    parts.requireNoneEmptied();
+    if (parts.all.isEmpty()) throw new Failure(path + " holds only empty or uncommitted parts.");
+    return parts;
   }
 
   /** Whether the path is a folder with a part or a partition, and no other table. */
@@ -48,13 +97,12 @@ final class Parts {
     List<Path> entries = Files.isDirectory(path) ? entries(path) : List.of();
     return entries.stream().anyMatch(Parts::isPart)
         && entries.stream()
-            .allMatch(entry ->
-                isPart(entry) || !TransferInput.BANK_FILE.matcher(entry.toString()).matches());
+            .allMatch(
+                entry -> isPart(entry) || !Holders.BANK_FILE.matcher(entry.toString()).matches());
   }
 
   private static boolean isPart(Path entry) {
-    String name = String.valueOf(entry.getFileName());
-    return Files.isDirectory(entry) ? PARTITION.matcher(name).matches() : PART.test(name);
+    return Files.isDirectory(entry) ? Surroundings.isPartition(entry) : PART.test(nameOf(entry));
   }
 
   /** Whether the path is a folder of ISO 20022 files, and nothing else. */
@@ -66,34 +114,32 @@ final class Parts {
 
   /** Without markers such as {@code _SUCCESS}, and checksums. */
   static List<Path> entries(Path folder) {
-    return TransferInput.list(folder).stream()
-        .filter(entry -> {
-          String name = String.valueOf(entry.getFileName());
-          return (Files.isDirectory(entry) && isPart(entry))
-              || !(name.startsWith("_") || TransferInput.NO_DATA.matcher(name).find());
-        })
+    return list(folder).stream()
+        .filter(entry ->
+            Surroundings.isPartition(entry)
+                || !(nameOf(entry).startsWith("_") || Holders.NO_DATA.test(nameOf(entry))))
         .toList();
   }
 
+  static List<Path> list(Path folder) {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries.sorted().toList();
+    } catch (IOException failure) {
+      throw new Failure("cannot list " + folder + ": " + failure);
+    }
+  }
+
   private void gather(Path place, SequencedMap<String, String> partition) {
-    if (Files.exists(place.resolve("_temporary"))) {
-      throw new Failure(place + " has _temporary, so the job that writes it has not finished.");
-    }
-    for (String log : LOGS) {
-      if (Files.isDirectory(place.resolve(log))) {
-        throw new Failure(
-            "%s has %s, which alone says which of its files count. Export the table as plain Parquet."
-                .formatted(place, log));
-      }
-    }
+    Surroundings.requirePlainBelow(place);
+    CommitMarkers markers = new CommitMarkers(place);
+    markers.requireAllParts();
     for (Path entry : entries(place)) {
-      Matcher column = PARTITION.matcher(String.valueOf(entry.getFileName()));
       if (!Files.isDirectory(entry)) {
-        boolean empty = Files.isRegularFile(entry) && entry.toFile().length() == 0;
-        if (!empty) all.add(new Part(entry, partition));
-      } else if (column.matches() && !partition.containsKey(unescaped(column.group(1)))) {
+        add(entry, partition, markers);
+      } else if (Surroundings.isPartition(entry)
+          && !partition.containsKey(Surroundings.columnOf(entry))) {
         SequencedMap<String, String> inner = new LinkedHashMap<>(partition);
-        inner.put(unescaped(column.group(1)), unescaped(column.group(2)));
+        inner.put(Surroundings.columnOf(entry), Surroundings.valueOf(entry));
         gather(entry, inner);
       } else {
         throw new Failure(entry + " is neither a part nor a partition, NAME=VALUE. Move it out.");
@@ -101,8 +147,67 @@ final class Parts {
     }
   }
 
-  private static String unescaped(String name) {
-    return name.equals(NULL) ? "" : URLDecoder.decode(name.replace("+", "%2B"), UTF_8);
+  private void add(Path file, SequencedMap<String, String> partition, CommitMarkers markers) {
+    String name = nameOf(file);
+    if (markers.exclude(file)) {
+      passedOver.merge("replaced, or never committed", 1L, Long::sum);
+      return;
+    }
+    boolean isEmpty = isEmpty(file);
+    if (isEmpty && !PART.test(name) && !(name.contains(".") && DATA.test(name))) return;
+    if (LEFTOVER.test(name)
+        || (!DATA.test(name) && Format.of(file) != Format.XML)
+        || Files.exists(file.resolveSibling(name + ".gz"))) {
+      throw new Failure(
+          file
+              + " may be an unfinished or a second copy of a part. Move it out, or if it is a part"
+              + " of its own, give it a name like the others'.");
+    }
+    requireSummedLength(file);
+    if (isEmpty) {
+      empty.add(file);
+      passedOver.merge("empty", 1L, Long::sum);
+    } else {
+      all.add(new Part(file, partition));
+    }
+  }
+
+  /** Whether it is whole, and holds no text. A gzip file with no bytes is not whole. */
+  static boolean isEmpty(Path file) {
+    try (InputStream in = TextTable.bytesOf(file)) {
+      return in.read() < 0;
+    } catch (IOException _) {
+      // Reading it will say what is wrong.
+      return false;
+    }
+  }
+
+  /** Only a part of text may have no bytes at all. */
+  private void requireNoneEmptied() {
+    for (Path file : empty) {
+      if (Format.of(file) != Format.TEXT
+          || (!all.isEmpty() && Format.of(all.getFirst().file()) != Format.TEXT)) {
+        throw new Failure(file + " is empty, so it was cut short. Copy or export it again.");
+      }
+    }
+  }
+
+  private static void requireSummedLength(Path file) {
+    Path sums = file.resolveSibling("." + nameOf(file) + ".crc");
+    ByteBuffer head = ByteBuffer.wrap(Format.head(sums, Long.BYTES).getBytes(ISO_8859_1));
+    int covered = head.limit() == Long.BYTES && head.getInt() == CHECKSUMS ? head.getInt() : 0;
+    if (covered > 0
+        && Math.ceilDiv(file.toFile().length(), covered)
+            != (sums.toFile().length() - Long.BYTES) / Integer.BYTES) {
+      throw new Failure(
+          "%s is not as long as %s says. Copy it again, or if you edited it, remove that file."
+              .formatted(file, nameOf(sums)));
+    }
+  }
+
+  /** See {@link Backslashes}. */
+  boolean hasBackslashes(Part part) {
+    return backslashed.computeIfAbsent(part.file(), Backslashes::escapeQuotesIn);
   }
 
   void begins(Part part, long linesBefore) {
@@ -116,6 +221,7 @@ final class Parts {
   }
 
   String place(Path part, long line) {
-    return folder.relativize(part) + (line == 0 ? "" : ", " + Format.of(part).place(line));
+    if (part.equals(root)) return Format.of(part).place(line);
+    return root.relativize(part) + (line == 0 ? "" : ", " + Format.of(part).place(line));
   }
 }

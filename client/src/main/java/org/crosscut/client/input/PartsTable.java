@@ -2,11 +2,20 @@ package org.crosscut.client.input;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.crosscut.client.Failure;
 import org.crosscut.client.input.Parts.Part;
 import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of all {@link Parts}, one part after the other. */
@@ -15,39 +24,102 @@ final class PartsTable implements Table {
   private final InputOptions options;
   private final @Nullable String holder;
   private final Table first;
+  private final Layout layout;
+  private final Set<String> remarks = new LinkedHashSet<>();
   private Table table;
   private int index;
   private long linesBefore;
   private String[] partition = {};
 
-  PartsTable(Parts parts, InputOptions options, @Nullable String holder) {
+  /** For each column, its place in the present part, or -1. Null if that has just those. */
+  private int @Nullable [] places;
+
+  PartsTable(Parts parts, InputOptions options, @Nullable String holder) throws IOException {
     this.parts = parts;
     this.options = options;
     this.holder = holder;
-    first = open();
+    List<String> header = parts.header;
+    if (header == null) {
+      header = allColumns();
+      parts.header = header;
+    }
+    first = open(parts.all.getFirst(), null);
     table = first;
+    layout =
+        header.equals(first.layout().header())
+            ? first.layout()
+            : new Layout(header, 0, options.profile(), Medium.FILE, holder != null);
+    begin();
   }
 
-  private Table open() {
-    Part part = parts.all.get(index);
-    parts.begins(part, linesBefore);
-    partition = part.partition().values().toArray(String[]::new);
-    try {
-      // A layout takes longer to make than a small message does to read.
-      if (index > 0
-          && first instanceof MessageTable
-          && Format.of(part.file()) == Format.XML
-          && columnsOf(part).equals(columnsOf(parts.all.getFirst()))) {
-        return new MessageTable(part.file(), options.profile(), holder, layout());
+  /** A column may be added to a table, and its older parts stay as they are. */
+  private List<String> allColumns() throws IOException {
+    SequencedMap<String, String> columns = new LinkedHashMap<>();
+    Set<List<String>> seen = new HashSet<>();
+    for (Part part : parts.all) {
+      if (Format.of(part.file()) == Format.XML && !seen.add(part.columns())) continue;
+      try (Table one = open(part, null)) {
+        List<String> header = one.layout().header();
+        List<String> keys = keysOf(header);
+        for (int field = 0; field < header.size(); field++) {
+          columns.putIfAbsent(keys.get(field), header.get(field));
+        }
       }
-      return Table.open(part.file(), options, holder, columnsOf(part));
+    }
+    return List.copyOf(columns.values());
+  }
+
+  /** Tells apart columns of one name. */
+  private static List<String> keysOf(List<String> header) {
+    Map<String, Integer> times = new HashMap<>();
+    return header.stream()
+        .map(Row::simplify)
+        .map(name -> name + " " + times.merge(name, 1, Integer::sum))
+        .toList();
+  }
+
+  /** A layout takes longer to make than a small message does to read, so one may be given. */
+  private Table open(Part part, @Nullable Layout ofMessages) {
+    try {
+      if (ofMessages != null) return new MessageTable(part.file(), holder, ofMessages);
+      boolean backslashes = Format.of(part.file()) == Format.TEXT && parts.hasBackslashes(part);
+      return Table.open(part.file(), options, holder, part.columns(), backslashes);
     } catch (IOException | Misread | BadInput | UncheckedIOException bad) {
       throw InputFile.failure(part.file(), Format.of(part.file())::place, bad);
     }
   }
 
-  private static List<String> columnsOf(Part part) {
-    return List.copyOf(part.partition().keySet());
+  private void begin() throws IOException {
+    Part part = parts.all.get(index);
+    parts.begins(part, linesBefore);
+    partition = part.partition().values().toArray(String[]::new);
+    places = null;
+    if (table.hasTypedAmounts() != hasTypedAmounts()
+        || table.suggestsDecimalComma() != suggestsDecimalComma()) {
+      throw differs(
+          "its columns' types or its separator are not those of " + parts.all.getFirst().file());
+    }
+    if (table.layout().header().equals(layout.header())) return;
+    int[] found =
+        keysOf(layout.header()).stream()
+            .mapToInt(keysOf(table.layout().header())::indexOf)
+            .toArray();
+    for (int field = 0; field < found.length; field++) {
+      if (found[field] < 0 && layout.needs(field)) {
+        throw differs(
+            "its columns are not those of the other parts, since it lacks "
+                + Misread.show(layout.header().get(field)));
+      }
+    }
+    if (!table.layout().currencyOfHeading().equals(layout.currencyOfHeading())) {
+      throw differs("its amounts are headed by another currency than the other parts'");
+    }
+    places = found;
+  }
+
+  private Failure differs(String how) throws IOException {
+    table.close();
+    return new Failure(parts.all.get(index).file() + ": " + how + ". Load them apart.");
   }
 
   @Override
@@ -65,36 +137,42 @@ final class PartsTable implements Table {
 
   private void goOn() throws IOException {
     linesBefore += table.line();
+    remarks.addAll(table.remarks());
     table.close();
-    index++;
-    table = open();
-    List<String> header = table.layout().header();
-    if (!header.equals(layout().header())
-        || table.hasTypedAmounts() != hasTypedAmounts()
-        || table.suggestsDecimalComma() != suggestsDecimalComma()) {
-      throw InputFile.failure(
-          parts.all.get(index).file(),
-          table::place,
-          new BadInput(
-              "its columns %s, their types or its separator are not those of %s. Load the two apart."
-                  .formatted(header, parts.all.getFirst().file())));
-    }
+    Part last = parts.all.get(index++);
+    Part part = parts.all.get(index);
+    boolean alike =
+        table instanceof MessageTable
+            && Format.of(part.file()) == Format.XML
+            && part.columns().equals(last.columns());
+    table = open(part, alike ? table.layout() : null);
+    begin();
   }
 
   private TableRow widened(TableRow row) {
     String[] values = row.values();
-    if (partition.length > 0) {
-      int own = layout().header().size() - partition.length;
-      values = Arrays.copyOf(values, own + partition.length);
-      Arrays.fill(values, Math.min(row.fields(), own), own, "");
-      System.arraycopy(partition, 0, values, own, partition.length);
+    if (partition.length > 0 || places != null) {
+      int own = table.layout().header().size() - partition.length;
+      values = new String[layout.header().size()];
+      for (int field = 0; field < values.length; field++) {
+        int place = places == null ? field : places[field];
+        values[field] = place < own ? row.bare(place) : partition[place - own];
+      }
     }
     return new TableRow(values, linesBefore + row.line(), row.spansLines());
   }
 
   @Override
   public Layout layout() {
-    return first.layout();
+    return layout;
+  }
+
+  @Override
+  public List<String> remarks() {
+    remarks.addAll(table.remarks());
+    parts.passedOver.forEach(
+        (why, files) -> remarks.add("passed over %,d of its parts (%s).".formatted(files, why)));
+    return List.copyOf(remarks);
   }
 
   @Override

@@ -5,14 +5,18 @@ import static org.crosscut.client.input.Transfer.OUTSIDER;
 import static org.crosscut.ledger.rows.Misread.show;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.rows.BankNames;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one table into postings, or says what is wrong with them. */
 final class RowReader {
+  private static final int MOST_OUTSIDERS = 100_000;
+  private static final int OUTSIDERS_SHOWN = 10;
+
   private final Table table;
   private final Layout layout;
   private final Meaning meaning;
@@ -38,6 +45,7 @@ final class RowReader {
   private final AmountReader amounts;
   private final Map<String, BigDecimal> rates = new HashMap<>();
   private final Map<String, Long> skipped = new TreeMap<>();
+  private final Map<String, Long> outsiders = new HashMap<>();
   private final Currencies currencies = new Currencies();
   private final String heading;
   private final boolean oneByteEncoding;
@@ -49,14 +57,18 @@ final class RowReader {
    * @param bankIndex a member's index, or {@link Transfer#OUTSIDER}
    */
   RowReader(
-      Table table, InputOptions options, @Nullable String holder, ToIntFunction<String> bankIndex) {
+      Table table,
+      InputOptions options,
+      @Nullable String holder,
+      BankNames names,
+      ToIntFunction<String> bankIndex) {
     this.table = table;
     this.options = options;
     this.holder = holder;
     this.bankIndex = bankIndex;
     layout = table.layout();
     profile = options.profile();
-    meaning = new Meaning(layout, holder);
+    meaning = new Meaning(layout, names, holder);
     amounts =
         new AmountReader(
             table.hasTypedAmounts() ? DecimalMark.POINT : profile.decimal(),
@@ -70,6 +82,24 @@ final class RowReader {
             && options.encoding().newEncoder().maxBytesPerChar() == 1;
   }
 
+  /** Adds the banks of a row that is complete. */
+  void addBanks(TableRow row, Set<String> into) {
+    String fromBank = meaning.bank(row, Column.FROM_BANK);
+    String toBank = meaning.bank(row, Column.TO_BANK);
+    if (isComplete(row, fromBank, toBank)) {
+      into.add(fromBank);
+      into.add(toBank);
+    }
+  }
+
+  private boolean isComplete(TableRow row, String fromBank, String toBank) {
+    return !fromBank.isEmpty()
+        && !toBank.isEmpty()
+        && !field(row, Column.FROM_ACCOUNT).isBlank()
+        && !field(row, Column.TO_ACCOUNT).isBlank()
+        && !field(row, Column.AMOUNT).isBlank();
+  }
+
   /** Null if the row is blank or to be skipped. */
   @Nullable Posting read(TableRow row) {
     Entry entry = table.entry();
@@ -81,11 +111,7 @@ final class RowReader {
     String fromAccount = field(row, Column.FROM_ACCOUNT);
     String toAccount = field(row, Column.TO_ACCOUNT);
     String amount = field(row, Column.AMOUNT);
-    if (fromBank.isEmpty()
-        || toBank.isEmpty()
-        || fromAccount.isBlank()
-        || toAccount.isBlank()
-        || amount.isBlank()) {
+    if (!isComplete(row, fromBank, toBank)) {
       return incomplete(row, fromBank);
     }
     String servicer = entry == Entry.PAID ? fromBank : toBank;
@@ -100,6 +126,7 @@ final class RowReader {
     String outsider = from == OUTSIDER ? fromBank : to == OUTSIDER ? toBank : "";
     if (!outsider.isEmpty()) {
       requireOutsiders(outsider, amount);
+      if (outsiders.size() < MOST_OUTSIDERS) outsiders.merge(outsider, 1L, Long::sum);
       if (from == to) {
         return skipped("no member at either end");
       }
@@ -197,7 +224,26 @@ final class RowReader {
     amounts.finish();
     meaning.finish(currencies);
     String currency = rates.isEmpty() ? currencies.one() : unitOfRates();
-    return new InputFile.Summary(transfers, skipped, currency, null);
+    List<String> remarks = new ArrayList<>(table.remarks());
+    outsiders.remove(BankNames.OUTSIDER);
+    if (!outsiders.isEmpty()) remarks.add(listOutsiders());
+    return new InputFile.Summary(transfers, skipped, currency, null, remarks);
+  }
+
+  /** No rule can tell a member under a name that nobody has declared, but its user can. */
+  private String listOutsiders() {
+    String commonest =
+        outsiders.entrySet().stream()
+            .sorted(
+                Map.Entry.<String, Long>comparingByValue()
+                    .reversed()
+                    .thenComparing(Map.Entry.comparingByKey()))
+            .limit(OUTSIDERS_SHOWN)
+            .map(bank -> "%s (%,d)".formatted(show(bank.getKey()), bank.getValue()))
+            .collect(Collectors.joining(", "));
+    int more = outsiders.size() - OUTSIDERS_SHOWN;
+    return "the non-members are %s%s."
+        .formatted(commonest, more > 0 ? " and %,d more".formatted(more) : "");
   }
 
   private String field(TableRow row, Column column) {

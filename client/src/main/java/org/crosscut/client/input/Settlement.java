@@ -362,7 +362,11 @@ public final class Settlement implements AutoCloseable {
     skipped.values().removeIf(rows -> rows == 0);
     int lone = reversals.firstLine(true);
     return new Summary(
-        read.rows(), skipped, read.currency(), lone == 0 ? null : file.loneMinus(lone));
+        read.rows(),
+        skipped,
+        read.currency(),
+        lone == 0 ? null : file.loneMinus(lone),
+        read.remarks());
   }
 
   private void refuse(Namesakes.Conflict conflict) {

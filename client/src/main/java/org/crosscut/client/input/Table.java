@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
 /** The rows below a file's header, as text. */
@@ -13,12 +14,17 @@ interface Table extends Closeable {
   /**
    * @param holder the bank whose own file it is, if it is one's
    * @param partition further columns, after the file's own, which the caller fills
+   * @param backslashes see {@link Backslashes}
    */
   static Table open(
-      Path file, InputOptions options, @Nullable String holder, List<String> partition)
+      Path file,
+      InputOptions options,
+      @Nullable String holder,
+      List<String> partition,
+      boolean backslashes)
       throws IOException {
     return switch (Format.of(file)) {
-      case TEXT -> TextTable.open(file, options, holder != null, partition);
+      case TEXT -> TextTable.open(file, options, holder != null, partition, backslashes);
       case PARQUET -> ParquetTable.open(file, options, holder != null, partition);
       case XML -> MessageTable.open(file, options.profile(), holder, partition);
     };
@@ -26,8 +32,10 @@ interface Table extends Closeable {
 
   /** A file's columns and then its folders'. Some writers keep a partition's in the file too. */
   static List<String> header(List<String> own, List<String> partition) {
+    List<String> simple = own.stream().map(Row::simplify).toList();
     Stream<String> more =
-        partition.stream().map(name -> own.contains(name) ? name + " (folder)" : name);
+        partition.stream()
+            .map(name -> simple.contains(Row.simplify(name)) ? name + " (folder)" : name);
     return Stream.concat(own.stream(), more).toList();
   }
 
@@ -58,5 +66,10 @@ interface Table extends Closeable {
   /** What the last row is, if it is on a statement. */
   default Entry entry() {
     return Entry.NONE;
+  }
+
+  /** What its user should know of the rows read so far, in sentences. */
+  default List<String> remarks() {
+    return List.of();
   }
 }

@@ -47,7 +47,14 @@ final class TextTable implements Table {
   private final RowShape shape;
   private final InputOptions options;
   private boolean lastWasChecked;
-  private final Decimals decimals = new Decimals();
+  private long lastLine;
+  private boolean ended;
+  private final LastField lastField;
+
+  /** Gives the bytes from their start. */
+  private interface Text {
+    InputStream open() throws IOException;
+  }
 
   /** A row that may be the header, if {@code separator} is the file's. */
   private record Header(
@@ -59,13 +66,14 @@ final class TextTable implements Table {
     }
   }
 
-  private TextTable(Path file, InputOptions options, Header header, Layout layout)
+  private TextTable(Text text, InputOptions options, Header header, Layout layout)
       throws IOException {
     this.header = header;
     this.layout = layout;
     this.options = options;
     shape = layout.shape(header.separator, header.names.size());
-    bytes = new LastByte(bytesOf(file));
+    lastField = new LastField(layout, header.names.size() - 1);
+    bytes = new LastByte(text.open());
     reader = reader(bytes, options, header.separator, fields);
     rows = reader.iterator();
     for (int row = 0; row <= header.above.size(); row++) {
@@ -73,11 +81,17 @@ final class TextTable implements Table {
     }
   }
 
-  static TextTable open(Path file, InputOptions options, boolean hasHolder, List<String> partition)
+  static TextTable open(
+      Path file,
+      InputOptions options,
+      boolean hasHolder,
+      List<String> partition,
+      boolean backslashes)
       throws IOException {
+    Text text = () -> backslashes ? new Backslashes(bytesOf(file)) : bytesOf(file);
     Header best = null;
     for (char separator : SEPARATORS.toCharArray()) {
-      Header candidate = findHeader(file, options, separator);
+      Header candidate = findHeader(text, options, separator);
       if (candidate != null && candidate.beats(best)) {
         best = candidate;
       }
@@ -97,18 +111,18 @@ final class TextTable implements Table {
                 .formatted(title.line(), best.line, ONE_TABLE));
       }
     }
-    return new TextTable(file, options, best, layout);
+    return new TextTable(text, options, best, layout);
   }
 
   private static boolean isHeader(TableRow row, InputOptions options) {
     return Layout.score(List.of(row.values()), options.profile()) >= HEADER_SCORE;
   }
 
-  private static @Nullable Header findHeader(Path file, InputOptions options, char separator)
+  private static @Nullable Header findHeader(Text text, InputOptions options, char separator)
       throws IOException {
     Fields fields = new Fields();
     Header best = null;
-    try (CsvReader<TableRow> reader = reader(bytesOf(file), options, separator, fields)) {
+    try (CsvReader<TableRow> reader = reader(text.open(), options, separator, fields)) {
       Iterator<TableRow> rows = reader.iterator();
       List<TableRow> above = new ArrayList<>();
       while (above.size() <= MAX_ROWS_ABOVE_HEADER && rows.hasNext()) {
@@ -178,10 +192,11 @@ final class TextTable implements Table {
     try {
       while (rows.hasNext()) {
         TableRow row = rows.next();
+        lastLine = row.line();
         lastWasChecked = !row.isBlank() && !repeatsTheTop(row);
         if (lastWasChecked) {
           shape.check(row);
-          decimals.see(row.text(layout.field(Column.AMOUNT)));
+          lastField.see(row);
           return row;
         }
       }
@@ -221,20 +236,15 @@ final class TextTable implements Table {
   }
 
   private void finish() {
+    ended = true;
     boolean lineEnds = !lastWasChecked || bytes.endsLine(options.encoding());
     shape.finish(lineEnds);
-    if (!lineEnds
-        && layout.field(Column.AMOUNT) == header.names.size() - 1
-        && decimals.lastIsShort()) {
-      throw new BadInput(
-          "the last amount has fewer decimals than all others, and no line end, so the file may be"
-              + " cut short. If it is whole, end the line.");
-    }
+    if (!lineEnds && !bytes.endsQuote()) lastField.requireWhole();
   }
 
   @Override
   public long line() {
-    return fields.line();
+    return ended ? lastLine : fields.line();
   }
 
   @Override

@@ -1,21 +1,12 @@
 package org.crosscut.client.input;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.text.Normalizer;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
@@ -24,7 +15,7 @@ import org.crosscut.ledger.rows.Draft;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Row;
-import org.jspecify.annotations.Nullable;
+import org.crosscut.ledger.rows.WrittenAmount;
 
 /**
  * An INPUT: a folder with one file for each bank, or one file. Any of those files may be a folder
@@ -33,58 +24,36 @@ import org.jspecify.annotations.Nullable;
  * @param banks the members, which {@link Transfer} refers to by index
  */
 public record TransferInput(List<String> banks, List<InputFile> files) {
-  static final Pattern BANK_FILE =
-      Pattern.compile("(?i)(.+?)\\.(?:(?:csv|tsv|xml)(?:\\.gz)?|parquet)");
-
-  private static final String BY_BANK = "bank=";
-
-  /** Hidden files, spreadsheets' lock files, and what a delivery comes with. */
-  static final Pattern NO_DATA =
-      Pattern.compile("(?i)^(\\.|~\\$)|\\.(sha\\d*(sum)?|md5|crc|sig|asc|done|ok)$");
-
   /** As dataframe libraries and warehouses name the pieces of one table. */
   private static final Predicate<String> PART =
       Pattern.compile("(?i)^((part|chunk|data)[-_.]?)?\\d").asPredicate();
-
-  /** Anywhere but inside a run of digits, of capitals or of small letters, or after an initial. */
-  private static final String WORD_EDGE = "(?!(?<=\\d)\\d|(?<=\\p{L})\\p{Ll}|(?<=\\p{Lu})\\p{Lu})";
 
   /**
    * Opens an INPUT whose members are its files' names or, for one file, the banks that it names,
    * which takes one reading. Members are sorted by name.
    */
   public static TransferInput open(Path input, InputOptions options) {
-    if (!isOneTable(input, options, List.of())) {
-      TransferInput found = open(input, options, List.copyOf(bankFiles(input, options).keySet()));
+    Holders holders = new Holders(options.bank(), options.profile(), List::of);
+    if (!holders.isOneTable(input)) {
+      SortedSet<String> names = new TreeSet<>(holders.bankFiles(input).keySet());
+      names.removeIf(name -> name.endsWith("XXX") && names.contains(name.replaceFirst("XXX$", "")));
+      TransferInput found = open(input, options, List.copyOf(names));
       found.refuseParts();
       return found;
     }
-    requireExists(input);
-    String named = bankOf(input, options);
-    if (named != null && options.bank() == null && namesNoBank(input, options, named)) {
+    String holder = holders.holderOf(input);
+    String named = holders.bankOf(input);
+    if (named != null && holder == null && namesNoBank(input, options, named)) {
       return open(input, options, List.of(named));
     }
-    SortedSet<String> banks = new TreeSet<>();
-    String holder = options.bank() != null ? options.bank() : servicer(input, options);
-    holder = "".equals(holder) ? named : holder;
-    if (holder != null) {
-      banks.add(holder);
-    }
-    new InputFile(input, options, holder, List.copyOf(banks))
-        .readPostings(
-            bank -> {
-              banks.add(bank);
-              return 0;
-            },
-            _ -> {});
-    refuseLookalikes(input, banks);
-    return open(input, options, List.copyOf(banks));
+    SortedSet<String> spellings = new InputFile(input, options, holder, List::of).namedBanks();
+    return open(input, options, FoundBanks.among(input, spellings, options.profile()));
   }
 
   /** Such a file can only be one bank's, as it would be in a folder. */
   private static boolean namesNoBank(Path file, InputOptions options, String named) {
     try {
-      Layout layout = new InputFile(file, options, named, List.of(named)).layout();
+      Layout layout = new InputFile(file, options, named, () -> List.of(named)).layout();
       return !layout.has(Column.FROM_BANK)
           && !layout.has(Column.TO_BANK)
           && options.profile().ibanBanks().isEmpty();
@@ -115,39 +84,20 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     }
   }
 
-  /** With no members to compare with, each spelling of a bank would become a bank of its own. */
-  private static void refuseLookalikes(Path input, SortedSet<String> banks) {
-    Map<String, String> byLook = new HashMap<>();
-    for (String bank : banks) {
-      String look = Normalizer.normalize(bank, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
-      String other = byLook.put(look.replaceAll("^\\p{P}+|\\p{P}+$", ""), bank);
-      if (other != null) {
-        throw new Failure(
-            ("%s: the banks \"%s\" and \"%s\" may be one. If so, use --bank-names '%2$s=%3$s';"
-                    + " if not, give one of them another name in the same way.")
-                .formatted(input, other, bank));
-      }
-    }
-  }
-
   /**
    * Opens an INPUT for known members. A single file that is named after a member is that member's
    * own: sending its mirrors to their payers too would count them twice.
    */
   public static TransferInput open(Path input, InputOptions options, List<String> banks) {
-    return open(input, options, banks, _ -> Profile.NONE);
+    return open(input, options, () -> banks);
   }
 
-  /**
-   * The same, for a source whose profile the banks keep.
-   *
-   * @param stored gives the profile for a file, which {@code options} add to
-   */
-  public static TransferInput open(
-      Path input, InputOptions options, List<String> banks, Function<InputFile, Profile> stored) {
+  /** The same, for banks that can be asked. */
+  public static TransferInput open(Path input, InputOptions options, Receivers receivers) {
     List<InputFile> files =
-        find(input, options, banks).files.stream()
-            .map(file -> file.under(stored.apply(file)))
+        find(input, options, receivers).stream()
+            .map(table -> new InputFile(table.path(), options, table.holder(), receivers))
+            .map(file -> file.under(receivers.storedFor(file)))
             .toList();
     files.forEach(InputFile::refuseIfSplitByBank);
     if (files.stream()
@@ -157,77 +107,58 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
               + ": no column is known to mark credits, so --credits and --skip credits cannot be"
               + " applied. Name it with --columns direction=NAME.");
     }
-    return new TransferInput(banks, files);
+    return new TransferInput(receivers.banks(), files);
   }
 
-  private static TransferInput find(Path input, InputOptions options, List<String> banks) {
-    requireExists(input);
-    if (isOneTable(input, options, banks)) {
-      return single(input, options, holderOf(input, options, banks), banks);
+  /** One bank's load must not wait for another bank, so all are asked only if need be. */
+  private static List<Holders.Held> find(Path input, InputOptions options, Receivers receivers) {
+    try {
+      List<Holders.Held> found =
+          new Holders(options.bank(), options.profile(), receivers).find(input);
+      if (found.getFirst().holder() != null) return found;
+    } catch (Failure _) {
+      // Unless a stored name for a bank settles it, it is refused again below.
     }
-    if (options.bank() != null) {
-      throw new Failure("--bank is for a single file; in a folder, each file's name is its bank.");
-    }
-    List<InputFile> files = new ArrayList<>();
-    refuseUnread(input, options, banks);
-    bankFiles(input, options)
-        .forEach((bank, file) -> files.addAll(single(file, options, bank, banks).files));
-    return new TransferInput(banks, files);
+    Profile stored = receivers.storedAnywhere();
+    return new Holders(options.bank(), stored.with(options.profile()), receivers).find(input);
   }
 
-  /** A folder of messages is one, unless they are named after banks. */
-  private static boolean isOneTable(Path input, InputOptions options, List<String> banks) {
-    if (!Files.isDirectory(input)) return true;
-    List<Path> entries = Parts.entries(input);
-    if (!Parts.messagesAreIn(input)) {
-      return Parts.areIn(input) && entries.stream().noneMatch(TransferInput::isByBank);
-    }
-    return options.bank() != null
-        || entries.stream()
-            .noneMatch(file -> {
-              String named = bankOf(file, options);
-              return named != null
-                  && (banks.contains(named) || named.equals(servicer(file, options)));
-            });
-  }
-
-  private static boolean isByBank(Path entry) {
-    return String.valueOf(entry.getFileName()).startsWith(BY_BANK) && Files.isDirectory(entry);
-  }
-
-  private static @Nullable String holderOf(Path input, InputOptions options, List<String> banks) {
-    if (options.bank() != null) return options.bank();
-    String named = bankOf(input, options);
-    if (named != null && banks.contains(named)) return named;
-    String servicer = servicer(input, options);
-    return "".equals(servicer) ? null : servicer;
-  }
-
-  /** As {@link MessageTable#servicer}, and for a folder its first file's. */
-  private static @Nullable String servicer(Path input, InputOptions options) {
-    Path first = Files.isDirectory(input) ? new Parts(input).all.getFirst().file() : input;
-    return MessageTable.servicer(first, options.profile());
-  }
-
-  /** A profile for its source, with a question for each thing that is not declared yet. */
-  public static String draft(Path input, InputOptions options) {
-    requireExists(input);
-    Draft draft = new Draft(options.profile());
+  /**
+   * A profile for its source, with a question for each thing that is not declared yet.
+   *
+   * @param banks the members, or none if they are not known
+   */
+  public static String draft(Path input, InputOptions options, List<String> banks) {
+    Draft draft = new Draft(options.profile(), banks);
+    Holders holders = new Holders(options.bank(), options.profile(), () -> banks);
     for (Path file :
-        isOneTable(input, options, List.of())
-            ? List.of(input)
-            : bankFiles(input, options).values()) {
+        holders.isOneTable(input) ? List.of(input) : holders.bankFiles(input).values()) {
       // Whose file it is may not be known yet, so it may leave out its bank.
-      new InputFile(file, options, "", List.of())
-          .withTable(table -> {
-            Consumer<Row> rows = draft.begin(table.layout());
-            for (TableRow row = table.next(); row != null; row = table.next()) {
-              rows.accept(row);
-            }
-            return draft;
-          });
+      new InputFile(file, options, "", List::of).withTable(table -> addTo(draft, table));
     }
     return draft.toJson();
+  }
+
+  private static Draft addTo(Draft draft, Table table) throws IOException {
+    Consumer<Row> rows = draft.begin(table.layout());
+    AmountReader amounts = new AmountReader(null, table.suggestsDecimalComma(), () -> "");
+    for (TableRow row = table.next(); row != null; row = table.next()) {
+      if (table.entry().leftOutAs.isEmpty()) rows.accept(row);
+      String amount = row.text(table.layout().field(Column.AMOUNT));
+      if (!table.hasTypedAmounts() && WrittenAmount.isAmount(amount)) {
+        askIfUnclear(draft, () -> amounts.read(amount));
+      }
+    }
+    askIfUnclear(draft, amounts::finish);
+    return draft;
+  }
+
+  private static void askIfUnclear(Draft draft, Runnable reading) {
+    try {
+      if (!draft.hasDecimal()) reading.run();
+    } catch (BadInput _) {
+      draft.askForDecimal();
+    }
   }
 
   /** Refuses an INPUT that its user has called one file for all banks, and that is not read so. */
@@ -253,94 +184,5 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       }
     }
     return first;
-  }
-
-  private static TransferInput single(
-      Path file, InputOptions options, @Nullable String holder, List<String> banks) {
-    if (holder != null && !banks.contains(holder)) {
-      throw new Failure(
-          "%s: the bank \"%s\" is not a member. The members are %s. If it is another name for one,"
-                  .formatted(file, holder, String.join(", ", banks))
-              + " use --bank-names '%s=MEMBER'.".formatted(holder));
-    }
-    return new TransferInput(banks, List.of(new InputFile(file, options, holder, banks)));
-  }
-
-  private static void requireExists(Path input) {
-    if (!Files.exists(input)) {
-      throw new Failure(input + " does not exist.");
-    }
-    if (!Files.isDirectory(input) && !Files.isRegularFile(input)) {
-      throw new Failure(
-          input + " is not a file. Input is opened more than once, so save it first.");
-    }
-  }
-
-  private static Map<String, Path> bankFiles(Path folder, InputOptions options) {
-    Map<String, Path> files = new TreeMap<>();
-    for (Path file : list(folder)) {
-      String bank = bankOf(file, options);
-      Path other = bank == null ? null : files.put(bank, file);
-      if (other != null) {
-        throw new Failure("%s and %s are both %s's file. Keep one.".formatted(other, file, bank));
-      }
-    }
-    if (files.isEmpty()) {
-      throw new Failure(
-          folder
-              + " holds no BANK.csv, BANK.tsv, BANK.csv.gz, BANK.parquet or BANK.xml, and no parts.");
-    }
-    return files;
-  }
-
-  /** What is named after a member and left unread would be missing from the graph in silence. */
-  private static void refuseUnread(Path folder, InputOptions options, List<String> banks) {
-    for (Path entry : list(folder)) {
-      String name = String.valueOf(entry.getFileName());
-      if (bankOf(entry, options) == null && !NO_DATA.matcher(name).find()) {
-        for (String bank : banks) {
-          if (isNamedAfter(name, bank, options)) {
-            throw new Failure(
-                ("%s is named after %s, but only BANK.csv, BANK.tsv or BANK.xml, each perhaps"
-                        + " with .gz, BANK.parquet and a folder BANK of parts are read. Save it as one of those, or move it out.")
-                    .formatted(entry, bank));
-          }
-        }
-      }
-    }
-  }
-
-  /** Whether a file's name has, as a word of its own, this member's name or another for it. */
-  static boolean isNamedAfter(String fileName, String bank, InputOptions options) {
-    Stream<String> others =
-        options.profile().bankNames().keySet().stream()
-            .filter(
-                other -> !other.isEmpty() && bank.equals(options.profile().bankNames().get(other)));
-    return Stream.concat(Stream.of(bank), others)
-        .map(name -> WORD_EDGE + "(?i:" + Pattern.quote(name) + ")" + WORD_EDGE)
-        .anyMatch(word -> Pattern.compile(word).matcher(fileName).find());
-  }
-
-  static List<Path> list(Path folder) {
-    try (Stream<Path> entries = Files.list(folder)) {
-      return entries.sorted().toList();
-    } catch (IOException failure) {
-      throw new Failure("cannot list " + folder + ": " + failure);
-    }
-  }
-
-  private static @Nullable String bankOf(Path file, InputOptions options) {
-    String name = String.valueOf(file.getFileName());
-    Matcher parts = BANK_FILE.matcher(name);
-    if (NO_DATA.matcher(name).find()) {
-      return null;
-    }
-    String bank =
-        isByBank(file) ? name.substring(BY_BANK.length()) : parts.matches() ? parts.group(1) : name;
-    boolean isTable =
-        Files.isRegularFile(file)
-            ? parts.matches() && (Format.of(file) != Format.XML || MessageTable.isMessage(file))
-            : isByBank(file) || Parts.areIn(file) || Parts.messagesAreIn(file);
-    return isTable ? options.profile().bankNames().getOrDefault(bank, bank) : null;
   }
 }

@@ -134,7 +134,7 @@ class DeclaredMeaningTest extends Loading {
   void aDraftAsksAboutAllThatIsOpenAndIsTakenOnlyOnceAnswered() {
     Path file =
         file(",Ref,Datum,status", "a,1,b,2,-5,R1,2027-03-01,HELD", "a,1,b,2,-6,R2,2027-03-01,Paid");
-    String draft = TransferInput.draft(file, InputOptions.DEFAULT);
+    String draft = TransferInput.draft(file, InputOptions.DEFAULT, LocalBanks.NAMES);
     assertThrows(IllegalArgumentException.class, () -> Profile.parse(draft));
     Profile answered =
         Profile.parse(

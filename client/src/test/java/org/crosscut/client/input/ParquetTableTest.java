@@ -70,6 +70,20 @@ class ParquetTableTest {
   }
 
   @Test
+  void withoutChecksumsItSaysSoAndRefusesAnAmountBeyondTheFootersRange(@TempDir Path folder)
+      throws IOException {
+    assertEquals(List.of(), file(SAMPLE).read(_ -> {}).remarks());
+    Path unchecked = SAMPLE.resolveSibling("no-checksums.parquet");
+    assertTrue(file(unchecked).read(_ -> {}).remarks().getFirst().contains("no checksums"));
+    // The amount is 0x434241, and its page comes before the footer.
+    String damaged =
+        Files.readString(unchecked, ISO_8859_1).replaceFirst("(?s)(\\x02\\x01)ABC", "$1ABG");
+    Path copy = Files.writeString(folder.resolve("all.parquet"), damaged, ISO_8859_1);
+    Failure refusal = assertThrows(Failure.class, () -> file(copy).read(_ -> {}));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("outside"), refusal.getMessage());
+  }
+
+  @Test
   void aDecimalCommaDoesNotConcernNumbers(@TempDir Path folder) throws IOException {
     var comma = declaring("'decimal': 'comma'");
     List<Transfer> transfers = new ArrayList<>();

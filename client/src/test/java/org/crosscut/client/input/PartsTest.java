@@ -11,7 +11,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +94,91 @@ class PartsTest {
           folder.resolve("t" + extra),
           DEFAULT,
           extra.equals("old") ? "Move it out" : " has " + extra);
+    }
+  }
+
+  @Test
+  void aTablesLogIsHeededWhereverTheInputPoints() throws IOException {
+    write("delta/_delta_log/0.json", "{}");
+    write("ice/metadata/v1.metadata.json", "{}");
+    for (String part : List.of("delta/bank=a/dt=1/part-0.csv", "ice/data/dt=1/part-0.csv")) {
+      Path input = write(part, HEADER + "a,x,b,y,1\n");
+      for (; !input.equals(folder); input = Objects.requireNonNull(input.getParent())) {
+        assertRefused(input, DEFAULT, "only the table's log says");
+      }
+    }
+  }
+
+  @Test
+  void aPartitionOrPartByItselfKeepsItsColumnsAndItsBank() throws IOException {
+    Path input =
+        write("bank=b/status=paid/booking_date=2027-03-01/part-0.csv", HEADER + "a,x,b,y,1\n");
+    for (; !input.equals(folder); input = Objects.requireNonNull(input.getParent())) {
+      assertEquals(List.of("~a/x>b/y 1 2027-03-01"), rows(input, DEFAULT));
+    }
+  }
+
+  @Test
+  void onlyCommittedPartsAreRead() throws IOException {
+    for (int id = 1; id <= 3; id++) {
+      write("_started_" + id, "");
+      write("part-0-tid-%d-c000.csv".formatted(id), HEADER + "a,x,b,y," + id + "\n");
+    }
+    String commit =
+        "{\"added\": [\"part-0-tid-%d-c000.csv\"], \"removed\": [\"part-0-tid-%d-c000.csv\"]}";
+    write("_committed_1", commit.formatted(1, 0));
+    write("_committed_3", commit.formatted(3, 1));
+    assertEquals(List.of("a/x>b/y 3"), rows(folder, DEFAULT));
+    assertRefused(folder.resolve("part-0-tid-2-c000.csv"), DEFAULT, "uncommitted");
+    Files.delete(folder.resolve("part-0-tid-3-c000.csv"));
+    assertRefused(folder, DEFAULT, "lacks part-0-tid-3");
+  }
+
+  @Test
+  void aCopyOrAnEmptiedPartIsRefused() throws IOException {
+    write("part-0.csv", HEADER + "a,x,b,y,1\n");
+    for (String name : List.of("part-1.csv._COPYING_", "part-0 (1).csv", "part-1.csv.6eEf3a1B")) {
+      Path copy = write(name, HEADER);
+      assertRefused(folder, DEFAULT, "copy of a part");
+      Files.delete(copy);
+    }
+    for (String name : List.of("part-1.csv.gz", "part-1.parquet", "part-1.xml")) {
+      Path emptied = write(name, "");
+      assertRefused(folder, DEFAULT, name);
+      Files.delete(emptied);
+    }
+    write("part-1.csv", "");
+    write(".part-1.csv.crc", "crc\0\0\0\2\0sums");
+    assertRefused(folder, DEFAULT, "is not as long as");
+  }
+
+  @Test
+  void partsMayHaveSparksQuotesAndFurtherColumnsInAnyOrder() throws IOException {
+    write("to_bank=b/part-0.csv", "memo," + HEADER + "\"24\\\", wide\",a,\"x\\\"\\\\\",b,y,1\n");
+    write(
+        "to_bank=b/part-1.csv",
+        "amount,To_Bank,to_account,from_bank,from_account,note\n2,b,y,a,x,\"c:\\\"\n");
+    assertEquals(List.of("a/x\"\\>b/y 1", "a/x>b/y 2"), rows(folder, DEFAULT));
+  }
+
+  @Test
+  void aTextThatIsCutInsideItsLastFieldIsRefused() throws IOException {
+    List<String> names =
+        new ArrayList<>(List.of((HEADER.strip() + ",booking_date,tx_id").split(",")));
+    for (int turn = 0; turn < names.size(); turn++) {
+      StringBuilder text = new StringBuilder(String.join(",", names));
+      List<String> values = new ArrayList<>();
+      for (int row = 10; row < 13; row++) {
+        values =
+            Arrays.asList("a", "x" + row, "b", "y" + row, "25.00", "2027-03-" + row, "T" + row);
+        Collections.rotate(values, turn);
+        text.append('\n').append(String.join(",", values));
+      }
+      assertEquals(3, rows(write("a.csv", text.toString()), DEFAULT).size());
+      for (int cut = 1; cut <= values.getLast().length(); cut++) {
+        assertRefused(write("a.csv", text.substring(0, text.length() - cut)), DEFAULT, "line 4");
+      }
+      Collections.rotate(names, 1);
     }
   }
 

@@ -35,9 +35,9 @@ final class Reading {
             "%s%s/%s>%s/%s %s %s %s"
                 .formatted(
                     file.owns(paid) ? "" : "~",
-                    BANKS.get(paid.fromBank()),
+                    nameOf(paid.fromBank()),
                     paid.fromAccount(),
-                    BANKS.get(paid.toBank()),
+                    nameOf(paid.toBank()),
                     paid.toAccount(),
                     paid.amount(),
                     day == Facts.UNDATED ? "" : LocalDate.ofEpochDay(day),
@@ -46,6 +46,10 @@ final class Reading {
       });
     }
     return rows;
+  }
+
+  private static String nameOf(int bank) {
+    return bank == Transfer.OUTSIDER ? "?" : BANKS.get(bank);
   }
 
   static void assertRefused(Path input, InputOptions options, String cause) {

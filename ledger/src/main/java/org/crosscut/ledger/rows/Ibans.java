@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.validator.routines.IBANValidator;
 import org.iban4j.CountryCode;
@@ -27,6 +30,14 @@ final class Ibans {
 
   /** By country, what each character is: 'a' a letter, 'n' a digit, 'c' either. */
   private static final @Nullable String[] PATTERNS = patterns();
+
+  private static final Predicate<String> MASKED =
+      Pattern.compile("^..\\d*([*#\u2022\u2026]|\\.\\.|XX)").asPredicate();
+  private static final Map<String, Code> CODES = codes();
+  private static final Code USUAL_CODE = new Code(4, 8);
+
+  /** Where a country's IBANs have their bank's code. */
+  private record Code(int from, int to) {}
 
   private Ibans() {}
 
@@ -53,26 +64,59 @@ final class Ibans {
     return length >= SHORTEST && isValid(iban, length) ? Arrays.copyOf(iban, length) : null;
   }
 
-  /** A valid IBAN's country and the rest after its check digits, or null for any other id. */
+  /** A valid IBAN's country and the rest from its bank's code on, or null for any other id. */
   static @Nullable String withoutCheckDigits(String id) {
     String iban = Ids.canonical(id);
     return iban.length() >= SHORTEST && IBANValidator.getInstance().isValid(iban)
-        ? iban.substring(0, 2) + iban.substring(4)
+        ? iban.substring(0, 2) + iban.substring(codeOf(iban).from)
         : null;
   }
 
   /** The start of such a text, up to the end of its bank's code. */
   static String bankOf(String withoutCheckDigits) {
-    CountryCode country = CountryCode.getByCode(withoutCheckDigits.substring(0, 2));
-    BbanStructure structure = country == null ? null : BbanStructure.forCountry(country);
-    int end = 2;
-    for (var entry : structure == null ? List.<BbanStructureEntry>of() : structure.getEntries()) {
-      end += entry.getLength();
-      if (entry.getEntryType() == BbanEntryType.bank_code) {
-        return withoutCheckDigits.substring(0, end);
+    Code code = codeOf(withoutCheckDigits);
+    return withoutCheckDigits.substring(0, 2 + code.to - code.from);
+  }
+
+  /** Such a start as a user gives it, perhaps with the check letter that Italy puts first. */
+  static String declaredStart(String given) {
+    String start = Row.simplify(given).toUpperCase(Locale.ROOT);
+    boolean hasLetter = start.length() > 3 && codeOf(start).from > 4 && isCapital(start.charAt(2));
+    return hasLetter ? start.substring(0, 2) + start.substring(3) : start;
+  }
+
+  /** The country and bank code of an IBAN, also a masked or mistyped one. Otherwise "". */
+  static String formOf(String id) {
+    if (id.length() < SHORTEST / 2 || isDigit(id.charAt(0))) return "";
+    String text = id.replace(" ", "").replace("\u00A0", "").toUpperCase(Locale.ROOT);
+    String pattern =
+        text.length() > 4 && isCapital(text.charAt(0)) && isCapital(text.charAt(1))
+            ? PATTERNS[country(text.charAt(0), text.charAt(1))]
+            : null;
+    if (pattern == null) return "";
+    boolean whole =
+        isDigit(text.charAt(2)) && text.length() >= Math.min(pattern.length() - 2, SHORTEST);
+    if (!whole && !MASKED.test(text)) return "";
+    Code code = codeOf(text);
+    return text.substring(0, 2) + text.substring(code.from, Math.min(code.to, text.length()));
+  }
+
+  private static Code codeOf(String iban) {
+    return CODES.getOrDefault(iban.substring(0, 2), USUAL_CODE);
+  }
+
+  private static Map<String, Code> codes() {
+    Map<String, Code> codes = new HashMap<>();
+    for (CountryCode country : BbanStructure.supportedCountries()) {
+      int at = 4;
+      for (BbanStructureEntry entry : BbanStructure.forCountry(country).getEntries()) {
+        if (entry.getEntryType() == BbanEntryType.bank_code) {
+          codes.put(country.name(), new Code(at, at + entry.getLength()));
+        }
+        at += entry.getLength();
       }
     }
-    return withoutCheckDigits.substring(0, 6);
+    return codes;
   }
 
   private static byte @Nullable [] withOtherSpaces(String id) {

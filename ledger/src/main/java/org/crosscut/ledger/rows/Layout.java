@@ -133,6 +133,18 @@ public final class Layout {
         .collect(toSet());
   }
 
+  /** Whether the field says anything of a transfer. */
+  public boolean uses(int field) {
+    return needs(field) || Standing.of(this).stream().anyMatch(standing -> standing.field == field);
+  }
+
+  /** Whether rows cannot be read without the field. */
+  public boolean needs(int field) {
+    return IntStream.of(fields).anyMatch(used -> used == field)
+        || field == currencyField()
+        || neededStandings().contains(header.get(field));
+  }
+
   CurrencyColumns currencyColumns() {
     return currencyColumns;
   }

@@ -64,7 +64,7 @@ public final class Meaning {
   private final Layout layout;
   private final Profile profile;
   private final Medium medium;
-  private final BankNames banks;
+  private final RowBanks banks;
   private final Times times;
   private final OtherColumns currencyColumns;
   private final List<Standing> standings;
@@ -80,11 +80,11 @@ public final class Meaning {
    * @param holder the bank whose own text this is, if it is one's
    * @throws Misread if the header leaves open whether rows have ids, or lacks a declared column
    */
-  public Meaning(Layout layout, @Nullable String holder) {
+  public Meaning(Layout layout, BankNames names, @Nullable String holder) {
     this.layout = layout;
     profile = layout.profile();
     medium = layout.medium();
-    banks = new BankNames(layout, holder);
+    banks = new RowBanks(layout, names, holder);
     times = new Times(profile.dateFormat());
     currencyColumns = new OtherColumns(layout.header(), layout.currencyColumns());
     int direction = layout.field(Column.DIRECTION);
@@ -242,6 +242,7 @@ public final class Meaning {
           "column %s is empty, which is neither a debit nor a credit"
               .formatted(show(name(layout.field(Column.DIRECTION)))));
     }
+    banks.finish();
     creditWatches.forEach(CreditWatch::finish);
     currencyColumns.finish(into);
   }

@@ -19,6 +19,12 @@ public enum Medium {
         : "\"%s\": {\"%s\": \"%s\"} in the source's profile".formatted(field, key, value);
   }
 
+  String skipIncomplete() {
+    return this == FILE
+        ? "--skip incomplete"
+        : "\"skip\": [\"incomplete\"] in the source's profile";
+  }
+
   private static String forShell(String word) {
     return word.matches("[\\w=:./+-]*") ? word : "'" + word.replace("'", "'\\''") + "'";
   }

@@ -268,6 +268,13 @@ public record Profile(
         null);
   }
 
+  /** Only what says which bank is which. */
+  public Profile ofBanks() {
+    return new Profile(
+        Map.of(), Set.of(), null, Map.of(), null, null, bankNames, ibanBanks, false, Set.of(), null,
+        Set.of(), false, null, null);
+  }
+
   /** Whether something is to be done with the rows that a column marks as credits. */
   public boolean actsOnCredits() {
     return minus != Minus.DEBIT

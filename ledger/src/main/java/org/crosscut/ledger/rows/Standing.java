@@ -155,6 +155,14 @@ final class Standing {
         : value;
   }
 
+  Misread hasTooManyValues(Row row) {
+    return new Misread(
+        Doubt.SHAPE,
+        row.line(),
+        "column %s has too many values to ask about. If it does not say whether a row is a payment, add %s"
+            .formatted(Misread.show(name), medium.declare("columns", column, "")));
+  }
+
   String choices() {
     return column == Column.OPERATION ? "payment, update, delete or ignore" : "payment or none";
   }

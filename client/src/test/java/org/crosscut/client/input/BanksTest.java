@@ -1,0 +1,139 @@
+package org.crosscut.client.input;
+
+import static org.crosscut.client.input.Reading.assertRefused;
+import static org.crosscut.client.input.Reading.rows;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import org.crosscut.ledger.rows.Profile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which bank a name, a BIC or an IBAN stands for. Each file is a's own. */
+class BanksTest {
+  private static final String FIVE = PlainLines.HEADER;
+  private static final String NO_BANKS = "from_account,to_account,amount";
+  private static final String OWN = "NL91ABNA0417164300";
+  private static final String GERMAN = "DE89370400440532013000";
+  private static final String BY_IBAN = "'iban_banks': {'NLABNA': 'a', 'DE37040044': 'b'}";
+
+  @TempDir Path folder;
+
+  private Path file(String... lines) throws IOException {
+    return Reading.write(folder.resolve("a.csv"), String.join("\n", lines) + "\n");
+  }
+
+  private static InputOptions withOutsiders(String fields) {
+    return Options.declaring("'outsiders': true, " + fields);
+  }
+
+  @Test
+  void aBicCoversItsBranchesHoweverEitherIsSpelled() throws IOException {
+    for (String declared : List.of("BBBBDEFF", "BBBBDEFFXXX")) {
+      for (String written : List.of("BBBBDEFF", "BBBBDEFFXXX", "BBBBDEFF500", "bbbb de ff")) {
+        assertEquals(
+            List.of("a/x>b/y 1"),
+            rows(
+                file(FIVE, "a,x," + written + ",y,1"),
+                withOutsiders("'bank_names': {'" + declared + "': 'b'}")));
+      }
+    }
+  }
+
+  @Test
+  void aBankThatMayBeAMemberIsNoOutsiderUntilItIsDeclaredOne() throws IOException {
+    assertRefused(file(FIVE, "a,x,B,y,1"), withOutsiders(BY_IBAN), "--bank-names B=outsider");
+    assertEquals(
+        List.of("~a/x>?/y 1"),
+        rows(file(FIVE, "a,x,B,y,1"), withOutsiders("'bank_names': {'B': 'outsider'}")));
+    Path head = file(FIVE, "a,x,BBBBDEFF,y,1");
+    assertRefused(head, withOutsiders("'bank_names': {'BBBBDEFF500': 'b'}"), "may be b");
+    assertRefused(head, withOutsiders("'bank_names': {'BBBBDEFF': 'bee'}"), "not a member");
+    assertRefused(
+        file(FIVE, "a,x,21000021,y,1"),
+        withOutsiders("'bank_names': {'021000021': 'b'}"),
+        "may be b");
+  }
+
+  @Test
+  void aProfileMayGoOnNamingABankThatHasLeft() throws IOException {
+    Receivers banks =
+        new Receivers() {
+          @Override
+          public List<String> banks() {
+            return Reading.BANKS;
+          }
+
+          @Override
+          public List<String> formerBanks() {
+            return List.of("c");
+          }
+
+          @Override
+          public Profile storedAnywhere() {
+            return withOutsiders("'bank_names': {'AAAANL2A': 'a', 'CCCCFRPP': 'c'}").profile();
+          }
+
+          @Override
+          public Profile storedFor(InputFile file) {
+            return storedAnywhere();
+          }
+        };
+    Path path = Reading.write(folder.resolve("AAAANL2AXXX.csv"), FIVE + "\na,x,CCCCFRPP,y,1\n");
+    InputFile file = TransferInput.open(path, InputOptions.DEFAULT, banks).files().getFirst();
+    assertEquals(OptionalInt.of(0), file.holder());
+    assertEquals(1, file.read(row -> assertTrue(row.isOutside())).rows());
+  }
+
+  @Test
+  void anItalianBankIsDeclaredWithoutItsCheckLetter() throws IOException {
+    String italian = "IT60X0542811101000000123456";
+    for (String start : List.of("IT05428", "ITA05428")) {
+      assertEquals(
+          List.of("a/%s>b/%s 1".formatted(OWN, italian)),
+          rows(
+              file(NO_BANKS, OWN + "," + italian + ",1"),
+              withOutsiders("'iban_banks': {'NLABNA': 'a', '" + start + "': 'b'}")));
+    }
+  }
+
+  @Test
+  void aMembersIbanOutweighsAPlaceholderOrAnUndeclaredName() throws IOException {
+    for (String name : List.of("NOTPROVIDED", "NULL", "\\N", "Bank of B")) {
+      assertEquals(
+          List.of("a/x>b/" + GERMAN + " 1"),
+          rows(file(FIVE, "a,x," + name + "," + GERMAN + ",1"), withOutsiders(BY_IBAN)));
+    }
+    assertRefused(file(FIVE, "a,x,NULL,y,1"), withOutsiders(BY_IBAN), "names no bank");
+  }
+
+  @Test
+  void anAccountWithNoBankIsTheHoldersOnlyIfItIsLikeTheHoldersOwn() throws IOException {
+    String paid = OWN + "," + GERMAN + ",1";
+    assertRefused(file("from_bank," + NO_BANKS, "a," + paid), InputOptions.DEFAULT, "DE37040044=");
+    assertEquals(
+        2,
+        rows(file(NO_BANKS + ",to_bank", OWN + ",y,1,a", paid + ",b"), InputOptions.DEFAULT)
+            .size());
+    for (String payee : List.of("DE8937040044******3000", "DE00370400440532013000", "5551234")) {
+      Path file = file(NO_BANKS, OWN + "," + payee + ",1");
+      assertRefused(file, withOutsiders(BY_IBAN), "--bank-names =outsider");
+      assertEquals(
+          List.of("~a/%s>?/%s 1".formatted(OWN, payee)),
+          rows(file, withOutsiders(BY_IBAN + ", 'bank_names': {'': 'outsider'}")));
+    }
+  }
+
+  @Test
+  void banksThatAreFoundInAFileHaveOneNameEach() throws IOException {
+    Path all = folder.resolve("all.csv");
+    Reading.write(all, FIVE + "\nAAAANL2A,x,BBBBDEFFXXX,y,1\nBBBBDEFF500,y,AAAANL2AXXX,x,1\n");
+    TransferInput input = TransferInput.open(all, InputOptions.DEFAULT);
+    assertEquals(List.of("AAAANL2A", "BBBBDEFFXXX"), input.banks());
+    assertEquals(2, input.files().getFirst().read(_ -> {}).rows());
+  }
+}
