@@ -109,9 +109,10 @@ class FilesTest {
     String four = "east,g7,west,g8,8";
     Path first = write("1.csv", "", one, two);
     succeed("ingest", cluster, first);
-    succeed("ingest", cluster, write("2.csv", "", one, two, three));
+    refuse("--resume", "ingest", cluster, write("2.csv", "", one, two, three));
+    succeed("ingest", cluster, write("2.csv", "", one, two, three), "--resume");
     assertContains(
-        succeed("ingest", cluster, write("3.csv", "", four, one, two, three)),
+        succeed("ingest", cluster, write("3.csv", "", four, one, two, three), "--resume"),
         "Saved 2 new rows of 4 transfers and 2 mirrors");
     assertContains(succeed("ingest", cluster, first), "already saved");
     assertAdded(15);
@@ -128,7 +129,8 @@ class FilesTest {
     succeed("ingest", cluster, second, "--as-new");
     assertContains(succeed("ingest", cluster, second, "--as-new"), "already saved");
     Path onlyOrders = write("n3.csv", "", orders);
-    assertContains(succeed("ingest", cluster, onlyOrders), "a new --load-id and --as-new");
+    refuse("--as-new", "ingest", cluster, onlyOrders);
+    assertContains(succeed("ingest", cluster, onlyOrders, "--resume"), "a new --load-id and --as-new");
     succeed("ingest", cluster, onlyOrders, "--load-id", "third", "--as-new");
     assertAdded(212);
   }

@@ -50,31 +50,47 @@ final class Advice {
     };
   }
 
-  static String doubt(CheckedFile file, String bank, DayCount day) {
-    String asNew =
-        day.own() > 0
-            ? " An interrupted run has saved some of them, so --as-new cannot add them apart."
-            : " If they are further transfers, add --as-new.";
-    return common(file, bank, day)
-        + " If they are those same transfers, add --resume, which adds only the rest."
-        + asNew
-        + " A transaction_id in every export would settle this for good.";
+  /** For an overlap that refuses a day. */
+  static String of(Overlap overlap, CheckedFile file, DayCount day) {
+    String resume = " If they are those same transfers, add --resume, which adds only the rest.";
+    return common(file, "", day)
+        + switch (overlap) {
+          case NIGHTLY_NAME ->
+              " Under a new --load-id they would be added again. If they are further transfers, add"
+                  + " --as-new too. If they are those same ones, add --resume.";
+          case RENAMED ->
+              " A new --load-id adds them all again, and --resume adds none. Give only one of the two.";
+          case TAKEN_NAME ->
+              " Another file was loaded under this --load-id." + resume + " If they are further transfers, add --as-new.";
+          case INTERRUPTED ->
+              " Release 0.5 may have been interrupted with this file. If so, give --resume alone. If"
+                  + " they are further transfers, give a new --load-id beside --as-new.";
+          default ->
+              resume
+                  + " If they are further transfers, add --as-new. A transaction_id in every export"
+                  + " would settle this for good.";
+        };
   }
 
-  static String overlapUnderLoadId(CheckedFile file, String bank, DayCount day) {
-    return common(file, bank, day)
-        + " Under a new --load-id they would be added again. If they are further transfers, add"
-        + " --as-new too. If they are those same ones, add --resume.";
+  static String mixedUp(CheckedFile file, String bank, DayCount day) {
+    return common(file, " for " + bank, day)
+        + (" An interrupted run of this file saved %,d of them, and another load the others, so"
+                + " --as-new cannot add them apart. Give --resume, which adds only the rest. If the"
+                + " rows that both files have are further transfers, then load just those under a"
+                + " new --load-id and --as-new.")
+            .formatted(day.own());
   }
 
-  private static String common(CheckedFile file, String bank, DayCount day) {
-    return "%s: %,d of the %,d rows that %s pays%s equal rows that it has saved, and have no ids."
-        .formatted(
-            file.input.path(),
-            day.common(),
-            day.rows(),
-            bank,
-            isDated(day.day()) ? " on " + day.day() : "");
+  static String contested(String place, String bank, int rows) {
+    return ("%s: during the load, another sender saved this id at %s with other accounts, or another"
+            + " amount, day or status. Such rows, %,d there, are left out, and all others are saved."
+            + " If this file's rows are the right ones, run it again with --correct.")
+        .formatted(place, bank, rows);
+  }
+
+  private static String common(CheckedFile file, String whose, DayCount day) {
+    return "%s: %,d of the %,d rows%s%s equal saved ones, and have no ids."
+        .formatted(file.input.path(), day.common(), day.rows(), whose, isDated(day.day()) ? " on " + day.day() : "");
   }
 
   private static boolean isDated(String day) {

@@ -1,5 +1,9 @@
 package org.crosscut.client.ingest;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +31,9 @@ final class CheckedFile implements AutoCloseable {
   private final Settlement settlement;
   private final Spool[] spools;
   private final List<Content> contents = new ArrayList<>();
+  private final Set<Integer> days = new HashSet<>();
   private final long[] rowsWithBank;
+  private final long[] onJoining;
   private final boolean[] paidByOthers;
   private InputFile.@Nullable Summary summary;
   private long rows;
@@ -39,8 +45,14 @@ final class CheckedFile implements AutoCloseable {
    * @param rows how many of each {@link Kind}
    * @param digest of all, in any order
    * @param ownedDigest of the owned ones
+   * @param lastingDigest of all, as if every bank were a member
+   * @param days their booking days
    */
-  record Content(int bank, List<Long> rows, long digest, long ownedDigest) {
+  record Content(int bank, List<Long> rows, long digest, long ownedDigest, long lastingDigest, Set<Integer> days) {
+    long allRows() {
+      return rows.stream().mapToLong(Long::longValue).sum();
+    }
+
     long rows(Kind kind) {
       return rows.get(kind.ordinal());
     }
@@ -61,6 +73,7 @@ final class CheckedFile implements AutoCloseable {
               });
     }
     rowsWithBank = new long[banks.size()];
+    onJoining = new long[banks.size()];
     paidByOthers = new boolean[banks.size()];
   }
 
@@ -105,6 +118,7 @@ final class CheckedFile implements AutoCloseable {
   private void spool(int bank, Settlement.Line row, Kind kind) {
     spools[bank].add(row, kind);
     rowsWithBank[bank]++;
+    onJoining[bank] += row.onJoining;
   }
 
   private void seal() {
@@ -112,35 +126,23 @@ final class CheckedFile implements AutoCloseable {
     List<Integer> concerned =
         IntStream.range(0, spools.length).filter(bank -> rowsWithBank[bank] > 0).boxed().toList();
     contents.addAll(Tasks.map(concerned, this::contentOf));
+    contents.forEach(content -> days.addAll(content.days));
   }
 
   private Content contentOf(int bank) {
     long[] counts = new long[Kind.values().length];
     long digest = 0;
     long ownedDigest = 0;
+    IntSet booked = new IntOpenHashSet();
     for (int batch = 0; batch < spools[bank].batches(); batch++) {
       for (Spool.Cursor row = spools[bank].rows(batch, notes()); row.next(); ) {
         counts[row.kind.ordinal()]++;
         digest += row.digest;
+        booked.add(row.day);
         ownedDigest += row.kind == Kind.OWNED ? row.digest : 0;
       }
     }
-    return new Content(bank, Arrays.stream(counts).boxed().toList(), digest, ownedDigest);
-  }
-
-  /** The digest of some of a bank's owned rows, which are numbered from 0 in the file's order. */
-  long digestOfOwned(int bank, long from, long to) {
-    long digest = 0;
-    long number = 0;
-    for (int batch = 0; batch < spools[bank].batches() && number < to; batch++) {
-      for (Spool.Cursor row = spools[bank].rows(batch, notes()); row.next(); ) {
-        if (row.kind == Kind.OWNED) {
-          digest += number >= from && number < to ? row.digest : 0;
-          number++;
-        }
-      }
-    }
-    return digest;
+    return new Content(bank, Arrays.stream(counts).boxed().toList(), digest, ownedDigest, digest + onJoining[bank], booked);
   }
 
   /** Refuses a file that is taken to be for all banks, but looks like one bank's export. */
@@ -174,8 +176,13 @@ final class CheckedFile implements AutoCloseable {
     return spools[bank];
   }
 
-  String bankName(int bank) {
-    return banks.get(bank);
+  List<String> banks() {
+    return banks;
+  }
+
+  /** The booking days of all its rows. */
+  Set<Integer> days() {
+    return days;
   }
 
   Notes notes() {

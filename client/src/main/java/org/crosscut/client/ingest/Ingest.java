@@ -1,5 +1,8 @@
 package org.crosscut.client.ingest;
 
+import java.util.Set;
+import java.util.HashSet;
+import org.crosscut.ledger.Refused;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -175,16 +178,19 @@ public final class Ingest implements AutoCloseable {
     Order order = new Order(loadId, doubts, source, currency, parts);
     Tally done = new Tally();
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
-      List<Share> shares = shares(sites, order);
+      List<Verdict> verdicts = Tasks.map(files, file -> begin(file, sites, order));
+      List<Share> shares = verdicts.stream().flatMap(verdict -> verdict.shares.stream()).toList();
       checkCurrency(shares, currencies);
-      plan(shares, done);
+      plan(verdicts, shares, done);
       if (attempt == 0) {
         var _ = Tasks.map(files, file -> refuseIfOld(file, shares, doubts));
+        verdicts.forEach(this::sayIfRepeat);
       }
       if (shares.stream().noneMatch(Share::isOvertaken)) {
-        save(shares, done);
+        save(verdicts, done);
       }
       if (shares.stream().noneMatch(Share::isOvertaken)) {
+        requireUncontested(shares);
         return totals(shares, done);
       }
       reporter.progress("Waiting for another load to end");
@@ -203,23 +209,40 @@ public final class Ingest implements AutoCloseable {
     return file;
   }
 
-  private List<Share> shares(IntFunction<Bank> sites, Order order) {
-    List<Supplier<Share>> asks =
-        files.stream()
-            .flatMap(file ->
-                file.contents().stream()
-                    .<Supplier<Share>>map(content ->
-                        () -> new Share(file, content, sites.apply(content.bank()), order)))
-            .toList();
-    return Tasks.map(asks, Supplier::get);
+  private void sayIfRepeat(Verdict verdict) {
+    if (verdict.isRepeat() && !verdict.file.hasIds()) {
+      reporter.note(
+          "%s is an earlier load again, and adds only what that did not save."
+              .formatted(verdict.file.input.path()));
+    }
   }
 
-  private void plan(List<Share> shares, Tally done) {
+  private static void requireUncontested(List<Share> shares) {
+    for (Share share : shares) {
+      share.contested().ifPresent(message -> {
+        throw new Failure(message);
+      });
+    }
+  }
+
+  private static Verdict begin(CheckedFile file, IntFunction<Bank> sites, Order order) {
+    List<Share> shares =
+        Tasks.map(file.contents(), content -> new Share(file, content, sites.apply(content.bank()), order));
+    return new Verdict(file, shares, order);
+  }
+
+  private void plan(List<Verdict> verdicts, List<Share> shares, Tally done) {
     AtomicLong compared = new AtomicLong();
     IntConsumer onCompared =
         more -> reporter.progress("Compared %,d rows".formatted(compared.addAndGet(more)));
     try {
       Tasks.map(shares, share -> share.plan(onCompared));
+      if (shares.stream().noneMatch(Share::isOvertaken)) {
+        Set<Integer> again = new HashSet<>();
+        verdicts.forEach(verdict -> again.addAll(verdict.judge()));
+        verdicts.forEach(verdict -> verdict.carryOut(again));
+        Tasks.map(shares, Share::requireSomethingToReverse);
+      }
     } catch (Failure refused) {
       String saved =
           done.changes() == 0
@@ -230,21 +253,27 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private void save(List<Share> shares, Tally done) {
+  private void save(List<Verdict> verdicts, Tally done) {
     long rows = rows();
     AtomicLong saved = new AtomicLong();
     IntConsumer onSaved =
         more -> {
-          long sofar = saved.addAndGet(more);
+          long sofar = Math.min(rows, saved.addAndGet(more));
           reporter.progress(
               "Saved %,d of %,d rows (%d%%)".formatted(sofar, rows, 100 * sofar / rows));
         };
     try {
-      Tasks.map(shares, share -> share.save(shares, done, onSaved));
+      Tasks.map(
+          verdicts,
+          verdict -> Tasks.map(verdict.shares, share -> share.save(verdict.needsRecord(), done, onSaved)));
     } catch (Failure failure) {
+      String remedy =
+          failure.getCause() instanceof Refused
+              ? "This arose during the load. Once it is settled, the command adds the rest."
+              : "The same command resumes, and doubles nothing.";
       throw new Failure(
-          "%s%nAt least %,d of %,d rows are saved. The same command resumes, and doubles nothing."
-              .formatted(failure.getMessage(), saved.get(), rows),
+          "%s%nAt least %,d of %,d rows are saved. %s"
+              .formatted(failure.getMessage(), Math.min(rows, saved.get()), rows, remedy),
           failure);
     }
   }

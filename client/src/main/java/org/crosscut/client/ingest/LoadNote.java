@@ -3,62 +3,103 @@ package org.crosscut.client.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
-import java.util.List;
+import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.crosscut.ledger.Holdings;
-import org.crosscut.ledger.Load;
+import org.crosscut.client.Failure;
 
 /**
- * What a bank remembers of a file, so that a later one may be known to begin or end with it. As
- * text it is {@code file/OWNED/DIGEST/NAMED/AGAIN/PATH}.
+ * What a bank remembers of a file's first run, so that a later run knows the file and chooses as
+ * that one did. As text it is {@code load/WHOLE/PART/MEMBERS/SOURCE/NAME/WORD/AGAIN/PATH}. {@code
+ * AGAIN} is {@code *} for all the file's days, or runs of days as {@code GAP+LENGTH}. The path is
+ * for people.
  *
- * @param owned how many owned rows it had there
- * @param digest of those rows, in any order
- * @param named whether it had a {@code --load-id}
- * @param again a digest of the banks and days whose rows its first run added beside equal ones
- * @param path escaped, for people
+ * @param whole a digest of the file's rows for all banks, in any order
+ * @param part and of those for this bank, whichever other banks are members
+ * @param members a digest of their names
+ * @param source a digest of its name
+ * @param name a digest of its {@code --load-id}, or 0
+ * @param again the days whose rows are added beside any equal ones
  */
-record LoadNote(long owned, long digest, boolean named, long again, String path) {
+record LoadNote(
+    long whole, long part, long members, long source, long name, Word word, Set<Integer> again) {
   private static final Pattern FORM =
-      Pattern.compile("file/(\\d{1,18})/(\\p{XDigit}{1,16})/(true|false)/(\\p{XDigit}{1,16})/(.*)");
-  private static final int MAX_PATH_CHARS = 300;
+      Pattern.compile(
+          "load/" + "(\\p{XDigit}{1,16})/".repeat(5) + "(NONE|SAME|FURTHER)/([-+*,0-9]*)/.*");
+  private static final Pattern RUN = Pattern.compile("(-?\\d{1,10})\\+(\\d{1,10})");
+  private static final int MAX_PATH_CHARS = 200;
+  private static final int MAX_AGAIN_CHARS = 2000;
 
-  static LoadNote of(CheckedFile file, CheckedFile.Content content, boolean named) {
-    String path = file.input.path().toAbsolutePath().normalize().toString();
+  /** What the first run took the rows for that equalled saved ones. */
+  enum Word {
+    NONE,
+    SAME,
+    FURTHER
+  }
+
+  /**
+   * Empty for another sender's note.
+   *
+   * @param days those of the file at hand, of which {@link #again} is a part
+   */
+  static Optional<LoadNote> of(String text, Set<Integer> days) {
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    long[] digests = new long[5];
+    for (int at = 0; at < digests.length; at++) {
+      digests[at] = Long.parseUnsignedLong(parts.group(at + 1), 16);
+    }
+    Set<Integer> again = parts.group(7).equals("*") ? days : within(parts.group(7), days);
+    return Optional.of(
+        new LoadNote(
+            digests[0], digests[1], digests[2], digests[3], digests[4], Word.valueOf(parts.group(6)), again));
+  }
+
+  private static Set<Integer> within(String runs, Set<Integer> days) {
+    Set<Integer> found = new TreeSet<>();
+    long end = 0;
+    for (Matcher run = RUN.matcher(runs); run.find(); ) {
+      long first = end + Long.parseLong(run.group(1));
+      long length = Long.parseLong(run.group(2));
+      days.stream().filter(day -> day >= first && day < first + length).forEach(found::add);
+      end = first + length;
+    }
+    return found;
+  }
+
+  /** {@code days} are all that the file has. */
+  String encode(Path file, Set<Integer> days) {
+    String runs = again.equals(days) ? "*" : runs();
+    if (runs.length() > MAX_AGAIN_CHARS) {
+      throw new Failure(
+          "%s has too many scattered days to add beside equal rows. Load it a year at a time."
+              .formatted(file));
+    }
+    String path = file.toAbsolutePath().normalize().toString();
     String end = path.substring(Math.max(0, path.length() - MAX_PATH_CHARS));
-    return new LoadNote(
-        content.rows(Spool.Kind.OWNED),
-        content.ownedDigest(),
-        named,
-        0,
-        URLEncoder.encode(end, UTF_8).replace("%2F", "/"));
+    return "load/%x/%x/%x/%x/%x/%s/%s/%s"
+        .formatted(whole, part, members, source, name, word, runs, URLEncoder.encode(end, UTF_8).replace("%2F", "/"));
   }
 
-  /** Those of the bank's loads that were files. */
-  static List<LoadNote> all(Holdings holdings) {
-    return holdings.loads().stream().flatMap(load -> of(load).stream()).toList();
-  }
-
-  static Optional<LoadNote> of(Load load) {
-    Matcher parts = FORM.matcher(load.note());
-    return parts.matches()
-        ? Optional.of(
-            new LoadNote(
-                Long.parseLong(parts.group(1)),
-                Long.parseUnsignedLong(parts.group(2), 16),
-                Boolean.parseBoolean(parts.group(3)),
-                Long.parseUnsignedLong(parts.group(4), 16),
-                parts.group(5)))
-        : Optional.empty();
-  }
-
-  LoadNote withAgain(long choices) {
-    return new LoadNote(owned, digest, named, choices, path);
-  }
-
-  String encode() {
-    return "file/%d/%x/%b/%x/%s".formatted(owned, digest, named, again, path);
+  private String runs() {
+    StringJoiner runs = new StringJoiner(",");
+    long end = 0;
+    for (int first : new TreeSet<>(again)) {
+      if (!again.contains(first - 1)) {
+        int length = 1;
+        while (again.contains(first + length)) {
+          length++;
+        }
+        runs.add((first - end) + "+" + length);
+        end = (long) first + length;
+      }
+    }
+    return runs.toString();
   }
 }

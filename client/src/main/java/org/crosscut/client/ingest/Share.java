@@ -1,5 +1,14 @@
 package org.crosscut.client.ingest;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -45,8 +54,6 @@ final class Share {
   /** Of all banks together, or their batches would outlive the young space of the heap. */
   private static final int BATCHES_IN_ALL = 36;
 
-  private static final int ID_DIGITS = 32;
-
   final Bank bank;
   final Holdings holdings;
   final CheckedFile.Content content;
@@ -57,13 +64,12 @@ final class Share {
   private final CheckedFile file;
   private final Spool spool;
   private final Ingest.Order order;
-  private final boolean isNewLoad;
-  private final String id;
-  private final LoadNote note;
   private final Map<String, String> headers;
   private final @Nullable Receipt[] previews;
-  private final Map<String, DayCount> days = new ConcurrentSkipListMap<>();
-  private final Set<Integer> daysAgain = new HashSet<>();
+  private final Map<String, DayCount> days = new ConcurrentHashMap<>();
+  private final NavigableSet<Integer> contested = new ConcurrentSkipListSet<>();
+  private IntSet daysAgain = IntSet.of();
+  private IntSet mirrorsAgain = IntSet.of();
   private volatile boolean overtaken;
 
   /** Asks the bank for its basis. */
@@ -73,13 +79,7 @@ final class Share {
     this.bank = bank;
     this.order = order;
     spool = file.spool(content.bank());
-    isNewLoad = !order.loadId().isEmpty() && order.doubts() != Doubts.SAVED && !file.hasIds();
-    note = LoadNote.of(file, content, !order.loadId().isEmpty());
     previews = new Receipt[spool.batches()];
-    id =
-        isNewLoad
-            ? new Sha256().add(order.loadId()).hex().substring(0, ID_DIGITS)
-            : "%x-%x".formatted(content.digest(), content.rows(Spool.Kind.OWNED));
     holdings = bank.holdings();
     headers = headers();
   }
@@ -87,7 +87,6 @@ final class Share {
   /** Ids and amounts have been judged here already, so the bank needs little of the profile. */
   private Map<String, String> headers() {
     Map<String, String> all = new HashMap<>();
-    describe(note, all);
     all.put("Source", order.source());
     all.put("Literal-Ids", "true");
     Profile naming = file.input.profile().naming();
@@ -106,42 +105,28 @@ final class Share {
     return all;
   }
 
-  /** Without this header, a bank knows a batch by its key alone, and keeps no name for its rows. */
-  private void describe(LoadNote load, Map<String, String> into) {
+  /**
+   * Says which load the rows are, and on which days they are added beside equal ones.
+   *
+   * @param ofMirrors those days for its mirrors
+   */
+  void sendAs(String id, LoadNote note, Set<Integer> again, Set<Integer> ofMirrors) {
+    daysAgain = new IntOpenHashSet(again);
+    mirrorsAgain = new IntOpenHashSet(ofMirrors);
+    // Without this header, a bank knows a batch by its key alone, and keeps no name for its rows.
     if (file.isCompared()) {
-      into.put("File", new FileLoad(id, holdings.basis(), load.encode()).toString());
+      String text = note.encode(file.input.path(), file.days());
+      headers.put("File", new FileLoad(id, holdings.basis(), text).toString());
     }
+  }
+
+  private Batch batch(int index, IntPredicate lines) {
+    return spool.batch(
+        index, file, lines, (kind, day) -> (kind == Spool.Kind.MIRROR ? mirrorsAgain : daysAgain).contains(day));
   }
 
   boolean isOvertaken() {
     return overtaken;
-  }
-
-  /** Whether the rows of this day that the bank pays are added beside equal ones. */
-  private boolean addsAgain(int day) {
-    return isNewLoad || daysAgain.contains(day);
-  }
-
-  /** Of the days on which that is so by the user's word; 0 if there is none. */
-  private long digestOfDaysAgain() {
-    return daysAgain.stream().mapToLong(day -> Hashing.mix(content.bank(), day)).sum();
-  }
-
-  /**
-   * A mirror follows the row that it mirrors, if that is in the input too. But if an earlier run of
-   * this load chose otherwise, it may have added the mirror already, so only missing ones are
-   * added.
-   */
-  private Spool.Again again(List<Share> shares, long choices) {
-    boolean asBefore =
-        holdings.loads().stream()
-            .filter(load -> load.id().equals(id))
-            .flatMap(load -> LoadNote.of(load).stream())
-            .allMatch(earlier -> isNewLoad || earlier.again() == choices);
-    Int2ObjectMap<Share> byBank = new Int2ObjectOpenHashMap<>();
-    shares.forEach(share -> byBank.put(share.content.bank(), share));
-    return (kind, payer, day) ->
-        (asBefore || kind == Spool.Kind.OWNED) && byBank.getOrDefault(payer, this).addsAgain(day);
   }
 
   /**
@@ -153,75 +138,40 @@ final class Share {
   boolean plan(IntConsumer onCompared) {
     if (holdings.rows() > 0) {
       forEachBatch(index -> {
-        Batch batch = spool.batch(index, file, _ -> true, (_, _, _) -> isNewLoad);
+        Batch batch = batch(index, _ -> true);
         Preview preview = ask(batch, () -> bank.preview(batch.csv(), headers, false));
         previews[index] = preview.receipt();
         preview.days().forEach(day -> days.merge(day.day(), day, DayCount::plus));
         onCompared.accept(batch.lines().size());
       });
     }
-    if (!overtaken) {
-      days.values().forEach(this::judge);
-      unlessOvertaken(this::requireSomethingToReverse);
+    return overtaken;
+  }
+
+  /** How the rows of a day compared in the dry runs. */
+  DayCount count(int day) {
+    String text = DayCount.text(day);
+    return days.getOrDefault(text, new DayCount(text, 0, 0, 0, 0, false));
+  }
+
+  /** Whether the dry runs found any row saved, be it a mirror. */
+  boolean hasRepeats() {
+    return Stream.of(previews).anyMatch(preview -> preview != null && preview.repeated() > 0);
+  }
+
+  /** Returns whether another load has come between. */
+  boolean requireSomethingToReverse() {
+    if (file.summary().loneMinus() != null) {
+      unlessOvertaken(this::askForReversed);
     }
     return overtaken;
   }
 
-  private void judge(DayCount day) {
-    boolean undated = day.day().equals(DayCount.UNDATED);
-    DayCount.Finding finding = day.verdict();
-    if (isNewLoad) {
-      if (!undated && !day.again() && day.common() > 0 && mayOverlapAnotherNamedLoad()) {
-        throw new Failure(Advice.overlapUnderLoadId(file, bankName(), day));
-      }
-    } else if (finding == DayCount.Finding.AGAIN) {
-      daysAgain.add(number(day));
-    } else if (finding == DayCount.Finding.DOUBT
-        && order.doubts() != Doubts.SAVED
-        && !(undated && hasAnEarlierLoadAtOneEnd(day))) {
-      // Rows that it has added already would be added again too.
-      if (order.doubts() == Doubts.REFUSE || day.own() > 0) {
-        throw new Failure(Advice.doubt(file, bankName(), day));
-      }
-      daysAgain.add(number(day));
-    }
-  }
-
-  private static int number(DayCount day) {
-    return day.day().equals(DayCount.UNDATED)
-        ? Facts.UNDATED
-        : (int) LocalDate.parse(day.day()).toEpochDay();
-  }
-
-  /** A job may give each night's load an id of its own, although its exports overlap. */
-  private boolean mayOverlapAnotherNamedLoad() {
-    List<LoadNote> loads = LoadNote.all(holdings);
-    return order.doubts() == Doubts.REFUSE
-        && loads.stream().anyMatch(LoadNote::named)
-        && loads.stream().noneMatch(load -> load.digest() == note.digest());
-  }
-
-  /** Whether the rows in common are just those of one load, and the file's first or last. */
-  private boolean hasAnEarlierLoadAtOneEnd(DayCount day) {
-    int at = content.bank();
-    long rows = note.owned();
-    // An interrupted run may have saved any of the other rows.
-    return LoadNote.all(holdings).stream()
-        .filter(load -> load.owned() == day.common() - day.own() && load.owned() < rows)
-        .anyMatch(load ->
-            load.digest() == file.digestOfOwned(at, 0, load.owned())
-                || load.digest() == file.digestOfOwned(at, rows - load.owned(), rows));
-  }
-
   /** The bank reads its sums for each question, so the rows of many batches are asked as one. */
-  private void requireSomethingToReverse() {
-    if (file.summary().loneMinus() == null) {
-      return;
-    }
+  private void askForReversed() {
     Batch question = null;
     for (int index = 0; index < spool.batches(); index++) {
-      Batch more =
-          spool.batch(index, file, file.notes()::isLoneMinus, (_, _, day) -> addsAgain(day));
+      Batch more = batch(index, file.notes()::isLoneMinus);
       question = question == null ? more : question.plus(more);
       if (question.isHalfFull() || index == spool.batches() - 1) {
         refuseIfUnmatched(question);
@@ -242,26 +192,58 @@ final class Share {
   /**
    * Sends the batches that change something, and returns whether another load has come between.
    *
-   * @param shares all of this attempt, each planned
+   * @param record whether the bank is to hear of the load even if that changes nothing
    * @param run takes the receipts of all attempts
    */
-  boolean save(List<Share> shares, Tally run, IntConsumer onSaved) {
-    long choices = shares.stream().mapToLong(Share::digestOfDaysAgain).sum();
-    Spool.Again again = again(shares, choices);
-    describe(note.withAgain(choices), headers);
-    String keys = UUID.randomUUID() + "-";
+  boolean save(boolean record, Tally run, IntConsumer onSaved) {
+    // A higher version is recorded even where it changes nothing else.
+    boolean all = !daysAgain.isEmpty() || !mirrorsAgain.isEmpty() || file.hasVersions();
+    Consumer<Receipt> count =
+        receipt -> {
+          outcome.add(receipt);
+          onSaved.accept((int) receipt.changes() + receipt.repeated() + receipt.skipped());
+        };
     forEachBatch(index -> {
-      Receipt receipt = previews[index];
-      // A higher version is recorded even where it changes nothing else.
-      if (receipt == null || receipt.changes() > 0 || choices != 0 || file.hasVersions()) {
-        Batch batch = spool.batch(index, file, _ -> true, again);
-        receipt = ask(batch, () -> bank.save(keys + index, batch.csv(), headers));
-        run.add(receipt);
+      Receipt preview = previews[index];
+      if (preview == null || preview.changes() > 0 || all || (record && index == 0)) {
+        save(index, 0, Integer.MAX_VALUE, count.andThen(run::add));
+      } else {
+        count.accept(preview);
       }
-      outcome.add(receipt);
-      onSaved.accept((int) receipt.changes() + receipt.repeated() + receipt.skipped());
     });
     return overtaken;
+  }
+
+  /**
+   * Saves a batch's rows between two lines. One whose id a feed has taken since the dry run is
+   * {@linkplain #contested set aside}, so that it holds up no other.
+   */
+  private void save(int index, int from, int to, Consumer<Receipt> onSaved) {
+    Batch batch = batch(index, line -> line >= from && line < to);
+    if (batch.lines().isEmpty() && to < Integer.MAX_VALUE) {
+      return;
+    }
+    try {
+      onSaved.accept(bank.save(UUID.randomUUID().toString(), batch.csv(), headers));
+    } catch (Refused refused) {
+      int line = batch.lineInFile(refused.refusal().line());
+      if (line == 0 || !refused.refusal().cause().equals(Refusal.CONFLICT)) {
+        throw explained(batch, refused);
+      }
+      contested.add(line);
+      int end = batch.lines().getInt(batch.lines().size() - 1) + 1;
+      int middle = line + 1 + (end - line - 1) / 2;
+      save(index, from, line, onSaved);
+      save(index, line + 1, middle, onSaved);
+      save(index, middle, end, onSaved);
+    }
+  }
+
+  /** What to say of the rows whose ids were saved with other content during the load, if any. */
+  Optional<String> contested() {
+    return contested.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Advice.contested(file.input.at(contested.first()), bankName(), contested.size()));
   }
 
   private void forEachBatch(IntConsumer work) {
@@ -286,21 +268,25 @@ final class Share {
     }
   }
 
-  /** Only the refusal of a stale basis passes as it is. */
   private <R> R ask(Batch batch, Supplier<R> request) {
     try {
       return request.get();
     } catch (Refused refused) {
-      Refusal refusal = refused.refusal();
-      if (refusal.cause().equals(Refusal.STALE_BASIS)) {
-        throw refused;
-      }
-      String place = file.input.at(batch.lineInFile(refusal.line()));
-      throw new Failure(place + ": " + Advice.of(refusal, bankName()), refused);
+      throw explained(batch, refused);
     }
   }
 
-  private String bankName() {
-    return file.bankName(content.bank());
+  /** Only the refusal of a stale basis passes as it is. */
+  private RuntimeException explained(Batch batch, Refused refused) {
+    Refusal refusal = refused.refusal();
+    if (refusal.cause().equals(Refusal.STALE_BASIS)) {
+      return refused;
+    }
+    String place = file.input.at(batch.lineInFile(refusal.line()));
+    return new Failure(place + ": " + Advice.of(refusal, bankName()), refused);
+  }
+
+  String bankName() {
+    return file.banks().get(content.bank());
   }
 }

@@ -22,7 +22,7 @@ import org.crosscut.ledger.Intake;
  *
  * <pre>
  * Batch = Row*
- * Row   = length:i32 line:i32 day:i32 payer:i16 kind:u8 digest:i64 text{length}
+ * Row   = length:i32 line:i32 day:i32 kind:u8 digest:i64 text{length}
  * </pre>
  */
 final class Spool {
@@ -32,7 +32,7 @@ final class Spool {
   private static final int BATCH_BYTES = 1_500_000;
 
   private static final int FIRST_BYTES = 4096;
-  private static final int HEAD_BYTES = 3 * Integer.BYTES + Short.BYTES + 1 + Long.BYTES;
+  private static final int HEAD_BYTES = 3 * Integer.BYTES + 1 + Long.BYTES;
   private static final Kind[] KINDS = Kind.values();
 
   /** What a row is to its bank. */
@@ -45,7 +45,7 @@ final class Spool {
 
   /** Which rows with no id are added beside equal ones. */
   interface Again {
-    boolean test(Kind kind, int payerBank, int day);
+    boolean test(Kind kind, int day);
   }
 
   private record Place(long offset, int bytes) {}
@@ -102,8 +102,6 @@ final class Spool {
         .putInt(row.to - row.from)
         .putInt(row.line)
         .putInt(row.day)
-        .putShort((short) row.fromBank);
-    filling
         .put((byte) kind.ordinal())
         .putLong(row.digest)
         .put(row.text, row.from, row.to - row.from);
@@ -136,7 +134,6 @@ final class Spool {
     private int length;
     int line;
     int day;
-    int payerBank;
     Kind kind = Kind.OWNED;
     long digest;
 
@@ -153,7 +150,6 @@ final class Spool {
         length = bytes.getInt();
         line = bytes.getInt();
         day = bytes.getInt();
-        payerBank = bytes.getShort();
         kind = KINDS[bytes.get()];
         digest = bytes.getLong();
       } while (notes.isLeftOut(line));
@@ -206,7 +202,7 @@ final class Spool {
       return "\n";
     }
     int before = row.notes.equalBefore(row.line);
-    boolean beside = again.test(row.kind, row.payerBank, row.day);
+    boolean beside = again.test(row.kind, row.day);
     if (before == 0) {
       return beside ? ",,true\n" : ",,\n";
     }

@@ -28,6 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class Loading {
   static final String WITH_IDS = ",booking_date,transaction_id";
 
+  /** What a story has done so far. */
+  final StringBuilder steps = new StringBuilder();
+
   @TempDir Path folder;
   LocalBanks banks;
 

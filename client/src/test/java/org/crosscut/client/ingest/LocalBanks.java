@@ -1,5 +1,9 @@
 package org.crosscut.client.ingest;
 
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -33,10 +37,27 @@ import org.crosscut.ledger.Terms;
 final class LocalBanks implements AutoCloseable {
   static final List<String> NAMES = List.of("a", "b");
 
-  private final List<One> banks;
+  private static final List<String> WITH_THIRD = List.of("a", "b", "c");
+
+  private final Path folder;
+  private final List<One> banks = new ArrayList<>();
+  private List<String> members = NAMES;
 
   LocalBanks(Path folder) {
-    banks = List.of(new One(folder, 0), new One(folder, 1));
+    this.folder = folder;
+    banks.addAll(List.of(new One(folder, NAMES, 0), new One(folder, NAMES, 1)));
+  }
+
+  /** Has the bank "c" join, or leave again. */
+  void seatThird(boolean joins) {
+    if (joins) banks.add(new One(folder, WITH_THIRD, 2));
+    members = joins ? WITH_THIRD : NAMES;
+    banks.forEach(bank -> bank.ledger.seat(WITH_THIRD, joins ? Set.of() : Set.of(2)));
+  }
+
+  /** From now on, files leave this bank as they would if it failed once all others had saved. */
+  void ignoreBatchesAt(int failing) {
+    banks.forEach(bank -> bank.ignores = bank.index == failing);
   }
 
   /** {@code beforeSave} hears of each batch's bank, and may throw or do something first. */
@@ -48,7 +69,7 @@ final class LocalBanks implements AutoCloseable {
       String source,
       IntConsumer beforeSave) {
     try (Ingest ingest =
-        Ingest.check(TransferInput.open(file, options, NAMES), loadId, Reporter.SILENT)) {
+        Ingest.check(TransferInput.open(file, options, members), loadId, Reporter.SILENT)) {
       return ingest.send(bank -> new Line(banks.get(bank), beforeSave), List::of, doubts, source);
     }
   }
@@ -80,11 +101,37 @@ final class LocalBanks implements AutoCloseable {
 
   /** What a round would read: the sum of each owned pair, by "payer,bank,payee". */
   Map<String, BigDecimal> pairs(int bank) {
+    return atCut(bank, LocalBanks::pairsOf);
+  }
+
+  private <T> T atCut(int bank, Function<Snapshot, T> reader) {
     One one = banks.get(bank);
     long round = ++one.position;
     Stamp now = one.ledger.stamp();
     one.ledger.cut(round, round, now, 0, one.ledger.clocks(now.dateMillis()));
-    Snapshot snapshot = one.ledger.snapshot(round);
+    T read = reader.apply(one.ledger.snapshot(round));
+    one.ledger.release(round);
+    return read;
+  }
+
+  /** The sum of a bank's totals with non-members. */
+  BigDecimal outside(int bank, boolean received) {
+    return atCut(
+        bank,
+        snapshot ->
+            IntStream.range(0, Snapshot.SHARDS)
+                .mapToObj(shard -> Shards.outside(snapshot.outside(shard), Shards.Wanted.ALL))
+                .flatMap(List::stream)
+                .map(total -> (received ? total.received() : total.paid()).amount())
+                .reduce(BigDecimal.ZERO, BigDecimal::add));
+  }
+
+  /** To members and to others. */
+  BigDecimal paid(int bank) {
+    return totals(bank).stream().map(PeerTotals::ownedAmount).reduce(outside(bank, false), BigDecimal::add);
+  }
+
+  private static Map<String, BigDecimal> pairsOf(Snapshot snapshot) {
     Accounts accounts = snapshot.accounts();
     Map<String, BigDecimal> sums = new HashMap<>();
     for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
@@ -92,11 +139,10 @@ final class LocalBanks implements AutoCloseable {
         String payer = new String(accounts.name(pair.account()), UTF_8);
         String payee = new String(accounts.name(pair.other()), UTF_8);
         sums.put(
-            String.join(",", payer, NAMES.get(accounts.bank(pair.other())), payee),
+            String.join(",", payer, WITH_THIRD.get(accounts.bank(pair.other())), payee),
             pair.sum().amount().stripTrailingZeros());
       }
     }
-    one.ledger.release(round);
     return sums;
   }
 
@@ -141,10 +187,11 @@ final class LocalBanks implements AutoCloseable {
     final Ledger ledger;
     final Intake intake;
     private long position;
+    private volatile boolean ignores;
 
-    One(Path folder, int index) {
+    One(Path folder, List<String> names, int index) {
       this.index = index;
-      ledger = new Ledger(folder.resolve("bank" + index), NAMES, index);
+      ledger = new Ledger(folder.resolve("bank" + index), names, index);
       intake = new Intake(ledger, this::append);
     }
 
@@ -167,6 +214,7 @@ final class LocalBanks implements AutoCloseable {
     @Override
     public Receipt save(String key, byte[] csv, Map<String, String> headers) {
       beforeSave.accept(bank.index);
+      if (bank.ignores) return new Receipt(0, 0, 0, false);
       return apart(() -> bank.intake.submit(key, csv, Terms.of(headers)));
     }
 

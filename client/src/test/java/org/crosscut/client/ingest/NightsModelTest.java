@@ -52,7 +52,7 @@ class NightsModelTest {
     tallies.forEach((habit, tally) -> System.out.printf("%-24s %s%n", habit, tally));
     tallies.forEach((habit, tally) -> {
       boolean mayDoubt = habit.matches("(PLAIN|DAYS|IDS_CORRECTED) [A-Z]+");
-      if (!mayDoubt || habit.matches("(PLAIN|DAYS) GROWING")) assertEquals(0, tally.refused, habit);
+      if (!mayDoubt || habit.equals("DAYS GROWING")) assertEquals(0, tally.refused, habit);
       if (!habit.matches("PLAIN (ROLLING|BOUNDARY)")) assertEquals(0, tally.stuck, habit);
     });
   }

@@ -47,8 +47,6 @@ final class Story extends Loading {
 
   private record Backup(Path checkpoint, Map<Integer, Fact> held, int offset) {}
 
-  final StringBuilder steps = new StringBuilder();
-
   private final Naming naming;
   private final SplittableRandom random;
   private final Tally tally;

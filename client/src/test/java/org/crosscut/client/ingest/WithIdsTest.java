@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -216,6 +217,17 @@ class WithIdsTest extends Loading {
     load(file(",txn_id,version", "a,1,b,2,1,T1,3"));
     load(file(",txn_id,version", "a,1,b,2,8,T1,2"));
     assertSaved(1);
+  }
+
+  @Test
+  void idsThatAFeedTakesDuringALoadHoldUpNoOtherRow() {
+    Path file = file(WITH_IDS, named(0, 100));
+    String taken = PlainLines.HEADER + WITH_IDS + "\na,x,b,y,3,2027-03-01,T7\na,x,b,y,3,2027-03-01,T99\n";
+    Failure failure = assertThrows(Failure.class, () -> load(file, "", _ -> banks.post(0, "feed", taken)));
+    assertTrue(String.valueOf(failure.getMessage()).matches(".*line 9: .* 2 there.*--correct."), failure.getMessage());
+    assertSaved(100, "104");
+    load(file, "--correct");
+    assertSaved(100);
   }
 
   @Test

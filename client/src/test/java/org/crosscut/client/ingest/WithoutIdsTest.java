@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -31,7 +32,7 @@ class WithoutIdsTest extends Loading {
     Path resaved =
         file(",memo", "a,1,b,3,.5,", "\"a\",1,b,2,5e0,x", "a, 1 ,b,2,05,", "a,1,b,2,5.000,");
     assertEquals(0, load(resaved).added());
-    load(file("", "a,1,b,2,5\n".repeat(4) + "a,1,b,3,0.5"));
+    load(file("", "a,1,b,2,5\n".repeat(4) + "a,1,b,3,0.5"), "--resume");
     assertSaved(5, "20.5");
   }
 
@@ -58,13 +59,55 @@ class WithoutIdsTest extends Loading {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anUndatedFileMayGrowAtEitherEndBesideOtherLoads(boolean newestFirst) {
-    load(file("", rows(500, 600)));
-    load(file("", rows(0, 50)));
-    load(file("", newestFirst ? rows(50, 70) + rows(0, 50) : rows(0, 70)));
-    assertSaved(170);
-    assertRefused(file("", rows(70, 80) + rows(0, 70) + rows(80, 90)), "", "70 of the 90 rows");
+  @CsvSource({"70, --resume, 70", "70, --as-new, 120", "40, --resume, 50", "40, --as-new, 90"})
+  void anUndatedFileWithMoreOrFewerRowsMayBeNextMonths(int rows, String advice, int transfers) {
+    Path january = file("", rows(0, 50));
+    Path next = file("", rows(0, rows));
+    load(january);
+    follow(next, advice);
+    for (String options : List.of("", "--resume", "--as-new")) {
+      load(january, options);
+      load(next, options);
+    }
+    assertSaved(transfers);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ''", "',booking_date', ',2027-03-01'"})
+  void aBankThatHasOnlyStandingOrdersPutsTheWholeFileInDoubt(String column, String day) {
+    load(file(column, "a,1,a,2,1" + day, "b,1,b,2,10" + day));
+    follow(file(column, "a,1,a,2,2" + day, "b,1,b,2,10" + day), "--as-new");
+    assertSaved(4, "23");
+  }
+
+  @Test
+  void aBanksOwnFileIsItsPartOfOneForAll() {
+    load(file("", "a,1,a,2,1", "b,1,b,2,10"));
+    load(file("", "b,1,b,2,10"), "--bank b --as-new");
+    assertSaved(2, "11");
+  }
+
+  @Test
+  void aLoadIdOfAnotherFileHidesNoRows() {
+    load(file("", rows(0, 10)), "--load-id job");
+    Path other = file("", rows(5, 15));
+    assertRefused(other, "--load-id job", "Another file", "--as-new");
+    load(other, "--load-id job --as-new");
+    load(other, "--load-id job");
+    assertSaved(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 12})
+  void aNamedLoadIsResumedAsItBeganThoughItsFileHasGrown(int rows) {
+    Path file = file("", rows(0, 10));
+    load(file, "--load-id january");
+    assertRefused(file, "--load-id february --resume", "only one of the two");
+    banks.ignoreBatchesAt(0);
+    load(file, "--load-id february");
+    banks.ignoreBatchesAt(-1);
+    load(file("", rows(0, rows)), "--load-id february --resume");
+    assertSaved(10 + rows);
   }
 
   @Test
@@ -89,6 +132,7 @@ class WithoutIdsTest extends Loading {
     Path next = file(DATED, day(2, 0, 10) + day(3, 0, 10));
     assertRefused(next, "--load-id tuesday", advice);
     load(next, "--load-id tuesday " + advice);
+    load(next, "--load-id tuesday");
     assertSaved(transfers);
   }
 
@@ -146,10 +190,10 @@ class WithoutIdsTest extends Loading {
 
   @Test
   void aLoadThatIsOvertakenComparesAgain() {
-    Path early = file("", rows(0, 10));
+    Path early = file(DATED, day(1, 0, 10));
     AtomicInteger saves = new AtomicInteger();
     load(
-        file("", rows(0, 15)),
+        file(DATED, day(1, 0, 15)),
         "--bank a",
         _ -> {
           if (saves.getAndIncrement() == 0) {
@@ -162,7 +206,7 @@ class WithoutIdsTest extends Loading {
   @Test
   void anotherRateMakesNoOtherRow() {
     load(file(",currency", rows(0, 10, _ -> ",USD")), "--dollar 0.9");
-    load(file(",currency", rows(0, 12, _ -> ",USD")), "--dollar 0.5");
+    load(file(",currency", rows(0, 12, _ -> ",USD")), "--dollar 0.5 --resume");
     assertSaved(12, "10");
   }
 
