@@ -16,6 +16,10 @@
       <artifactId>crosscut-ledger</artifactId>
     </dependency>
     <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.crosscut</groupId>
       <artifactId>crosscut-testing</artifactId>
     </dependency>

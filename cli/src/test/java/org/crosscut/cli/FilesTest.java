@@ -130,7 +130,8 @@ class FilesTest {
     assertContains(succeed("ingest", cluster, second, "--as-new"), "already saved");
     Path onlyOrders = write("n3.csv", "", orders);
     refuse("--as-new", "ingest", cluster, onlyOrders);
-    assertContains(succeed("ingest", cluster, onlyOrders, "--resume"), "a new --load-id and --as-new");
+    assertContains(
+        succeed("ingest", cluster, onlyOrders, "--resume"), "a new --load-id and --as-new");
     succeed("ingest", cluster, onlyOrders, "--load-id", "third", "--as-new");
     assertAdded(212);
   }

@@ -36,22 +36,34 @@ final class KeyTable implements AutoCloseable {
 
   /** What later batches with this key are told, if it has saved one. */
   Verdict.@Nullable Saved find(byte[] keyDigest) throws IOException {
-    Verdict.Saved[] found = new Verdict.Saved[1];
+    Verdict.@Nullable Saved[] found = new Verdict.Saved[1];
     table.findAll(
         new int[] {high(keyDigest)},
         new long[] {low(keyDigest)},
         1,
         (_, _, bytes, from, to) ->
-            found[0] = Verdict.Saved.decode(new ByteReader(bytes, from, to), true));
+            found[0] =
+                from == to ? null : Verdict.Saved.decode(new ByteReader(bytes, from, to), true));
     return found[0];
   }
 
   /** Adds a key that is not known. Its week begins at {@code position}. */
   void add(byte[] keyDigest, Verdict.Saved saved, long position) {
+    put(keyDigest, false, saved.encode(), position);
+  }
+
+  /** Makes a key unknown again, if it still stands for the batch at that position. */
+  void release(byte[] keyDigest, long savedAt) throws IOException {
+    Verdict.Saved found = find(keyDigest);
+    if (found != null && found.receipt().position() == savedAt) {
+      put(keyDigest, true, new byte[0], savedAt);
+    }
+  }
+
+  private void put(byte[] keyDigest, boolean wasFound, byte[] value, long position) {
     int hour = (int) (ages.totalMillis() / HOUR_MILLIS);
     lastPositions.merge(hour, position, Math::max);
-    byte[] value = saved.encode();
-    table.put(high(keyDigest), low(keyDigest), false, hour, value, 0, value.length);
+    table.put(high(keyDigest), low(keyDigest), wasFound, hour, value, 0, value.length);
   }
 
   /** Whether the key saved a batch at that position, as far as that can still be told. */

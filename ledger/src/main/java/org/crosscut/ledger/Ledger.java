@@ -180,6 +180,11 @@ public final class Ledger implements AutoCloseable {
     return new Carryover(state);
   }
 
+  /** Frees the key of a batch that an earlier release erased too early. For the log's thread. */
+  public synchronized void releaseKey(byte[] keyDigest, long savedAt) throws IOException {
+    state.keys.release(keyDigest, savedAt);
+  }
+
   /** As of the last applied batch. It never waits. */
   public Watermark watermark() {
     return state.watermark;

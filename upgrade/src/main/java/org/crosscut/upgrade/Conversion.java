@@ -1,5 +1,8 @@
 package org.crosscut.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.Books;
 import org.crosscut.ledger.Carryover;
 import org.crosscut.ledger.Epoch;
@@ -21,6 +26,7 @@ import org.crosscut.ledger.store.Decimal;
 import org.crosscut.upgrade.OldEntry.Batch;
 import org.crosscut.upgrade.OldEntry.Round;
 import org.crosscut.upgrade.OldEntry.Transfers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills an empty ledger from an old checkpoint and the entries after it. A row has the same effect
@@ -43,6 +49,16 @@ final class Conversion {
   /** By the first position of their epoch. What lies before the first has been erased. */
   private final TreeMap<Long, Integer> bins = new TreeMap<>();
 
+  /** For each of the checkpoint's accounts, its number now. */
+  private final IntArrayList ofCheckpoint = new IntArrayList();
+
+  private final Set<Place> saved = new HashSet<>();
+
+  /** Says where the sums at a position go, whose accounts are places in a list; or nowhere. */
+  private interface Target {
+    OldFiles.@Nullable Sums at(long position, IntArrayList numbers);
+  }
+
   Conversion(OldLedger old, Tail tail, int self, Carryover carryover) {
     this.old = old;
     this.tail = tail;
@@ -52,7 +68,7 @@ final class Conversion {
   }
 
   void run() throws IOException {
-    Set<Place> saved = replay();
+    replay();
     books.resume(old.window.past());
     for (OldWindow.Epoch epoch : old.window.epochs()) {
       int bin =
@@ -68,15 +84,9 @@ final class Conversion {
       if (epoch.transfers() > 0) carryover.unnamedRows(bin, epoch.transfers());
       bins.put(epoch.first(), bin);
     }
-    addCheckpoint();
-    tail.forEach(applied -> {
-      if (!(applied.entry() instanceof Transfers(_, List<Batch> batches))) return;
-      for (int batch = 0; batch < batches.size(); batch++) {
-        if (saved.contains(new Place(applied.position(), batch))) {
-          addRows(applied.position(), batches.get(batch));
-        }
-      }
-    });
+    for (Path page : old.pages)
+      ofCheckpoint.addElements(ofCheckpoint.size(), intern(OldFiles.page(page)));
+    readSums(this::sumsAt);
     // Voters have dropped different sums that cancel, so the sums cannot say who is in use.
     if (!bins.isEmpty())
       books.accountsOf(bins.lastEntry().getValue()).set(0, books.accounts().size());
@@ -92,8 +102,8 @@ final class Conversion {
     carryover.watermark(old.watermark);
   }
 
-  /** Brings the old ledger to the end of the tail, and returns the batches that it saved. */
-  private Set<Place> replay() throws IOException {
+  /** Brings the old ledger to the end of the tail, and notes the batches that it saved. */
+  private void replay() throws IOException {
     Set<String> keys = new HashSet<>();
     tail.forEach(applied -> {
       if (applied.entry() instanceof Transfers(_, List<Batch> batches)) {
@@ -101,7 +111,6 @@ final class Conversion {
       }
     });
     old.keys.fetch(keys);
-    Set<Place> saved = new HashSet<>();
     tail.forEach(applied -> {
       long position = applied.position();
       if (applied.entry() instanceof Transfers(OldEntry.Stamp stamp, List<Batch> batches)) {
@@ -115,20 +124,64 @@ final class Conversion {
       }
       if (applied.published() > 0) old.window.published(applied.published());
     });
-    return saved;
   }
 
-  private void addCheckpoint() throws IOException {
-    IntArrayList numbers = new IntArrayList();
-    for (Path page : old.pages) numbers.addElements(numbers.size(), intern(OldFiles.page(page)));
+  /** After {@link #run}: keeps aside the owned rows that it has had to erase before their time. */
+  void keepAside(ErasedRows aside, List<String> banks, long nowMillis) throws IOException {
+    List<OldWindow.Epoch> early = old.window.erasedEarly(nowMillis);
+    if (early.stream().allMatch(epoch -> epoch.transfers() == 0)) return;
+    LongPredicate isErased =
+        position ->
+            early.stream().anyMatch(epoch -> position >= epoch.first() && position <= epoch.last());
+    List<OldKeys.Key> keys = new ArrayList<>();
+    old.keys.forEach(key -> {
+      if (isErased.test(key.savedAt())) keys.add(key);
+    });
+    aside.keep(
+        csv ->
+            readSums((position, numbers) ->
+                isErased.test(position) ? rowsTo(csv, banks, numbers) : null),
+        keys);
+  }
+
+  private OldFiles.Sums rowsTo(CsvWriter csv, List<String> banks, IntArrayList numbers) {
+    Accounts accounts = books.accounts();
+    return new OldFiles.Sums() {
+      @Override
+      public void owned(int payer, int payee, Decimal sum, long tally) {
+        csv.writeRecord(
+            banks.get(self),
+            new String(accounts.name(numbers.getInt(payer)), UTF_8),
+            banks.get(accounts.bank(numbers.getInt(payee))),
+            new String(accounts.name(numbers.getInt(payee)), UTF_8),
+            sum.toBigDecimal().toPlainString());
+      }
+
+      @Override
+      public void mirrored(int payerBank, int payee, Decimal sum, long tally) {
+        // It has no payer's id to write, and adds no weight.
+      }
+    };
+  }
+
+  /** Those of the checkpoint, and then the rows of the tail. */
+  private void readSums(Target target) throws IOException {
     for (Map.Entry<Long, List<Path>> epoch : old.segments.entrySet()) {
-      if (bins.floorKey(epoch.getKey()) == null) continue;
-      OldFiles.Sums sums = sumsAt(epoch.getKey(), numbers);
+      OldFiles.Sums sums = target.at(epoch.getKey(), ofCheckpoint);
+      if (sums == null) continue;
       for (Path segment : epoch.getValue()) OldFiles.segment(segment, sums);
     }
+    tail.forEach(applied -> {
+      if (!(applied.entry() instanceof Transfers(_, List<Batch> batches))) return;
+      for (int batch = 0; batch < batches.size(); batch++) {
+        if (saved.contains(new Place(applied.position(), batch))) {
+          readRows(applied.position(), batches.get(batch), target);
+        }
+      }
+    });
   }
 
-  private void addRows(long position, Batch batch) {
+  private void readRows(long position, Batch batch, Target target) {
     List<byte[]> records = new ArrayList<>();
     Decimal amount = new Decimal();
     for (ByteReader in = new ByteReader(batch.rows()); in.remaining() > 0; amount.read(in)) {
@@ -138,8 +191,8 @@ final class Conversion {
     }
     // Erased rows have left their accounts behind, also in the checkpoints that cover them.
     IntArrayList numbers = IntArrayList.wrap(intern(records));
-    if (bins.floorKey(position) == null) return;
-    OldFiles.Sums sums = sumsAt(position, numbers);
+    OldFiles.Sums sums = target.at(position, numbers);
+    if (sums == null) return;
     ByteReader in = new ByteReader(batch.rows());
     for (int next = 0; in.remaining() > 0; ) {
       int payerBank = in.readRaw(in.readByte())[0];
@@ -155,8 +208,9 @@ final class Conversion {
     }
   }
 
-  /** Takes the sums of the epoch with that position, whose accounts are places in a list. */
-  private OldFiles.Sums sumsAt(long position, IntArrayList numbers) {
+  /** Takes the sums of the epoch with that position, unless it is erased. */
+  private OldFiles.@Nullable Sums sumsAt(long position, IntArrayList numbers) {
+    if (bins.floorKey(position) == null) return null;
     int bin = bins.headMap(position, true).lastEntry().getValue();
     return new OldFiles.Sums() {
       @Override

@@ -105,14 +105,20 @@ public final class OldData {
     return new OldLedger(folder, banks, bank).traits();
   }
 
-  /** Gives all that it holds, if anything, to the ledger. No old entry can follow. */
-  public void convertInto(Ledger ledger) throws IOException {
+  /**
+   * Gives all that it holds, if anything, to the ledger. No old entry can follow.
+   *
+   * @param nowMillis the date, which decides only what is kept aside
+   */
+  public void convertInto(Ledger ledger, ErasedRows aside, long nowMillis) throws IOException {
     Tail whole = tail;
     if (whole == null) return;
     LOG.info(CONVERTING);
     long beganNanos = System.nanoTime();
     OldLedger old = new OldLedger(folder, banks, bank);
-    new Conversion(old, whole, bank, ledger.carryOver()).run();
+    Conversion conversion = new Conversion(old, whole, bank, ledger.carryOver());
+    conversion.run();
+    conversion.keepAside(aside, banks, nowMillis);
     restore(null);
     LOG.info(
         "converted {} rows in {} s",

@@ -3,7 +3,9 @@ package org.crosscut.upgrade;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -71,6 +73,10 @@ final class OldWindow {
   private final OldAges ages;
   private final List<Epoch> epochs = new ArrayList<>();
   private final TreeMap<Long, Pending> unpublished = new TreeMap<>();
+
+  /** The epochs that a cut has erased by its date alone, and when each was due. */
+  private final Map<Epoch, Long> erasedByDate = new LinkedHashMap<>();
+
   private boolean daily = true;
   private long erasedBefore;
   private long publishedPosition;
@@ -158,6 +164,9 @@ final class OldWindow {
       boolean oldByDate = epoch.dated <= datedUpTo && epoch.datedMillis + windowMillis < nowMillis;
       if (epoch.dated <= publishedPosition && (surelyOld || oldByDate)) {
         if (surelyOld || cut.stamp().isDateOnly()) erasedBefore = epoch.last + 1;
+        if (!surelyOld && cut.stamp().isDateOnly()) {
+          erasedByDate.put(epoch, epoch.datedMillis + windowMillis);
+        }
       } else if (epoch.transfers > 0 || cut.clocks() == null) {
         break;
       }
@@ -208,6 +217,14 @@ final class OldWindow {
 
   long erasedBefore() {
     return erasedBefore;
+  }
+
+  /** Those that a replayed cut has erased, although they are not due even now. */
+  List<Epoch> erasedEarly(long nowMillis) {
+    return erasedByDate.entrySet().stream()
+        .filter(due -> due.getValue() >= nowMillis)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   List<Epoch> epochs() {

@@ -9,7 +9,8 @@
  * <p>It first learns what each {@code OldEntry} did. For that {@code OldLedger} is the part of
  * 0.4's state machine that decides, with its {@code OldKeys}, {@code OldLoads} and {@code
  * OldWindow}. Their rules must never change. It then adds the checkpoint's {@code OldFiles} and the
- * saved batches' rows.
+ * saved batches' rows. What a wrong date has erased goes to {@link
+ * org.crosscut.upgrade.ErasedRows}.
  *
  * <p>{@link org.crosscut.upgrade.OldFile} lets {@code ingest} know a file that was loaded then.
  */

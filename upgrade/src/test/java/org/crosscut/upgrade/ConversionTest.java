@@ -1,5 +1,6 @@
 package org.crosscut.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.crosscut.base.codec.ByteReader;
@@ -20,16 +22,18 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
-import org.crosscut.ledger.Clocks;
+import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
-import org.crosscut.ledger.Stamp;
+import org.crosscut.ledger.Refused;
+import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.store.Decimal;
-import org.crosscut.testing.KnownBug;
 import org.crosscut.testing.Trees;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Release 0.4's ledger applied each seeded history, whose entries go through all three versions.
@@ -47,6 +51,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ConversionTest {
   private static final String HISTORIES =
       System.getProperty("histories", "src/test/resources/histories.zip");
+
+  private static final String SHA_OF_ONE = "7692c3ad3540bb803c020b3a";
 
   @TempDir Path folder;
 
@@ -70,7 +76,7 @@ class ConversionTest {
         Path scratch = Files.createTempDirectory(folder, "voter");
         try (Ledger ledger = new Ledger(scratch, Facts.BANKS, 0)) {
           OldData old = collect(history, start, scratch);
-          old.convertInto(ledger);
+          old.convertInto(ledger, new ErasedRows(scratch, "a"), 0);
           assertFalse(old.isWaiting());
           // Between voters, even the accounts' numbers must agree.
           List<?> loads = ledger.holdings().loads();
@@ -102,7 +108,9 @@ class ConversionTest {
       try (Ledger ledger = new Ledger(scratch, Facts.BANKS, 0)) {
         assertThrows(
             FormatException.class,
-            () -> collect(history, start, scratch).convertInto(ledger),
+            () ->
+                collect(history, start, scratch)
+                    .convertInto(ledger, new ErasedRows(scratch, "a"), 0),
             kind);
       }
       Files.write(file, sound);
@@ -110,25 +118,38 @@ class ConversionTest {
     assertEquals(3, kinds.size());
   }
 
-  /** It must: a voter whose checkpoint covers that cut has erased the rows for good. */
-  @Test
-  @KnownBug("a cut that release 0.2 logged under a wrong clock still erases when it is replayed")
-  void aReplayedCutOfTheSecondReleaseErasesNothingByItsDate() throws IOException {
-    ByteWriter batch = new ByteWriter().writeSignedVarLong(0);
-    batch.writeRaw(new byte[OldEntry.KEY_BYTES], 0, OldEntry.KEY_BYTES).writeLong(0);
-    Decimal.writeValue(batch.writeVarInt(1).writeVarInt(0).writeVarInt(1), BigDecimal.ONE);
+  /** It must erase: a voter whose checkpoint covers that cut has erased the rows for good. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 366})
+  void whatACutOfTheSecondReleaseErasesEarlyIsKeptAside(int today) throws IOException {
+    byte[] key = HexFormat.of().parseHex(SHA_OF_ONE);
+    ByteWriter batch =
+        new ByteWriter().writeSignedVarLong(0).writeRaw(key, 0, key.length).writeLong(0);
+    Decimal.writeValue(batch.writeVarInt(1).writeVarInt(1).writeVarInt(1), BigDecimal.ONE);
     Decimal.writeValue(batch.writeVarInt(0), BigDecimal.ZERO);
+    ByteWriter row = new ByteWriter().writeRaw(new byte[] {2, 0, 'p', 2, 1, 'q'}, 0, 6);
+    Decimal.writeValue(row, BigDecimal.ONE);
     OldData old = new OldData(folder.resolve("old"), Facts.BANKS, 0);
-    old.add(1, 0, 0, Envelope.seal(OldEntry.FORMAT, 1, batch.writeBytes(new byte[0]).toArray()));
+    old.add(1, 0, 0, Envelope.seal(OldEntry.FORMAT, 1, batch.writeBytes(row.toArray()).toArray()));
     for (int round = 1; round <= 2; round++) {
       long date = (round - 1) * 365 * OldWindow.DAY_MILLIS;
       ByteWriter cut = new ByteWriter().writeByte(64).writeVarLong(date).writeVarInt(30);
       old.add(1 + round, round, round, cut.writeBytes(new byte[0]).toArray());
     }
-    try (Ledger ledger = new Ledger(folder, Facts.BANKS, 0)) {
-      old.convertInto(ledger);
-      ledger.cut(3, 4, Stamp.at(0), 30, new Clocks(0, 0));
-      assertEquals(1, ledger.snapshot(3).transfers());
+    try (Ledger ledger = new Ledger(folder.resolve("ledger"), Facts.BANKS, 0)) {
+      old.convertInto(ledger, new ErasedRows(folder, "a"), today * OldWindow.DAY_MILLIS);
+      ErasedRows afterRestart = new ErasedRows(folder, "a");
+      assertEquals(today == 1, afterRestart.isUnsettled());
+      if (today > 1) return;
+
+      byte[] csv = Files.readAllBytes(folder.resolve("erased/a.csv"));
+      assertTrue(new String(csv, UTF_8).replace("\"", "").endsWith("amount\r\na,p,b,q,1\r\n"));
+      Intake intake = Facts.intakeOf(ledger);
+      assertThrows(Refused.class, () -> intake.submit("one", csv, Terms.NONE));
+      for (boolean again : List.of(false, true)) {
+        ErasedRows.release(new ByteReader(afterRestart.releases().getFirst()), ledger);
+        assertEquals(again, intake.submit("one", csv, Terms.NONE).replayed());
+      }
     }
   }
 

@@ -94,13 +94,16 @@ final class Facts {
     }
   }
 
-  private void addKeys(Ledger ledger, List<String> batches) {
+  static Intake intakeOf(Ledger ledger) {
     AtomicLong position = new AtomicLong(2 * AFTER_ALL);
-    Intake intake =
-        new Intake(
-            ledger,
-            entry ->
-                CompletableFuture.completedFuture(ledger.apply(position.incrementAndGet(), entry)));
+    return new Intake(
+        ledger,
+        entry ->
+            CompletableFuture.completedFuture(ledger.apply(position.incrementAndGet(), entry)));
+  }
+
+  private void addKeys(Ledger ledger, List<String> batches) {
+    Intake intake = intakeOf(ledger);
     for (String batch : batches) {
       String[] keyAndRows = batch.split(" ", 2);
       byte[] csv = (HEADER + keyAndRows[1].replace(';', '\n')).getBytes(UTF_8);

@@ -252,11 +252,12 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   void servedBy(Voter<BankState, ?, ?> voter) {
     windowDays = voter.policies()::windowDays;
     marks.start(voter);
-    upgrade.start(voter.node(), voter.log());
+    upgrade.start(voter, this::entry);
   }
 
   /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */
   String describe(BankState.Loss loss) {
+    if (BankState.Loss.ERASED_EARLY.equals(loss.mark())) return loss.detail();
     if (loss.mark() != null && marks.open(loss.mark()).isEmpty()) {
       return loss.detail()
           + ". Or else it is whole but cannot prove it: the hub's watermark is from another bank.secret";

@@ -7,21 +7,27 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.crosscut.base.Levels;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.node.Node;
 import org.crosscut.site.node.RoundState;
+import org.crosscut.site.node.Voter;
+import org.crosscut.upgrade.ErasedRows;
 import org.crosscut.upgrade.OldData;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an earlier release's checkpoint and entries from the ledger, and has them converted at the
  * log's first new entry. A voter that waits for one logs it: {@code 81:u8}, which does nothing
- * else.
+ * else. If that has erased rows before their time, it logs a loss, and then frees their keys with
+ * {@code 81:u8 Release}, as {@link ErasedRows} has it.
  */
 final class Upgrade {
   private static final byte BEGIN = 81;
@@ -32,7 +38,9 @@ final class Upgrade {
   private final Ledger ledger;
   private final RoundState<BankState> rounds;
   private final OldData old;
+  private final ErasedRows erased;
   private final AtomicBoolean unsaved = new AtomicBoolean();
+  private volatile boolean hasLoggedLoss;
 
   Upgrade(NodeConfig config, Ledger ledger, RoundState<BankState> rounds) {
     this.site = config.site();
@@ -40,20 +48,49 @@ final class Upgrade {
     this.rounds = rounds;
     data = Path.of(config.data());
     old = new OldData(data.resolve("ledger/old"), config.banks(), config.siteNumber());
+    erased = new ErasedRows(data, site);
   }
 
-  void start(Node node, ReplicatedLog log) {
-    node.repeat(
-        "upgrade",
-        LOOK_EVERY,
-        () -> {
-          if (old.isWaiting()) {
-            // With no leader yet, or a long conversion, this fails and is simply tried again.
-            var _ = log.appendControl(new byte[] {BEGIN}).exceptionally(_ -> new byte[0]).join();
-          } else if (unsaved.getAndSet(false)) {
-            log.requestCheckpoint();
-          }
-        });
+  /** Until it is logged, this voter leads no round. */
+  private boolean owesLoss() {
+    return erased.isUnsettled() && !hasLoggedLoss;
+  }
+
+  void start(Voter<BankState, ?, ?> voter, Function<BankEvent, byte[]> entry) {
+    ReplicatedLog log = voter.log();
+    voter
+        .node()
+        .repeat(
+            "upgrade",
+            LOOK_EVERY,
+            () -> {
+              if (old.isWaiting()) {
+                var _ = tryToLog(log, new byte[] {BEGIN});
+              } else if (owesLoss()) {
+                hasLoggedLoss =
+                    tryToLog(log, entry.apply(new BankEvent.Lost(BankState.Loss.ERASED_EARLY)));
+              } else if (unsaved.getAndSet(false)) {
+                log.requestCheckpoint();
+              } else if (erased.isUnsettled() && voter.level().allows(Levels.GUARDS)) {
+                releaseKeys(log);
+              }
+            });
+  }
+
+  /** With no leader yet, or a long conversion, this fails and is simply tried again. */
+  private static boolean tryToLog(ReplicatedLog log, byte[] entry) {
+    return log.appendControl(entry).handle((_, failure) -> failure == null).join();
+  }
+
+  private void releaseKeys(ReplicatedLog log) {
+    try {
+      for (byte[] release : erased.releases()) {
+        if (!tryToLog(log, Packed.join(new byte[] {BEGIN}, release))) return;
+      }
+      erased.settle();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot free the keys of erased batches", e);
+    }
   }
 
   static boolean takes(byte[] entry) {
@@ -66,11 +103,12 @@ final class Upgrade {
       if (OldData.isOld(entry)) {
         collect(index, entry);
       } else if (old.isWaiting()) {
-        old.convertInto(ledger);
+        old.convertInto(ledger, erased, System.currentTimeMillis());
         // Release 0.2 kept a round's ids there, and may have been stopped during one.
         Disk.deleteTree(data.resolve("spill"));
         unsaved.set(true);
       }
+      if (entry[0] == BEGIN) ErasedRows.release(new ByteReader(entry, 1, entry.length), ledger);
       return takes(entry);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot convert the ledger of an earlier release", e);
@@ -94,7 +132,7 @@ final class Upgrade {
   }
 
   Optional<String> unreadable() {
-    return Optional.of(OldData.CONVERTING).filter(_ -> old.isWaiting());
+    return Optional.of(OldData.CONVERTING).filter(_ -> old.isWaiting() || owesLoss());
   }
 
   void checkpoint(Path emptyFolder) throws IOException {

@@ -61,7 +61,9 @@ final class Advice {
           case RENAMED ->
               " A new --load-id adds them all again, and --resume adds none. Give only one of the two.";
           case TAKEN_NAME ->
-              " Another file was loaded under this --load-id." + resume + " If they are further transfers, add --as-new.";
+              " Another file was loaded under this --load-id."
+                  + resume
+                  + " If they are further transfers, add --as-new.";
           case INTERRUPTED ->
               " Release 0.5 may have been interrupted with this file. If so, give --resume alone. If"
                   + " they are further transfers, give a new --load-id beside --as-new.";
@@ -90,7 +92,12 @@ final class Advice {
 
   private static String common(CheckedFile file, String whose, DayCount day) {
     return "%s: %,d of the %,d rows%s%s equal saved ones, and have no ids."
-        .formatted(file.input.path(), day.common(), day.rows(), whose, isDated(day.day()) ? " on " + day.day() : "");
+        .formatted(
+            file.input.path(),
+            day.common(),
+            day.rows(),
+            whose,
+            isDated(day.day()) ? " on " + day.day() : "");
   }
 
   private static boolean isDated(String day) {

@@ -2,12 +2,12 @@ package org.crosscut.client.ingest;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
@@ -48,7 +48,13 @@ final class CheckedFile implements AutoCloseable {
    * @param lastingDigest of all, as if every bank were a member
    * @param days their booking days
    */
-  record Content(int bank, List<Long> rows, long digest, long ownedDigest, long lastingDigest, Set<Integer> days) {
+  record Content(
+      int bank,
+      List<Long> rows,
+      long digest,
+      long ownedDigest,
+      long lastingDigest,
+      Set<Integer> days) {
     long allRows() {
       return rows.stream().mapToLong(Long::longValue).sum();
     }
@@ -142,7 +148,13 @@ final class CheckedFile implements AutoCloseable {
         ownedDigest += row.kind == Kind.OWNED ? row.digest : 0;
       }
     }
-    return new Content(bank, Arrays.stream(counts).boxed().toList(), digest, ownedDigest, digest + onJoining[bank], booked);
+    return new Content(
+        bank,
+        Arrays.stream(counts).boxed().toList(),
+        digest,
+        ownedDigest,
+        digest + onJoining[bank],
+        booked);
   }
 
   /** Refuses a file that is taken to be for all banks, but looks like one bank's export. */

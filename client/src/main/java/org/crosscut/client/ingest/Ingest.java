@@ -1,12 +1,11 @@
 package org.crosscut.client.ingest;
 
-import java.util.Set;
-import java.util.HashSet;
-import org.crosscut.ledger.Refused;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +22,7 @@ import org.crosscut.client.ingest.Spool.Kind;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
+import org.crosscut.ledger.Refused;
 import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.rows.Profile;
 
@@ -219,15 +219,19 @@ public final class Ingest implements AutoCloseable {
 
   private static void requireUncontested(List<Share> shares) {
     for (Share share : shares) {
-      share.contested().ifPresent(message -> {
-        throw new Failure(message);
-      });
+      share
+          .contested()
+          .ifPresent(message -> {
+            throw new Failure(message);
+          });
     }
   }
 
   private static Verdict begin(CheckedFile file, IntFunction<Bank> sites, Order order) {
     List<Share> shares =
-        Tasks.map(file.contents(), content -> new Share(file, content, sites.apply(content.bank()), order));
+        Tasks.map(
+            file.contents(),
+            content -> new Share(file, content, sites.apply(content.bank()), order));
     return new Verdict(file, shares, order);
   }
 
@@ -265,7 +269,8 @@ public final class Ingest implements AutoCloseable {
     try {
       Tasks.map(
           verdicts,
-          verdict -> Tasks.map(verdict.shares, share -> share.save(verdict.needsRecord(), done, onSaved)));
+          verdict ->
+              Tasks.map(verdict.shares, share -> share.save(verdict.needsRecord(), done, onSaved)));
     } catch (Failure failure) {
       String remedy =
           failure.getCause() instanceof Refused

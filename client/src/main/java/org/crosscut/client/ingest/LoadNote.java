@@ -58,7 +58,13 @@ record LoadNote(
     Set<Integer> again = parts.group(7).equals("*") ? days : within(parts.group(7), days);
     return Optional.of(
         new LoadNote(
-            digests[0], digests[1], digests[2], digests[3], digests[4], Word.valueOf(parts.group(6)), again));
+            digests[0],
+            digests[1],
+            digests[2],
+            digests[3],
+            digests[4],
+            Word.valueOf(parts.group(6)),
+            again));
   }
 
   private static Set<Integer> within(String runs, Set<Integer> days) {
@@ -84,7 +90,15 @@ record LoadNote(
     String path = file.toAbsolutePath().normalize().toString();
     String end = path.substring(Math.max(0, path.length() - MAX_PATH_CHARS));
     return "load/%x/%x/%x/%x/%x/%s/%s/%s"
-        .formatted(whole, part, members, source, name, word, runs, URLEncoder.encode(end, UTF_8).replace("%2F", "/"));
+        .formatted(
+            whole,
+            part,
+            members,
+            source,
+            name,
+            word,
+            runs,
+            URLEncoder.encode(end, UTF_8).replace("%2F", "/"));
   }
 
   private String runs() {

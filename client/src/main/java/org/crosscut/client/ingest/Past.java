@@ -66,7 +66,8 @@ final class Past {
     all =
         shares.stream()
             .flatMap(share ->
-                share.holdings.loads().reversed().stream().flatMap(load -> read(share, load).stream()))
+                share.holdings.loads().reversed().stream()
+                    .flatMap(load -> read(share, load).stream()))
             .sorted(Comparator.comparingLong(earlier -> -earlier.load.beganMillis()))
             .toList();
     List<Earlier> same =
@@ -74,7 +75,10 @@ final class Past {
             .filter(earlier -> earlier.hasSameRows() && earlier.note.source() == source)
             .filter(earlier -> name == 0 || earlier.note.name() == name)
             .toList();
-    same.stream().filter(this::isWholeFile).findFirst().ifPresentOrElse(this::goOnWith, () -> goOnWithParts(same));
+    same.stream()
+        .filter(this::isWholeFile)
+        .findFirst()
+        .ifPresentOrElse(this::goOnWith, () -> goOnWithParts(same));
     isRepeat = !continued.isEmpty();
     if (!isRepeat && order.doubts() == Doubts.SAVED) {
       // The file of a killed load has changed. Only the rows that that load added are saved.
@@ -83,7 +87,8 @@ final class Past {
           .findFirst()
           .ifPresent(this::goOnWith);
     }
-    daysAgain = continued.values().stream().flatMap(one -> one.note.again().stream()).collect(toSet());
+    daysAgain =
+        continued.values().stream().flatMap(one -> one.note.again().stream()).collect(toSet());
   }
 
   private static String hex(String text) {
@@ -97,16 +102,19 @@ final class Past {
   private Optional<Earlier> read(Share share, Load load) {
     Matcher former = FORMER_NOTE.matcher(load.note());
     if (!former.matches()) {
-      return LoadNote.of(load.note(), file.days()).map(note -> new Earlier(share, load, note, false));
+      return LoadNote.of(load.note(), file.days())
+          .map(note -> new Earlier(share, load, note, false));
     }
     CheckedFile.Content content = share.content;
     long owned = Long.parseLong(former.group(1));
     // Under --resume, a load with a name had the id of one without.
     boolean byName = OF_NAME.test(load.id());
-    long itsName = byName ? digest(load.id()) : Boolean.parseBoolean(former.group(3)) ? UNKNOWN_NAME : 0;
+    long itsName =
+        byName ? digest(load.id()) : Boolean.parseBoolean(former.group(3)) ? UNKNOWN_NAME : 0;
     boolean same =
         byName
-            ? Long.parseUnsignedLong(former.group(2), 16) == content.ownedDigest() && (owned > 0 || itsName == name)
+            ? Long.parseUnsignedLong(former.group(2), 16) == content.ownedDigest()
+                && (owned > 0 || itsName == name)
             : load.id().equals("%x-%x".formatted(content.digest(), content.rows(Kind.OWNED)));
     LoadNote note =
         new LoadNote(
@@ -128,7 +136,8 @@ final class Past {
   private boolean isWholeFile(Earlier one) {
     return one.note.whole() == whole
         || (one.note.members() != members
-            && all.stream().allMatch(other -> other.hasSameRows() || !other.load.id().equals(one.load.id())));
+            && all.stream()
+                .allMatch(other -> other.hasSameRows() || !other.load.id().equals(one.load.id())));
   }
 
   private void goOnWith(Earlier one) {
@@ -140,7 +149,8 @@ final class Past {
   /** The same rows may once come as each bank's own file, and once as one for all. */
   private void goOnWithParts(List<Earlier> same) {
     same.stream()
-        .filter(one -> one.isFormer || file.input.holder().isPresent() || one.note.whole() == one.note.part())
+        .filter(one ->
+            one.isFormer || file.input.holder().isPresent() || one.note.whole() == one.note.part())
         .forEach(one -> continued.putIfAbsent(one.share, one));
     if (continued.size() < shares.size()) {
       continued.clear();
@@ -174,7 +184,9 @@ final class Past {
   boolean knowsRows() {
     Set<Share> knowing =
         all.stream()
-            .filter(one -> one.hasSameRows() && (one.isFormer ? one.note.name() != UNKNOWN_NAME : isWholeFile(one)))
+            .filter(one ->
+                one.hasSameRows()
+                    && (one.isFormer ? one.note.name() != UNKNOWN_NAME : isWholeFile(one)))
             .map(Earlier::share)
             .collect(toSet());
     return knowing.size() == shares.size();
@@ -189,7 +201,10 @@ final class Past {
     return !isRepeat
         && name == 0
         && all.stream()
-            .anyMatch(one -> one.isFormer && one.hasSameRows() && one.load.equals(one.share.holdings.loads().getLast()));
+            .anyMatch(one ->
+                one.isFormer
+                    && one.hasSameRows()
+                    && one.load.equals(one.share.holdings.loads().getLast()));
   }
 
   /** Whether its first run was told that rows which equal saved ones are those. */
@@ -197,9 +212,15 @@ final class Past {
     return continued.values().stream().anyMatch(earlier -> earlier.note.word() == Word.SAME);
   }
 
-  /** Whether a load that began later may have taken this one's unsaved rows of a day for its own. */
+  /**
+   * Whether a load that began later may have taken this one's unsaved rows of a day for its own.
+   */
   boolean mayBeFinishedByAnother(Share share, int day) {
-    long began = continued.values().stream().mapToLong(one -> one.load.beganMillis()).min().orElse(Long.MAX_VALUE);
+    long began =
+        continued.values().stream()
+            .mapToLong(one -> one.load.beganMillis())
+            .min()
+            .orElse(Long.MAX_VALUE);
     return all.stream()
         .takeWhile(other -> other.load.beganMillis() >= began)
         .filter(other -> other.share.equals(share) && !other.load.id().equals(id(share)))

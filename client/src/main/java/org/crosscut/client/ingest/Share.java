@@ -1,33 +1,26 @@
 package org.crosscut.client.ingest;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.NavigableSet;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.net.URLEncoder;
-import java.time.LocalDate;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.crosscut.base.Hashing;
-import org.crosscut.base.codec.Sha256;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.ingest.Spool.Batch;
@@ -38,7 +31,6 @@ import org.crosscut.ledger.Preview;
 import org.crosscut.ledger.Receipt;
 import org.crosscut.ledger.Refusal;
 import org.crosscut.ledger.Refused;
-import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +114,10 @@ final class Share {
 
   private Batch batch(int index, IntPredicate lines) {
     return spool.batch(
-        index, file, lines, (kind, day) -> (kind == Spool.Kind.MIRROR ? mirrorsAgain : daysAgain).contains(day));
+        index,
+        file,
+        lines,
+        (kind, day) -> (kind == Spool.Kind.MIRROR ? mirrorsAgain : daysAgain).contains(day));
   }
 
   boolean isOvertaken() {
@@ -243,7 +238,8 @@ final class Share {
   Optional<String> contested() {
     return contested.isEmpty()
         ? Optional.empty()
-        : Optional.of(Advice.contested(file.input.at(contested.first()), bankName(), contested.size()));
+        : Optional.of(
+            Advice.contested(file.input.at(contested.first()), bankName(), contested.size()));
   }
 
   private void forEachBatch(IntConsumer work) {

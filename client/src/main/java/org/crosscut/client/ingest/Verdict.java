@@ -23,7 +23,8 @@ final class Verdict {
     this.shares = shares;
     doubts = order.doubts();
     past = new Past(file, shares, order);
-    Set<Integer> likely = past.isNewlyNamed() && doubts != Doubts.SAVED ? file.days() : past.daysAgain();
+    Set<Integer> likely =
+        past.isNewlyNamed() && doubts != Doubts.SAVED ? file.days() : past.daysAgain();
     for (Share share : shares) {
       Set<Integer> days = past.daysAgainAt(share).orElse(likely);
       share.sendAs(past.id(share), past.note(share, Word.NONE, days), days, days);
@@ -66,10 +67,13 @@ final class Verdict {
     DayCount sum = sum(day);
     boolean undated = day == Facts.UNDATED;
     if (sum.again() || past.daysAgain().contains(day)) {
-      return shares.stream().anyMatch(share -> mayBeFinished(share, day)) ? Overlap.DOUBT : Overlap.BEGUN;
+      return shares.stream().anyMatch(share -> mayBeFinished(share, day))
+          ? Overlap.DOUBT
+          : Overlap.BEGUN;
     }
     if (past.isRepeat()) {
-      boolean met = !past.wasResumed() && shares.stream().anyMatch(share -> hasMetAnother(share, day));
+      boolean met =
+          !past.wasResumed() && shares.stream().anyMatch(share -> hasMetAnother(share, day));
       return met ? Overlap.DOUBT : Overlap.SAME;
     }
     if (past.isNewlyNamed()) {
@@ -103,7 +107,9 @@ final class Verdict {
 
   private boolean mayBeFinished(Share share, int day) {
     DayCount count = share.count(day);
-    return count.common() > count.own() && !past.isComplete(share) && past.mayBeFinishedByAnother(share, day);
+    return count.common() > count.own()
+        && !past.isComplete(share)
+        && past.mayBeFinishedByAnother(share, day);
   }
 
   /** Whether another load has since saved rows that equal some which this one had yet to save. */

@@ -1,21 +1,21 @@
 package org.crosscut.client.ingest;
 
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.input.InputOptions;
@@ -128,7 +128,9 @@ final class LocalBanks implements AutoCloseable {
 
   /** To members and to others. */
   BigDecimal paid(int bank) {
-    return totals(bank).stream().map(PeerTotals::ownedAmount).reduce(outside(bank, false), BigDecimal::add);
+    return totals(bank).stream()
+        .map(PeerTotals::ownedAmount)
+        .reduce(outside(bank, false), BigDecimal::add);
   }
 
   private static Map<String, BigDecimal> pairsOf(Snapshot snapshot) {

@@ -1,7 +1,7 @@
 package org.crosscut.client.ingest;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
@@ -222,9 +222,13 @@ class WithIdsTest extends Loading {
   @Test
   void idsThatAFeedTakesDuringALoadHoldUpNoOtherRow() {
     Path file = file(WITH_IDS, named(0, 100));
-    String taken = PlainLines.HEADER + WITH_IDS + "\na,x,b,y,3,2027-03-01,T7\na,x,b,y,3,2027-03-01,T99\n";
-    Failure failure = assertThrows(Failure.class, () -> load(file, "", _ -> banks.post(0, "feed", taken)));
-    assertTrue(String.valueOf(failure.getMessage()).matches(".*line 9: .* 2 there.*--correct."), failure.getMessage());
+    String taken =
+        PlainLines.HEADER + WITH_IDS + "\na,x,b,y,3,2027-03-01,T7\na,x,b,y,3,2027-03-01,T99\n";
+    Failure failure =
+        assertThrows(Failure.class, () -> load(file, "", _ -> banks.post(0, "feed", taken)));
+    assertTrue(
+        String.valueOf(failure.getMessage()).matches(".*line 9: .* 2 there.*--correct."),
+        failure.getMessage());
     assertSaved(100, "104");
     load(file, "--correct");
     assertSaved(100);

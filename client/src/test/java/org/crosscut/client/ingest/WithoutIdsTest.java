@@ -1,11 +1,11 @@
 package org.crosscut.client.ingest;
 
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.PlainLines;

@@ -84,6 +84,9 @@ public record BankState(
    */
   public record Loss(
       long round, boolean accepted, @Nullable String mark, BankEvent.@Nullable Doubted doubt) {
+    /** Stands for a watermark where release 0.2 has erased transfers before their time. */
+    public static final String ERASED_EARLY = "erased-early";
+
     /** Tells this loss from others, and is never 0. */
     long id() {
       return (long) Arrays.asList(round, mark, String.valueOf(doubt)).hashCode() << 1 | 1;
@@ -91,6 +94,9 @@ public record BankState(
 
     /** For the bank's status, and as the reason for refusing a round. */
     public String detail() {
+      if (ERASED_EARLY.equals(mark)) {
+        return "under a clock that was ahead, release 0.2 erased transfers that are still in the window. They are in the folder 'erased' in a voter's data. Unless they were loaded again since, ingest that file as the runbook says. Then run 'crosscut accept-loss'";
+      }
       String cause =
           round > 0
               ? "older than clustering " + round + ", so it may lack"
