@@ -39,42 +39,93 @@ final class Admission {
     if (sender.unchecked() == Unchecked.ADD || (!ofFile && row.day == Bins.UNDATED)) {
       return true;
     }
-    if (named && isBeforeHorizon(row.day)) {
-      if (row.role != Role.OWNED || sender.unchecked() == Unchecked.SKIP) return false;
+    if (named && isBeforeHorizon(row)) {
+      if (!guards(row) || sender.unchecked() == Unchecked.SKIP) return false;
       if (!row.payment && !row.corrects) return false;
       throw beforeHorizon(row);
     }
-    if (row.role == Role.OWNED && row.payment) {
-      List<Use> uses = obstacles.computeIfAbsent(row.day, this::obstaclesOn);
-      if (!uses.isEmpty()) refuseIfAmong(uses, row);
-    }
+    refuseIfNamedOtherwise(row);
     return true;
   }
 
-  private boolean isBeforeHorizon(int day) {
-    return day == Bins.UNDATED ? state.names.hasForgottenAny() : state.names.isBeforeHorizon(day);
+  /**
+   * Whether a known row of that day, which the window has erased, may be meant to come back. An
+   * undated one would count for a second window, and a feed that starts again does not mean that.
+   */
+  boolean mayRestore(int day) {
+    return ofFile || day != Bins.UNDATED || sender.unchecked() == Unchecked.ADD;
   }
 
+  /**
+   * Says whether to save such a row anew, or else to leave it out. With a day it counts only once.
+   *
+   * @throws Refused if its sender must say
+   */
+  boolean restores(Transfer row, int day) {
+    if (sender.unchecked() != Unchecked.REFUSE) return sender.unchecked() == Unchecked.ADD;
+    if (day == Bins.UNDATED) {
+      if (!guards(row)) return false;
+      throw new Refused(
+          Refusal.ofRow(
+              Refusal.HORIZON,
+              row,
+              "this row was saved, and the window has erased it. It has no booking day, so it would"
+                  + " count as today's. Send the header Unchecked: add to save such rows, or"
+                  + " Unchecked: skip to leave them out"));
+    }
+    if (row.day != Bins.UNDATED) refuseIfNamedOtherwise(row);
+    return true;
+  }
+
+  /** Whether the row is the only copy of its payment. Release 0.5 took only owned ones for that. */
+  private boolean guards(Transfer row) {
+    return batch.guarded() ? row.role != Role.MIRROR : row.role == Role.OWNED;
+  }
+
+  private boolean isBeforeHorizon(Transfer row) {
+    boolean mayBeMirror =
+        row.role == Role.MIRROR
+            || (row.role == Role.FROM_OUTSIDER && row.leftBank != Transfer.NO_BANK);
+    return state.names.isBeforeHorizon(row.day, mayBeMirror);
+  }
+
+  private void refuseIfNamedOtherwise(Transfer row) {
+    if (guards(row) && row.payment) {
+      List<Use> uses = obstacles.computeIfAbsent(row.day, this::obstaclesOn);
+      if (!uses.isEmpty()) refuseIfAmong(uses, row);
+    }
+  }
+
+  /** A file was checked whole before it began, and a feed's range may since have grown over it. */
   private List<Use> obstaclesOn(int day) {
+    FileLoad file = batch.file();
+    boolean begun = batch.guarded() && file != null && state.loads.hasBegun(file);
     return usesThatMayHave(day)
-        .filter(use -> !use.way().equals(batch.way()))
+        .filter(use -> !isComparable(use))
         .filter(use -> !state.sources.areDisjoint(sender, use.source()))
+        .filter(use -> !begun || isSurelyOf(day, use))
         .toList();
+  }
+
+  private boolean isComparable(Use use) {
+    return use.way().equals(batch.way())
+        && !(batch.guarded() && use.way().isBySource() && !use.source().equals(sender.source()));
   }
 
   /** Undated rows may be of any day. But a feed cannot stop for that, nor to go on as it did. */
   private Stream<Use> usesThatMayHave(int day) {
     Ways ways = state.ways;
-    if (!ofFile) {
-      return ways.goesOnAsBefore(sender.source(), batch.way())
-          ? Stream.empty()
-          : ways.on(day).stream();
+    if (!ofFile && ways.goesOnAsBefore(sender.source(), batch.way())) {
+      return Stream.empty();
     }
     if (day == Bins.UNDATED) {
       return ways.all().stream();
     }
-    List<Use> undated = sender.changedOver() ? List.of() : ways.on(Bins.UNDATED);
-    return Stream.concat(ways.on(day).stream(), undated.stream());
+    // An earlier release's rows had days, and lost them only because it did not keep any.
+    Stream<Use> undated =
+        ways.on(Bins.UNDATED).stream()
+            .filter(use -> ofFile || (batch.guarded() && use.way().equals(Way.EARLIER_RELEASE)));
+    return Stream.concat(ways.on(day).stream(), sender.changedOver() ? Stream.empty() : undated);
   }
 
   private static boolean isSurelyOf(int day, Use use) {
@@ -84,18 +135,30 @@ final class Admission {
   /** Where only the lack of a date makes them a doubt, the row's accounts may settle it. */
   private void refuseIfAmong(List<Use> uses, Transfer row) {
     Extent known = state.books.accounts().extent();
-    int payer = row.find(row.payerAt, state.books);
-    int payee = row.find(row.payeeAt, state.books);
+    int one = row.find(row.role.knowsPayer() ? row.payerAt : row.payeeAt, state.books);
+    int other = row.role.isOutside() ? one : row.find(row.payeeAt, state.books);
     for (Use use : uses) {
       boolean mayBeAmong =
-          payer >= 0
-              && payee >= 0
-              && use.mayHave(known.arrival(payer))
-              && use.mayHave(known.arrival(payee));
-      if (mayBeAmong || isSurelyOf(row.day, use)) {
+          one >= 0
+              && other >= 0
+              && use.mayHave(known.arrival(one))
+              && use.mayHave(known.arrival(other));
+      if ((mayBeAmong || isSurelyOf(row.day, use)) && mayHaveHadRole(row, use)) {
         throw namedOtherwise(row, use);
       }
     }
+  }
+
+  /** An edge and a payment with a non-member are one only if a bank has joined or left between. */
+  private boolean mayHaveHadRole(Transfer row, Use use) {
+    if (!row.role.isOutside()) return row.otherBank() >= use.outsideOf();
+    boolean mayHideSome =
+        ofFile
+            && use.early()
+            && state.ways.hasEarlyOutside()
+            && row.day != Bins.UNDATED
+            && use.day() == row.day;
+    return use.isOutside() || row.leftBank != Transfer.NO_BANK || mayHideSome;
   }
 
   private static Refused beforeHorizon(Transfer row) {

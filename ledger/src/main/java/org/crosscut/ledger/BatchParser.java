@@ -298,28 +298,42 @@ final class BatchParser {
 
   private void write(Facts facts, int payerBank, AccountId payer, int payeeBank, AccountId payee) {
     Role role = payerBank == members.self() ? Role.OWNED : Role.MIRROR;
-    role = payerBank == OUTSIDER || payeeBank == OUTSIDER ? role.outside() : role;
+    int other = role == Role.OWNED ? payeeBank : payerBank;
+    // A feed goes on naming a bank that has left, so that needs no declaration.
+    boolean left = other != OUTSIDER && hasLeft[other];
+    role = other == OUTSIDER || left ? role.outside() : role;
+    transfer.leftBank = left && guarded ? other : Transfer.NO_BANK;
     transfer.role = role;
     transfer.day = facts.day();
     if (named) {
-      name(facts, payer, payee);
+      name(facts, payer, payee, payeeBank == members.self());
     }
     transfer.writeHead(rows, named);
     Transfer.writeAccount(
-        rows, Math.max(0, payerBank), payer.bytes, payer.from, payer.to, role.knowsPayer());
+        rows,
+        role == Role.FROM_OUTSIDER ? 0 : payerBank,
+        payer.bytes,
+        payer.from,
+        payer.to,
+        role.knowsPayer());
     Transfer.writeAccount(
-        rows, Math.max(0, payeeBank), payee.bytes, payee.from, payee.to, role.knowsPayee());
+        rows,
+        role == Role.TO_OUTSIDER ? 0 : payeeBank,
+        payee.bytes,
+        payee.from,
+        payee.to,
+        role.knowsPayee());
     transfer.amount.write(rows, false);
   }
 
-  private void name(Facts facts, AccountId payer, AccountId payee) {
+  private void name(Facts facts, AccountId payer, AccountId payee, boolean payeeIsHere) {
     String written = fileColumns.writtenAmount(row);
     if (layout.has(Column.TRANSACTION_ID)) {
       transfer.version = facts.version();
       transfer.payment = facts.payment();
       transfer.corrects = facts.corrects();
       transfer.written = written.isEmpty() ? 0 : names.ofWritten(written);
-      names.nameById(transfer, facts.id(), payer, payee);
+      nameById(facts, payer, payee, payeeIsHere);
       return;
     }
     if (facts.day() == Facts.UNDATED && layout.has(Column.BOOKING_DATE)) {
@@ -330,16 +344,32 @@ final class BatchParser {
     names.nameByContent(transfer, written, payer, payee);
   }
 
+  private void nameById(Facts facts, AccountId payer, AccountId payee, boolean payeeIsHere) {
+    boolean received = !transfer.role.knowsPayer();
+    if (!guarded) {
+      names.nameById(transfer, facts.id(), payer, payee, received);
+      return;
+    }
+    boolean payeesEntry =
+        fileColumns.isPayeesEntry(row, received || (facts.swapped() && payeeIsHere));
+    String outsider =
+        transfer.role == Role.FROM_OUTSIDER
+            ? meaning.bank(row, facts.swapped() ? Column.TO_BANK : Column.FROM_BANK)
+            : "";
+    names.nameById(transfer, facts.id(), payer, payee, payeesEntry);
+    names.addAliases(transfer, facts.id(), payer, payee, payeesEntry, payeeIsHere, outsider);
+  }
+
   private int readBank(Column end) {
     int field = layout.field(end);
     if (!meaning.mapsBanks()) {
       int member = bankNames.indexOf(row.bytes(), row.start(field), row.end(field));
-      if (member >= 0) return unlessLeft(member);
+      if (member >= 0) return member;
     }
     String name = meaning.bank(row, end);
     int bank = members.names().indexOf(name);
     if (bank >= 0 || (profile.outsiders() && !name.isBlank())) {
-      return bank >= 0 ? unlessLeft(bank) : OUTSIDER;
+      return bank >= 0 ? bank : OUTSIDER;
     }
     throw row.bad(
         "%s %s is not one of the member banks %s%s"
@@ -348,11 +378,6 @@ final class BatchParser {
                 Misread.show(name),
                 members.present(),
                 name.isBlank() ? "" : ". If it is no member, send the header Outsiders: true"));
-  }
-
-  /** A feed goes on naming a bank that has left, so that needs no declaration. */
-  private int unlessLeft(int bank) {
-    return hasLeft[bank] ? OUTSIDER : bank;
   }
 
   private void readAmount() {

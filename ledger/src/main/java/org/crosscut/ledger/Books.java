@@ -124,6 +124,14 @@ public final class Books implements AutoCloseable {
     return window.erasedBefore();
   }
 
+  /** The same for all rows. One that is booked ahead outlasts the undated ones of its time. */
+  long allErasedBefore() {
+    return bins.kept().stream()
+        .filter(Bin::isDated)
+        .mapToLong(bin -> window.epochOf(bin).first())
+        .reduce(erasedBefore(), Math::min);
+  }
+
   /**
    * Each account's number, new ones in order. Record i is a bank's number in one byte and then an
    * id, from {@code ranges[2 * i]} to {@code ranges[2 * i + 1]}.

@@ -9,12 +9,14 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.SavedRow.Content;
 import org.crosscut.ledger.rows.Facts;
-import org.crosscut.ledger.rows.Succession;
 import org.jspecify.annotations.Nullable;
 
-/** Decides a batch whose rows have ids: each name is saved once, and may be corrected. */
-final class ById extends Decision {
-  private static final int NONE = -1;
+/**
+ * Decides a batch whose rows have ids: each name is saved once, and may be corrected. This class
+ * keeps what each name says as the rows go by, and its subclasses have the rules.
+ */
+abstract sealed class ById extends Decision permits EarlyById, GuardedById {
+  static final int NONE = -1;
 
   /** How a name stands once the batch has done more to it than to add it. */
   private static final class Revision {
@@ -29,31 +31,29 @@ final class ById extends Decision {
     boolean replaced;
   }
 
-  /** What a name says so far, by the ledger and then by the batch's earlier rows. */
-  private record Known(Content content, long version) {}
+  /**
+   * What a name says so far, by the ledger and then by the batch's earlier rows.
+   *
+   * @param banks as {@link SavedRow} has it
+   * @param erased whether it is a payment that the window has erased
+   */
+  record Known(Content content, long version, int banks, boolean erased) {}
 
-  private final NameSlots slots;
+  final NameSlots slots;
   private final int[] rowAt;
-  private final int[] slotOf;
-
-  /** For a mirror, the name that it had if it came while its bank was no member. */
-  private final int[] formerSlotOf;
+  final int[] slotOf;
 
   /** By slot, the row of the batch that stands for the name, if one does. */
-  private final int[] standing;
+  private int[] standing = {};
 
   private final Int2ObjectMap<Revision> revisions = new Int2ObjectLinkedOpenHashMap<>();
   private final Transfer earlier = new Transfer();
 
   ById(LedgerState state, Batch batch) {
     super(state, batch);
-    int most = batch.count() * (state.ways.hasOutside() ? 2 : 1);
-    slots = new NameSlots(state.names, most);
+    slots = new NameSlots(state.names, batch.count());
     rowAt = new int[batch.count()];
     slotOf = new int[batch.count()];
-    formerSlotOf = new int[most - batch.count()];
-    standing = new int[most];
-    Arrays.fill(standing, NONE);
   }
 
   @Override
@@ -64,17 +64,24 @@ final class ById extends Decision {
       rowAt[index] = in.position();
       if (row.read(batch.rows(), in, index).isVoid) continue;
       slotOf[index] = slots.add(row, space(row, row.role));
-      if (row.role == Role.MIRROR && formerSlotOf.length > 0) {
-        formerSlotOf[index] = slots.add(row, space(row, Role.FROM_OUTSIDER));
-      }
+      addOtherNames(row);
     }
+    findSlots();
+  }
+
+  /** Adds the slots of the names, beside its own, that the row may be saved under. */
+  abstract void addOtherNames(Transfer row);
+
+  final void findSlots() throws IOException {
     slots.find();
+    standing = new int[slots.size()];
+    Arrays.fill(standing, NONE);
   }
 
   /**
    * An id belongs to the payer's bank. A non-member's name may change, so its account stands in.
    */
-  private static long space(Transfer row, Role role) {
+  static long space(Transfer row, Role role) {
     return switch (role) {
       case OWNED, TO_OUTSIDER -> NameSlots.space(Role.OWNED, 0);
       case MIRROR -> NameSlots.space(role, row.otherBank());
@@ -82,63 +89,49 @@ final class ById extends Decision {
     };
   }
 
-  @Override
-  void decide(Transfer row) {
-    int slot = slotOf[row.index];
-    Known known = known(slot, row.role == Role.MIRROR ? row.otherBank() : 0);
-    if (known == null) {
-      decideNew(slot, row);
-    } else if (hasJoined(known.content, row) && row.version >= known.version) {
-      replace(slot, row, known);
-      add(row, 1);
-    } else {
-      decideKnown(slot, row, known);
-    }
-  }
-
-  private void decideNew(int slot, Transfer row) {
+  /** Decides a row whose name is unknown, and says whether that is recorded. */
+  final boolean decideNew(int slot, Transfer row) {
     // With no version, a pending row is not recorded, so that it may come again as booked.
     if (!admission.admits(row) || (!row.payment && row.version == Facts.NO_VERSION)) {
       skipped++;
-    } else if (row.payment) {
+      return false;
+    }
+    if (row.payment) {
       standing[slot] = row.index;
       add(row, 1);
-      leaveOutsideTotal(row);
     } else {
-      replace(slot, row, new Known(content(row), row.version));
+      replace(slot, row, new Known(content(row), row.version, banks(), false));
       skipped++;
     }
+    return true;
   }
 
-  private void decideKnown(int slot, Transfer row, Known known) {
-    boolean corrects = row.corrects || batch.sender().correct();
-    boolean isResent = !corrects && row.version <= known.version && hasLeft(known.content, row);
-    String difference = isResent ? "" : known.content.difference(content(row));
-    switch (Succession.of(difference.isEmpty(), known.version, row.version, corrects)) {
-      case REPEATED -> {
-        if (row.version > known.version) revise(slot, row, known).version = row.version;
-        repeated++;
-      }
-      case OUTDATED -> skipped++;
-      case CORRECTS -> correct(slot, row, known);
-      case CONFLICTS -> {
-        if (row.role == Role.OWNED) throw conflict(row, difference, standing[slot] != NONE);
-        skipped++;
-      }
-    }
+  final boolean corrects(Transfer row) {
+    return row.corrects || batch.sender().correct();
   }
 
-  private void correct(int slot, Transfer row, Known known) {
-    if (!known.content.payment() && !admission.admits(row)) {
-      skipped++;
-      return;
-    }
-    replace(slot, row, known);
-    corrected++;
+  final void repeat(int slot, Transfer row, Known known) {
+    if (row.version > known.version) revise(slot, row, known).version = row.version;
+    repeated++;
+  }
+
+  /**
+   * Counts a correction, or else a row to leave out. One that first makes a payment must be new.
+   */
+  final boolean countsAsCorrection(Known known, Transfer row) {
+    boolean counts = known.content.payment() || admission.admits(row);
+    corrected += counts ? 1 : 0;
+    skipped += counts ? 0 : 1;
+    return counts;
+  }
+
+  /** Whether the row only repeats a payment to a member, under a non-member's name. */
+  final boolean isResentAsOutside(Known known, Transfer row) {
+    return !corrects(row) && row.version <= known.version && hasLeft(known.content, row);
   }
 
   /** Whether the row is a saved payment with a non-member, whose bank is now a member. */
-  private boolean hasJoined(Content known, Transfer row) {
+  final boolean hasJoined(Content known, Transfer row) {
     return known.payment()
         && known.role().isOutside()
         && !row.role.isOutside()
@@ -146,7 +139,7 @@ final class ById extends Decision {
   }
 
   /** Whether the row is a saved payment to a bank that was a member then, and is none now. */
-  private boolean hasLeft(Content known, Transfer row) {
+  final boolean hasLeft(Content known, Transfer row) {
     return known.payment()
         && known.role() == Role.OWNED
         && row.role == Role.TO_OUTSIDER
@@ -154,41 +147,40 @@ final class ById extends Decision {
         && known.outside().difference(content(row)).isEmpty();
   }
 
-  private void leaveOutsideTotal(Transfer mirror) {
-    if (mirror.role != Role.MIRROR || formerSlotOf.length == 0) return;
-    int slot = formerSlotOf[mirror.index];
-    Known known = known(slot, 0);
-    if (known != null && hasJoined(known.content, mirror)) {
-      withdraw(slot, revise(slot, mirror, known));
-    }
-  }
-
-  private @Nullable Known known(int slot, int payerBank) {
+  /** What one of the asking row's names says, if anything. */
+  final @Nullable Known known(int slot, Transfer asking) {
     Revision revision = revisions.isEmpty() ? null : revisions.get(slot);
     Shelf shelf = slots.shelf(slot);
     if (standing[slot] != NONE) {
       Transfer row = reread(standing[slot]);
       row.day = revision == null ? row.day : revision.day;
-      return new Known(content(row), revision == null ? row.version : revision.version);
+      return new Known(
+          content(row), revision == null ? row.version : revision.version, banks(), false);
     }
     if (revision != null && revision.replaced) {
-      return known(SavedRow.noPayment(revision.role, revision.version), revision.day, payerBank);
+      return known(
+          SavedRow.noPayment(revision.role, banks(), revision.version),
+          revision.day,
+          asking,
+          false);
     }
     if (shelf == null) return null;
     SavedRow saved = SavedRow.read(slots.value(slot));
+    boolean erased = saved.payment() && state.books.isErased(shelf.bin);
     return known(
-        revision == null ? saved : saved.withVersion(revision.version), shelf.day, payerBank);
+        revision == null ? saved : saved.withVersion(revision.version), shelf.day, asking, erased);
   }
 
-  private Known known(SavedRow saved, int day, int payerBank) {
-    return new Known(saved.content(day, payerBank, state.books.accounts()), saved.version());
+  private Known known(SavedRow saved, int day, Transfer asking, boolean erased) {
+    Content content = saved.content(day, asking.otherBankEver(), state.books.accounts());
+    return new Known(content, saved.version(), saved.banks(), erased);
   }
 
-  private Content content(Transfer row) {
+  final Content content(Transfer row) {
     return Content.of(row, state.books.accounts());
   }
 
-  private Transfer reread(int index) {
+  final Transfer reread(int index) {
     byte[] rows = batch.rows();
     return earlier.read(rows, new ByteReader(rows, rowAt[index], rows.length), index);
   }
@@ -198,7 +190,7 @@ final class ById extends Decision {
     revision.day = known.content.day();
     revision.version = known.version;
     revision.role = known.content.role();
-    revision.otherBank = row.otherBank();
+    revision.otherBank = row.otherBankEver();
     return revision;
   }
 
@@ -209,7 +201,8 @@ final class ById extends Decision {
   }
 
   /** A row with no day or no version keeps those of the row that it replaces. */
-  private void replace(int slot, Transfer row, Known known) {
+  final void replace(int slot, Transfer row, Known known) {
+    if (known.content.payment() && row.role != Role.MIRROR) takenBack++;
     Revision revision = revise(slot, row, known);
     withdraw(slot, revision);
     revision.day = row.day == Bins.UNDATED ? revision.day : row.day;
@@ -217,11 +210,21 @@ final class ById extends Decision {
     revision.role = row.role;
     if (row.payment) {
       standing[slot] = row.index;
+      slotOf[row.index] = slot;
       adds[row.index] = 1;
     }
   }
 
-  private static Refused conflict(Transfer row, String difference, boolean inBatch) {
+  /** Takes the payment from a name, since the row stands for it under another. */
+  final void vacate(int slot, Transfer row, Known known, Role role, long version) {
+    Revision revision = revise(slot, row, known);
+    withdraw(slot, revision);
+    revision.role = role;
+    revision.version = version;
+  }
+
+  final Refused conflict(int slot, Transfer row, String difference) {
+    boolean inBatch = standing[slot] != NONE;
     return new Refused(
         Refusal.ofRow(
             Refusal.CONFLICT,
@@ -242,8 +245,12 @@ final class ById extends Decision {
           row.version = revision == null ? row.version : revision.version;
         },
         (row, bin, payer, payee) ->
-            SavedRow.of(row, row.version, payer, payee)
-                .write(slots.put(slotOf[row.index], postings.shelf(bin))));
+            SavedRow.of(row, row.role.isOutside() || row.hasAliases() ? banks() : 0, payer, payee)
+                .write(slots.put(slotOf[row.index], postings.shelf(bin, row.role))));
+  }
+
+  private int banks() {
+    return batch.guarded() ? batch.banks() : 0;
   }
 
   private @Nullable Revision revisionOf(Transfer row) {
@@ -259,10 +266,10 @@ final class ById extends Decision {
     }
     if (standing[slot] != NONE) return;
     if (revision.replaced) {
-      Shelf to = postings.shelf(postings.bin(revision.day));
-      SavedRow.noPayment(revision.role, revision.version).write(slots.put(slot, to));
+      Shelf to = postings.shelf(postings.bin(revision.day), revision.role);
+      SavedRow.noPayment(revision.role, banks(), revision.version).write(slots.put(slot, to));
     } else {
-      Shelf same = postings.shelf(Objects.requireNonNull(shelf).bin);
+      Shelf same = postings.shelf(Objects.requireNonNull(shelf).bin, revision.role);
       Objects.requireNonNull(saved).withVersion(revision.version).write(slots.put(slot, same));
     }
   }

@@ -55,7 +55,9 @@ public final class Carryover {
             rows,
             0,
             Integer.MAX_VALUE,
-            bin));
+            bin,
+            0,
+            true));
     state.ways.addFeed(Terms.DEFAULT_SOURCE, Way.EARLIER_RELEASE);
   }
 }

@@ -13,7 +13,7 @@ import org.crosscut.base.codec.ByteReader;
  *
  * <p>This class names rows by their batch's key and their offsets. Its subclasses add names.
  */
-sealed class Decision permits ById, ByContent {
+sealed class Decision permits ById, ByContent, ByOffset {
   final LedgerState state;
   final Batch batch;
   final Admission admission;
@@ -30,6 +30,12 @@ sealed class Decision permits ById, ByContent {
   int repeated;
   int corrected;
   int skipped;
+
+  /** How many saved payments its rows, but for mirrors, take the place of. */
+  int takenBack;
+
+  /** The rows that correct a reversal between the same two accounts. */
+  final BitSet amendsReversal = new BitSet();
 
   /** The rows whose offsets the stream has saved before. */
   private final BitSet trimmed = new BitSet();
@@ -56,8 +62,17 @@ sealed class Decision permits ById, ByContent {
   }
 
   static Decision of(LedgerState state, Batch batch) {
-    if (batch.way().isById()) return new ById(state, batch);
-    return batch.way().isByContent() ? new ByContent(state, batch) : new Decision(state, batch);
+    boolean guarded = batch.guarded();
+    if (batch.way().isById()) {
+      return guarded ? new GuardedById(state, batch) : new EarlyById(state, batch);
+    }
+    if (batch.way().isByContent()) {
+      return guarded ? new GuardedByContent(state, batch) : new EarlyByContent(state, batch);
+    }
+    Load.Part part = batch.part();
+    return guarded && part != null && !part.isOfTopic()
+        ? new ByOffset(state, batch)
+        : new Decision(state, batch);
   }
 
   /** Looks the batch's names up. It comes first, and needs no lock. */
@@ -71,8 +86,10 @@ sealed class Decision permits ById, ByContent {
   final boolean decideNext(int rows) {
     for (int end = next + Math.min(rows, batch.count() - next); next < end; next++) {
       row.read(batch.rows(), undecided, next);
-      if (trimmed.get(next)) {
+      if (trimmed.get(next) && row.isVoid) {
         repeated++;
+      } else if (trimmed.get(next)) {
+        decideTrimmed(row);
       } else if (row.isVoid) {
         skipped++;
       } else {
@@ -84,6 +101,11 @@ sealed class Decision permits ById, ByContent {
 
   void decide(Transfer transfer) {
     if (admission.admits(transfer)) add(transfer, 1);
+  }
+
+  /** Decides a row whose offset is saved. */
+  void decideTrimmed(Transfer transfer) {
+    repeated++;
   }
 
   final void add(Transfer transfer, int copies) {

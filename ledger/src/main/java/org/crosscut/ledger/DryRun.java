@@ -20,17 +20,19 @@ final class DryRun {
 
   private final Ledger ledger;
   private final Batch batch;
+  private final boolean isPreview;
   private final Decision decision;
 
-  private DryRun(Ledger ledger, Batch batch) {
+  private DryRun(Ledger ledger, Batch batch, boolean isPreview) {
+    this.isPreview = isPreview;
     this.ledger = ledger;
     this.batch = batch;
-    decision = ledger.between(state -> state.begin(batch, true));
+    decision = ledger.between(state -> state.begin(batch, isPreview));
   }
 
   static Preview of(Ledger ledger, Parsed parsed, boolean checkReversals) {
     try {
-      DryRun run = new DryRun(ledger, parsed.batch());
+      DryRun run = new DryRun(ledger, parsed.batch(), true);
       List<DayCount> days = run.decide();
       IntStream unmatched = checkReversals ? run.unmatchedReversals() : IntStream.empty();
       return new Preview(
@@ -43,6 +45,17 @@ final class DryRun {
       }
       throw parsed.locate(refused.refusal());
     }
+  }
+
+  /**
+   * The decision that a batch would get if it were logged now.
+   *
+   * @throws Refused with the number of a row for its line
+   */
+  static Decision decision(Ledger ledger, Batch batch) {
+    DryRun run = new DryRun(ledger, batch, false);
+    var _ = run.decide();
+    return run.decision;
   }
 
   private List<DayCount> decide() {
@@ -59,7 +72,7 @@ final class DryRun {
       Thread.yield();
     }
     return step(() -> {
-      decision.state.check(batch, true);
+      decision.state.check(batch, isPreview);
       return decision.days();
     });
   }
@@ -72,7 +85,10 @@ final class DryRun {
     Transfer row = new Transfer();
     for (int index = 0; index < batch.count(); index++) {
       row.read(batch.rows(), in, index);
-      if (decision.adds[index] > 0 && row.role == Role.OWNED && row.amount.signum() < 0) {
+      if (decision.adds[index] > 0
+          && row.role == Role.OWNED
+          && row.amount.signum() < 0
+          && !decision.amendsReversal.get(index)) {
         rows.add(index);
         ranges.addAll(
             IntArrayList.of(row.payerAt, row.end(row.payerAt), row.payeeAt, row.end(row.payeeAt)));

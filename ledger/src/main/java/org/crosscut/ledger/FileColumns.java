@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
  * written_amount   the amount and currency before --rates, which is compared in the amount's place
  * copy             with no ids: this is the file's k-th equal row, so the bank is to have k
  * again            with no ids: "true" adds the row on top of equal ones, once for this file's id
+ * payees_entry     with ids by account: "true" if the id is a number in the payee's statement
  * </pre>
  */
 final class FileColumns {
@@ -19,11 +20,13 @@ final class FileColumns {
   private final int writtenAmount;
   private final int copy;
   private final int again;
+  private final int payeesEntry;
 
   FileColumns(List<String> header) {
     writtenAmount = header.indexOf("written_amount");
     copy = header.indexOf("copy");
     again = header.indexOf("again");
+    payeesEntry = header.indexOf("payees_entry");
   }
 
   /** How many it has of those that say nothing of the transfer itself. */
@@ -47,9 +50,18 @@ final class FileColumns {
 
   /** See {@link Transfer#again}. */
   boolean again(CsvScanner row) {
-    String text = row.bare(again);
+    return isTrue(row, again, "again");
+  }
+
+  /** {@code otherwise} is the answer if there is no such column. */
+  boolean isPayeesEntry(CsvScanner row, boolean otherwise) {
+    return payeesEntry < 0 ? otherwise : isTrue(row, payeesEntry, "payees_entry");
+  }
+
+  private static boolean isTrue(CsvScanner row, int field, String name) {
+    String text = row.bare(field);
     if (!text.isEmpty() && !text.equals("true")) {
-      throw row.bad("again " + row.quote(again) + " is neither true nor empty");
+      throw row.bad(name + " " + row.quote(field) + " is neither true nor empty");
     }
     return !text.isEmpty();
   }

@@ -124,7 +124,16 @@ public final class Intake {
    * @param checkReversals whether to fill {@link Preview#unmatched}, which reads the sums
    */
   public Preview preview(byte[] csv, Terms terms, boolean checkReversals) {
-    return withRoom(csv, () -> DryRun.of(ledger, parse("", csv, terms, null), checkReversals));
+    return withRoom(
+        csv,
+        () -> {
+          Parsed parsed = parse("", csv, terms, true, null);
+          Preview preview = DryRun.of(ledger, parsed, checkReversals);
+          if (!isGuarded()) {
+            LevelCheck.require(ledger, parsed, parse("", csv, terms, false, null).batch(), catchUp);
+          }
+          return preview;
+        });
   }
 
   /**
@@ -199,7 +208,8 @@ public final class Intake {
     return new Rules(ledger.source(terms.source()).position(), ledger.members(), isGuarded());
   }
 
-  private Parsed parse(String key, byte[] csv, Terms terms, @Nullable KnownAccounts known) {
+  private Parsed parse(
+      String key, byte[] csv, Terms terms, boolean guarded, @Nullable KnownAccounts known) {
     Sources.Stored source = ledger.source(terms.source());
     if (source.position() == 0
         && terms.file() == null
@@ -212,12 +222,14 @@ public final class Intake {
     if (source.profile().outsiders() || terms.declared().outsiders()) confirmMembers.run();
     Members members = ledger.members();
     return coldStart.parse(
-        csv.length, () -> BatchParser.parse(members, isGuarded(), key, csv, terms, source, known));
+        csv.length, () -> BatchParser.parse(members, guarded, key, csv, terms, source, known));
   }
 
   private Receipt commit(String key, byte[] csv, Terms terms) {
-    Parsed parsed = parse(key, csv, terms, ledger.knownAccounts());
+    boolean guarded = isGuarded();
+    Parsed parsed = parse(key, csv, terms, guarded, ledger.knownAccounts());
     Batch batch = parsed.batch();
+    if (!guarded) LevelCheck.require(ledger, parse(key, csv, terms, true, null), batch, catchUp);
     if (!batch.currency().isEmpty()
         && ledger.currency().isEmpty()
         && ledger.find(batch.keyDigest()) == null) {
@@ -226,7 +238,7 @@ public final class Intake {
     Verdict verdict = log.commit(batch.encode());
     if (verdict instanceof Verdict.Unsaved(Refusal refusal)
         && refusal.cause().equals(Refusal.OTHER_NUMBERS)) {
-      verdict = log.commit(parse(key, csv, terms, null).batch().encode());
+      verdict = log.commit(parse(key, csv, terms, guarded, null).batch().encode());
     }
     return switch (verdict) {
       case Verdict.Unsaved(Refusal refusal) -> throw parsed.locate(refusal);

@@ -55,7 +55,7 @@ final class LedgerState implements AutoCloseable {
     books = new Books(members.names(), members.self(), scratch, memtableRows);
     peers = new Peers(members);
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());
-    names = new SavedNames(scratch, memtableRows, books);
+    names = new SavedNames(scratch, memtableRows, books, () -> guarded);
   }
 
   /** Takes in the time that an entry proves. This comes before the entry's other effects. */
@@ -68,9 +68,9 @@ final class LedgerState implements AutoCloseable {
 
   Verdict apply(long position, Stamp stamp, Entry.Change change) throws IOException {
     switch (change) {
-      case Entry.Guards _ -> guarded = true;
+      case Entry.Guards _ -> guard();
       case Batch batch -> {
-        if (batch.guarded()) guarded = true;
+        if (batch.guarded()) guard();
         return apply(position, stamp, batch);
       }
       case Entry.Source source -> sources.set(source, position);
@@ -79,6 +79,13 @@ final class LedgerState implements AutoCloseable {
       case Entry.Sweep sweep -> sweep(sweep.leftBanks());
     }
     return Verdict.done(position);
+  }
+
+  private void guard() {
+    if (guarded) return;
+    guarded = true;
+    Members members = seated;
+    if (members != null && ways.hasOutside()) loads.assumeOutsiders(members.names().size());
   }
 
   private void sweep(BitSet leftBanks) {
@@ -94,33 +101,36 @@ final class LedgerState implements AutoCloseable {
     if (known != null) {
       return known;
     }
-    Load.Part part = batch.part();
-    Load stream = part == null ? null : loads.stream(part.id());
     Receipt receipt;
-    if (part != null
-        && stream != null
-        && !part.isOfTopic()
-        && stream.missing(part.rows()).isEmpty()) {
-      receipt = replay(batch, stream.position());
-    } else {
-      Decision decision;
-      try {
-        decision = begin(batch, false);
-        decision.find();
-        decision.decideNext(batch.count());
-        if (decision.copiesInAll > MOST_COPIES) {
-          throw new Refused(
-              Refusal.of(
-                  Refusal.BAD_BATCH, "its copies are too far ahead; send the earlier first"));
-        }
-      } catch (Refused refused) {
-        return new Verdict.Unsaved(refused.refusal());
-      }
-      receipt = save(decision, position, stamp);
+    try {
+      receipt = decideAndSave(batch, position, stamp);
+    } catch (Refused refused) {
+      return new Verdict.Unsaved(refused.refusal());
     }
     Verdict.Saved saved = new Verdict.Saved(batch.bodyDigest(), receipt);
     keys.add(batch.keyDigest(), saved, position);
     return saved;
+  }
+
+  private Receipt decideAndSave(Batch batch, long position, Stamp stamp) throws IOException {
+    Load.Part part = batch.part();
+    Load stream = part == null || part.isOfTopic() ? null : loads.stream(part.id());
+    Load hasAll =
+        part != null && stream != null && stream.missing(part.rows()).isEmpty() ? stream : null;
+    // Only a payment with a non-member can change by coming again at its offset.
+    if (hasAll != null && !(batch.guarded() && ways.hasOutside())) {
+      return replay(batch, hasAll.position());
+    }
+    Decision decision = begin(batch, false);
+    decision.find();
+    decision.decideNext(batch.count());
+    if (decision.copiesInAll > MOST_COPIES) {
+      throw new Refused(
+          Refusal.of(Refusal.BAD_BATCH, "its copies are too far ahead; send the earlier first"));
+    }
+    return hasAll != null && decision.repeated == batch.count()
+        ? replay(batch, hasAll.position())
+        : save(decision, position, stamp);
   }
 
   /** A batch whose offsets are all saved is answered as a key's second batch is. */
@@ -193,6 +203,9 @@ final class LedgerState implements AutoCloseable {
     }
     if (batch.part() != null) {
       loads.add(batch.part(), position, stamp);
+      if (receipt.outside() > 0 && decision instanceof ByOffset) {
+        loads.addOutsiders(batch.part().id(), batch.banks(), batch.part().rows().last());
+      }
     }
     if (batch.file() != null) {
       loads.add(batch.file(), batch.keyDigest(), receipt, decision.shares(), stamp);
@@ -225,7 +238,9 @@ final class LedgerState implements AutoCloseable {
     books.releaseAccounts(names::hasShelf);
     ways.forget(bin -> books.isErased(bin) && books.lastPosition(bin) <= names.agedUpTo());
     long aged = books.ages().olderThan(KeyTable.KEPT_MILLIS);
-    loads.forgetStreamsUpTo(Math.min(aged, books.erasedBefore() - 1));
+    if (guarded) ways.discount(books::isErased);
+    long erased = guarded ? books.allErasedBefore() : books.erasedBefore();
+    loads.forgetStreamsUpTo(Math.min(aged, erased - 1));
   }
 
   boolean compact() {
@@ -237,9 +252,9 @@ final class LedgerState implements AutoCloseable {
     books.checkpoint(folder, manifest);
     peers.write(manifest);
     watermark.write(manifest.writeString(currency));
-    sources.write(manifest);
-    ways.write(manifest);
-    loads.write(manifest);
+    sources.write(manifest, guarded);
+    ways.write(manifest, guarded);
+    loads.write(manifest, guarded);
     keys.checkpoint(folder, manifest);
     names.checkpoint(folder, manifest);
     int version = guarded ? VERSION_OF_GUARDS : VERSION;
@@ -259,9 +274,9 @@ final class LedgerState implements AutoCloseable {
     peers.read(manifest);
     currency = manifest.readString();
     watermark = Watermark.read(manifest);
-    sources.read(manifest);
-    ways.read(manifest);
-    loads.read(manifest);
+    sources.read(manifest, guarded);
+    ways.read(manifest, guarded);
+    loads.read(manifest, guarded);
     keys.restore(folder, manifest);
     names.restore(folder, manifest);
     manifest.expectEnd();

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Loads = count:varint Load{count} count:varint File{count} basis:string running:string
+ *         [count:varint Outsiders{count}]                                    once guarded
  * File  = Load count:varint (day:zigzag rows:varint again:u8){count}
+ * Outsiders = stream:string count:varint (banks:varint lastOffset:zigzag){count}
  * </pre>
  */
 final class Loads {
@@ -39,10 +41,33 @@ final class Loads {
     }
   }
 
+  /**
+   * Where a stream may have payments with non-members.
+   *
+   * @param lastOffsets by how many banks had joined, the last offset of a batch that had any
+   */
+  record Outsiders(Map<Integer, Long> lastOffsets) {
+    static final Outsiders NONE = new Outsiders(Map.of());
+
+    /** Whether the row at an offset may have been saved while that bank was no member yet. */
+    boolean mayHave(int bank, long offset) {
+      return !lastOffsets.isEmpty()
+          && lastOffsets.entrySet().stream()
+              .anyMatch(each -> bank >= each.getKey() && offset <= each.getValue());
+    }
+
+    private Outsiders with(int banks, long lastOffset) {
+      Map<Integer, Long> more = new TreeMap<>(lastOffsets);
+      more.merge(banks, lastOffset, Math::max);
+      return new Outsiders(Map.copyOf(more));
+    }
+  }
+
   private record File(Load load, Map<Integer, Share> days) {}
 
   private final Map<String, Load> streams = new LinkedHashMap<>();
   private final SequencedMap<String, File> files = new LinkedHashMap<>();
+  private final Map<String, Outsiders> outsiders = new TreeMap<>();
   private long weight;
   private long forgottenUpTo;
   private String basis = "0";
@@ -61,6 +86,25 @@ final class Loads {
 
   @Nullable Load stream(String id) {
     return streams.get(id);
+  }
+
+  Outsiders outsiders(String stream) {
+    return outsiders.getOrDefault(stream, Outsiders.NONE);
+  }
+
+  void addOutsiders(String stream, int banks, long lastOffset) {
+    if (!stream.startsWith(Load.OF_TOPIC))
+      outsiders.put(stream, outsiders(stream).with(banks, lastOffset));
+  }
+
+  /** Release 0.5 did not record which streams had any, so all may. */
+  void assumeOutsiders(int banks) {
+    streams.forEach((id, stream) -> addOutsiders(id, banks, stream.next() - 1));
+  }
+
+  /** Whether a batch of that load has been saved. */
+  boolean hasBegun(FileLoad file) {
+    return files.containsKey(file.id());
   }
 
   void addStream(Load stream) {
@@ -107,6 +151,7 @@ final class Loads {
           .values()
           .removeIf(
               stream -> stream.position() <= position && !stream.id().startsWith(Load.OF_TOPIC));
+      outsiders.keySet().retainAll(streams.keySet());
       weight = streams.values().stream().mapToLong(Loads::weight).sum();
     }
   }
@@ -145,7 +190,7 @@ final class Loads {
     basis = receipt.position() + "-" + HexFormat.of().formatHex(keyDigest);
   }
 
-  void write(ByteWriter out) {
+  void write(ByteWriter out, boolean guarded) {
     out.writeVarInt(streams.size());
     streams.values().forEach(stream -> stream.write(out));
     out.writeVarInt(files.size());
@@ -156,10 +201,17 @@ final class Loads {
           out.writeSignedVarLong(day).writeVarLong(share.rows).writeBoolean(share.again));
     }
     out.writeString(basis).writeString(running);
+    if (!guarded) return;
+    out.writeVarInt(outsiders.size());
+    outsiders.forEach((stream, some) -> {
+      out.writeString(stream).writeVarInt(some.lastOffsets.size());
+      new TreeMap<>(some.lastOffsets)
+          .forEach((banks, last) -> out.writeVarInt(banks).writeSignedVarLong(last));
+    });
   }
 
   /** Fills a new one from a checkpoint. */
-  void read(ByteReader in) {
+  void read(ByteReader in, boolean guarded) {
     for (int left = in.readVarInt(); left > 0; left--) {
       addStream(Load.read(in));
     }
@@ -172,5 +224,11 @@ final class Loads {
     }
     basis = in.readString();
     running = in.readString();
+    for (int left = guarded ? in.readVarInt() : 0; left > 0; left--) {
+      String stream = in.readString();
+      for (int more = in.readVarInt(); more > 0; more--) {
+        addOutsiders(stream, in.readVarInt(), in.readSignedVarLong());
+      }
+    }
   }
 }

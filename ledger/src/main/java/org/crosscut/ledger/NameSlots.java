@@ -20,23 +20,22 @@ final class NameSlots {
   private static final int UNKNOWN = -1;
 
   private final SavedNames saved;
-  private final int[] highs;
-  private final long[] lows;
-  private final int[] shelves;
-  private final int[] valueAt;
+  private int[] highs;
+  private long[] lows;
+  private int[] shelves = {};
+  private int[] valueAt = {};
   private byte[] values = new byte[0];
 
   /** Each slot's number plus 1, by open addressing. */
-  private final int[] index;
+  private int[] index;
 
   private int size;
 
-  NameSlots(SavedNames saved, int most) {
+  NameSlots(SavedNames saved, int expected) {
+    int most = Math.max(1, expected);
     this.saved = saved;
     highs = new int[most];
     lows = new long[most];
-    shelves = new int[most];
-    valueAt = new int[most];
     index = new int[HashCommon.arraySize(most, 0.6f)];
   }
 
@@ -45,20 +44,45 @@ final class NameSlots {
     return Hashing.mix(role.code, other);
   }
 
-  /** The slot of the row's name in that space. */
+  /**
+   * The slot of the row's name in that space. Asking again gives the same, also after the search.
+   */
   int add(Transfer row, long space) {
-    int high = row.high ^ (int) Hashing.mix(space, 1);
-    long low = row.low ^ space;
-    int mask = index.length - 1;
-    int at = (int) low & mask;
-    for (; index[at] != 0; at = (at + 1) & mask) {
-      int slot = index[at] - 1;
-      if (lows[slot] == low && highs[slot] == high) return slot;
+    return add(row.high, row.low, space);
+  }
+
+  /** The same for any digest. */
+  int add(int digestHigh, long digestLow, long space) {
+    int high = digestHigh ^ (int) Hashing.mix(space, 1);
+    long low = digestLow ^ space;
+    int at = locate(high, low);
+    if (index[at] != 0) return index[at] - 1;
+    if (size == highs.length) {
+      grow();
+      at = locate(high, low);
     }
     highs[size] = high;
     lows[size] = low;
     index[at] = ++size;
     return size - 1;
+  }
+
+  private int locate(int high, long low) {
+    int mask = index.length - 1;
+    int at = (int) low & mask;
+    while (index[at] != 0 && (lows[index[at] - 1] != low || highs[index[at] - 1] != high)) {
+      at = (at + 1) & mask;
+    }
+    return at;
+  }
+
+  private void grow() {
+    highs = Arrays.copyOf(highs, size + size / 2 + 1);
+    lows = Arrays.copyOf(lows, highs.length);
+    index = new int[HashCommon.arraySize(highs.length, 0.6f)];
+    for (int slot = 0; slot < size; slot++) {
+      index[locate(highs[slot], lows[slot])] = slot + 1;
+    }
   }
 
   int size() {
@@ -67,6 +91,8 @@ final class NameSlots {
 
   /** Looks all up. It needs no lock. */
   void find() throws IOException {
+    shelves = new int[size];
+    valueAt = new int[size];
     Arrays.fill(shelves, UNKNOWN);
     ByteWriter found = new ByteWriter();
     saved
@@ -78,7 +104,7 @@ final class NameSlots {
             (slot, shelf, bytes, from, to) -> {
               shelves[slot] = shelf;
               valueAt[slot] = found.size();
-              found.writeRaw(bytes, from, to);
+              found.writeByte(to - from).writeRaw(bytes, from, to);
             });
     values = found.toArray();
   }
@@ -88,9 +114,10 @@ final class NameSlots {
     return shelves[slot] == UNKNOWN ? null : saved.shelf(shelves[slot]);
   }
 
-  /** Begins at the value of a name that is saved. */
+  /** Reads the value of a name that is saved. */
   ByteReader value(int slot) {
-    return new ByteReader(values, valueAt[slot], values.length);
+    int from = valueAt[slot] + 1;
+    return new ByteReader(values, from, from + Byte.toUnsignedInt(values[from - 1]));
   }
 
   /** Records a name, whose value the caller writes to the result. At most once for each slot. */

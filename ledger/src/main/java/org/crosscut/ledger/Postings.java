@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
@@ -38,15 +40,27 @@ final class Postings {
     void added(Transfer row, int bin, int payer, int payee);
   }
 
-  /** The owned rows that the batch adds to one booking day. */
+  /** Some rows, and the range of their accounts' arrivals. */
+  private static final class Rows {
+    long count;
+    long lowest = Long.MAX_VALUE;
+    long highest;
+
+    void add(long one, long other) {
+      count++;
+      lowest = Math.min(lowest, Math.min(one, other));
+      highest = Math.max(highest, Math.max(one, other));
+    }
+  }
+
+  /** What the batch adds to one booking day. The sum is that of the owned rows. */
   private static final class Day {
     final int day;
     final int bin;
     final Decimal sum = new Decimal();
-    long rows;
+    final Rows owned = new Rows();
+    final Rows outside = new Rows();
     final BitSet accounts;
-    long lowest = Long.MAX_VALUE;
-    long highest;
 
     Day(int day, int bin, BitSet accounts) {
       this.day = day;
@@ -66,7 +80,7 @@ final class Postings {
   private final Digests digests = new Digests();
   private int unmarked;
   private @Nullable Day lastDay;
-  private @Nullable Shelf lastShelf;
+  private final Map<Shelf.Kind, Shelf> lastShelves = new EnumMap<>(Shelf.Kind.class);
 
   Postings(LedgerState state, Batch batch, long position, Stamp stamp) {
     this.state = state;
@@ -85,11 +99,17 @@ final class Postings {
   }
 
   /** The shelf for a name that is recorded now, of a row in that bin. */
-  Shelf shelf(int bin) {
-    if (lastShelf == null || lastShelf.bin != bin) {
-      lastShelf = state.names.shelfOf(bin, position, stamp);
+  Shelf shelf(int bin, Role role) {
+    return shelf(bin, role == Role.MIRROR && batch.guarded() ? Shelf.Kind.MIRRORS : Shelf.Kind.OWN);
+  }
+
+  Shelf shelf(int bin, Shelf.Kind kind) {
+    Shelf last = lastShelves.get(kind);
+    if (last == null || last.bin != bin) {
+      last = state.names.shelfOf(bin, kind, position, stamp);
+      lastShelves.put(kind, last);
     }
-    return lastShelf;
+    return last;
   }
 
   private Day day(int day) {
@@ -158,15 +178,13 @@ final class Postings {
   private void add(Transfer row, Day day, int payer, int payee) {
     Decimal amount = row.amount;
     if (row.role == Role.OWNED) {
-      day.rows++;
+      day.owned.add(order.arrival(payer), order.arrival(payee));
       day.sum.add(amount);
-      long one = order.arrival(payer);
-      long other = order.arrival(payee);
-      day.lowest = Math.min(day.lowest, Math.min(one, other));
-      day.highest = Math.max(day.highest, Math.max(one, other));
     }
     if (row.role.isOutside()) {
-      state.ways.addOutside();
+      long own = order.arrival(row.role.knowsPayer() ? payer : payee);
+      if (batch.guarded()) day.outside.add(own, own);
+      state.ways.addOutside(batch.guarded());
     } else {
       boolean crosses = row.bank(row.payerAt) != row.bank(row.payeeAt);
       peers.count(row.role, row.otherBank(), 1, amount, crosses ? row.payeeDigest(digests) : 0);
@@ -209,15 +227,29 @@ final class Postings {
 
   /** After the last row. */
   void finish() {
-    String source = batch.sender().source();
     for (Day day : days.values()) {
-      if (day.rows == 0) continue;
-      books.count(day.bin, day.rows, day.sum.toBigDecimal());
-      state.ways.add(
-          new Ways.Use(day.day, batch.way(), source, day.rows, day.lowest, day.highest, day.bin));
-      if (batch.file() == null) state.ways.addFeed(source, batch.way());
+      if (day.owned.count > 0) books.count(day.bin, day.owned.count, day.sum.toBigDecimal());
+      recordWay(day, day.owned, 0);
+      recordWay(day, day.outside, batch.banks());
     }
     peers.publish();
     state.names.publish();
+  }
+
+  private void recordWay(Day day, Rows rows, int outsideOf) {
+    if (rows.count == 0) return;
+    String source = batch.sender().source();
+    state.ways.add(
+        new Ways.Use(
+            day.day,
+            batch.way(),
+            source,
+            rows.count,
+            rows.lowest,
+            rows.highest,
+            day.bin,
+            outsideOf,
+            !batch.guarded()));
+    if (batch.file() == null) state.ways.addFeed(source, batch.way());
   }
 }

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.Set;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.Transfer.Alias;
+import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile.Scope;
 import org.crosscut.ledger.store.Decimal;
 
@@ -18,6 +20,7 @@ import org.crosscut.ledger.store.Decimal;
  *
  * <pre>
  * By id      = way:u8 minus:u8 [day:u32] [payer:bytes [payee:bytes]] [source:bytes] id:string
+ * By bank    = way+16:u8 minus:u8 [day:u32] [payee:bytes] [source:bytes] id:string bank:string
  * By content = way:u8 day:u32 payer:bytes payee:bytes (amount:Decimal | 255:u8 written:string)
  * way        = 0 for undated rows, 1 for dated ones, or 8 for ids plus 1, 2, 4 by day, account, source
  * </pre>
@@ -30,11 +33,14 @@ final class RowNames {
   private static final int BY_ACCOUNT = 2;
   private static final int BY_SOURCE = 4;
   private static final int BY_ID = 8;
+  private static final int BY_BANK = 16;
   private static final int WRITTEN = 255;
 
   private final MessageDigest sha = sha256();
   private final byte[] digest = new byte[32];
   private final int way;
+  private final NameParts ofPayer;
+  private final NameParts ofPayee;
   private final byte[] source;
   private final ByteWriter message = new ByteWriter();
   private final Decimal amount = new Decimal();
@@ -46,6 +52,9 @@ final class RowNames {
             | (scope.contains(Scope.SOURCE) ? BY_SOURCE : 0);
     this.way = way.isById() ? BY_ID | scopes : way.equals(Way.DATED_ROWS) ? 1 : 0;
     this.source = source.getBytes(UTF_8);
+    // The account that stands in for a non-member is mixed in as a bank is.
+    ofPayer = NameParts.of(scope, false, false);
+    ofPayee = NameParts.of(scope, false, true);
   }
 
   static byte[] ofKey(String key) {
@@ -64,17 +73,60 @@ final class RowNames {
     return check == 0 ? 1 : check;
   }
 
-  void nameById(Transfer row, String id, AccountId payer, AccountId payee) {
-    message.clear().writeByte(way).writeBoolean(row.amount.signum() < 0);
-    if ((way & BY_DAY) != 0) message.writeInt(row.day);
-    if ((way & BY_ACCOUNT) != 0) {
-      add(payer);
-      // In the payee's statement, it is the payee's entries that are numbered.
-      if (!row.role.knowsPayer()) add(payee);
-    }
-    if ((way & BY_SOURCE) != 0) message.writeBytes(source);
-    message.writeString(id);
+  /** {@code payeesEntry} is as {@link NameParts#of} has it. */
+  void nameById(Transfer row, String id, AccountId payer, AccountId payee, boolean payeesEntry) {
+    spell(way, payeesEntry ? ofPayee : ofPayer, row.amount.signum() < 0, row.day, id, payer, payee);
     name(row);
+  }
+
+  /**
+   * Gives a row that has just been named by its id each {@link Alias} that applies.
+   *
+   * @param payeeIsHere whether the payee's statement is at this bank
+   * @param outsider the name of the payer's bank if that is no member, or else ""
+   */
+  void addAliases(
+      Transfer row,
+      String id,
+      AccountId payer,
+      AccountId payee,
+      boolean payeesEntry,
+      boolean payeeIsHere,
+      String outsider) {
+    NameParts parts = payeesEntry ? ofPayee : ofPayer;
+    boolean minus = row.amount.signum() < 0;
+    row.clearAliases();
+    if (ofPayee.payee() && (payeeIsHere || payeesEntry)) {
+      spell(way, payeesEntry ? ofPayer : ofPayee, minus, row.day, id, payer, payee);
+      name(row, Alias.OTHER_ENTRY);
+    }
+    if (row.amount.signum() == 0) {
+      spell(way, parts, true, row.day, id, payer, payee);
+      name(row, Alias.REVERSAL);
+    }
+    boolean numberedByPayer = parts.payer() && !parts.payee();
+    if (!outsider.isEmpty() && !numberedByPayer) {
+      NameParts anyPayer = new NameParts(parts.day(), false, parts.payee(), parts.source());
+      spell(way | BY_BANK, anyPayer, minus, row.day, id, payer, payee);
+      message.writeString(outsider);
+      name(row, Alias.BY_BANK);
+    }
+  }
+
+  private void spell(
+      int kind,
+      NameParts parts,
+      boolean minus,
+      int day,
+      String id,
+      AccountId payer,
+      AccountId payee) {
+    message.clear().writeByte(kind).writeBoolean(minus);
+    if (parts.day()) message.writeInt(day);
+    if (parts.payer()) add(payer);
+    if (parts.payee()) add(payee);
+    if (parts.source()) message.writeBytes(source);
+    message.writeString(id);
   }
 
   /** {@code written} is the amount before it was converted, or "". */
@@ -94,6 +146,12 @@ final class RowNames {
     finish();
     row.high = (int) Packed.INTS.get(digest, 0);
     row.low = (long) Packed.LONGS.get(digest, Integer.BYTES);
+  }
+
+  private void name(Transfer row, Alias alias) {
+    finish();
+    row.set(
+        alias, (int) Packed.INTS.get(digest, 0), (long) Packed.LONGS.get(digest, Integer.BYTES));
   }
 
   private void add(AccountId account) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -18,14 +19,15 @@ import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names of saved rows, and their horizon. The names of one bin's rows are on one shelf, and a
- * shelf is forgotten whole: once the window has erased its bin, or when there are too many names.
- * Its day is then before the horizon. In a checkpoint:
+ * The names of saved rows, and their {@link Horizon}. The names of one bin's rows of one kind are
+ * on one shelf, and a shelf is forgotten whole: once the window has erased its bin, or when there
+ * are too many names. In a checkpoint, with the parts in brackets once the ledger is guarded:
  *
  * <pre>
- * SavedNames = limit:varint nextShelf:varint count:varint Shelf{count} forgottenDays:ints
- *              undatedUpTo:zigzag NameTable
- * Shelf      = number:varint bin:varint day:zigzag loggedOn:zigzag lastPosition:varint names:varint
+ * SavedNames = limit:varint nextShelf:varint count:varint Shelf{count} Horizon [ofMirrors:Horizon]
+ *              NameTable
+ * Shelf      = number:varint bin:varint day:zigzag [kind:u8 formerDays:ints] loggedOn:zigzag
+ *              lastPosition:varint names:varint
  * </pre>
  */
 final class SavedNames implements AutoCloseable {
@@ -36,26 +38,67 @@ final class SavedNames implements AutoCloseable {
   private static final long KEPT_MILLIS = Duration.ofDays(3).plusHours(1).toMillis();
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** How long after it came an undated row may be booked: a weekend and the holidays around it. */
+  private static final int BOOKED_WITHIN_DAYS = 7;
+
   private static final int NEVER = Integer.MIN_VALUE;
 
-  /** The names of one bin's rows. */
+  /** The names of one bin's rows of one kind. */
   static final class Shelf {
+    enum Kind {
+      /** All but the others. Before the guards, those of mirrors too. */
+      OWN(0),
+
+      /** Apart, so that neither their number nor their loss gets another row refused. */
+      MIRRORS(1),
+
+      /** Those of {@link ByOffset}, which move no horizon. */
+      OFFSETS(2);
+
+      private static final List<Kind> BY_CODE = List.of(OWN, MIRRORS, OFFSETS);
+
+      private final int code;
+
+      Kind(int code) {
+        this.code = code;
+      }
+
+      private int keyOf(int bin) {
+        return BY_CODE.size() * bin + code;
+      }
+    }
+
     final int number;
     final int bin;
     final int day;
+    private final Kind kind;
+
+    /** The days that its rows had before they were corrected. A replay may still give them. */
+    private final IntSortedSet formerDays = new IntRBTreeSet();
+
     private int loggedOn = NEVER;
     private long lastPosition;
     private long names;
 
-    private Shelf(int number, int bin, int day) {
+    private Shelf(int number, int bin, int day, Kind kind) {
+      this.kind = kind;
       this.number = number;
       this.bin = bin;
       this.day = day;
     }
 
-    /** Undated rows were booked, at the latest, when they came. */
+    /** A slip that dated a row ahead closes no day. */
+    private void takeDaysOf(Shelf before) {
+      if (!before.formerDays.isEmpty()) formerDays.addAll(before.formerDays);
+      if (before.day != day && before.day != Bins.UNDATED && before.day <= loggedOn)
+        formerDays.add(before.day);
+    }
+
+    /** Its place in the order of forgetting. */
     private int latestDay() {
-      return day == Bins.UNDATED ? loggedOn : day;
+      int own = day == Bins.UNDATED ? loggedOn : day;
+      return formerDays.isEmpty() ? own : Math.max(own, formerDays.lastInt());
     }
   }
 
@@ -64,14 +107,16 @@ final class SavedNames implements AutoCloseable {
   private final Books books;
   private final Int2ObjectMap<Shelf> byNumber = new Int2ObjectRBTreeMap<>();
   private final Int2ObjectMap<Shelf> byBin = new Int2ObjectOpenHashMap<>();
-  private final IntSortedSet forgottenDays = new IntRBTreeSet();
-  private int undatedUpTo = NEVER;
+  private final Horizon horizon = new Horizon();
+  private final Horizon ofMirrors = new Horizon();
+  private final BooleanSupplier guarded;
   private int nextShelf;
   private long names;
   private volatile long published;
   private long limit = DEFAULT_LIMIT;
 
-  SavedNames(Scratch scratch, int memtableNames, Books books) {
+  SavedNames(Scratch scratch, int memtableNames, Books books, BooleanSupplier guarded) {
+    this.guarded = guarded;
     this.books = books;
     table = new NameTable(scratch, memtableNames);
     putter = table.new Putter();
@@ -88,14 +133,14 @@ final class SavedNames implements AutoCloseable {
   }
 
   boolean hasShelf(int bin) {
-    return byBin.containsKey(bin);
+    return Shelf.Kind.BY_CODE.stream().anyMatch(kind -> byBin.containsKey(kind.keyOf(bin)));
   }
 
   /** The shelf for a name of that bin's that is being recorded. */
-  Shelf shelfOf(int bin, long position, Stamp stamp) {
-    Shelf shelf = byBin.get(bin);
+  Shelf shelfOf(int bin, Shelf.Kind kind, long position, Stamp stamp) {
+    Shelf shelf = byBin.get(kind.keyOf(bin));
     if (shelf == null) {
-      shelf = keep(new Shelf(nextShelf++, bin, books.day(bin)));
+      shelf = keep(new Shelf(nextShelf++, bin, books.day(bin), kind));
     }
     shelf.lastPosition = position;
     shelf.loggedOn = Math.max(shelf.loggedOn, dayOf(stamp));
@@ -112,22 +157,18 @@ final class SavedNames implements AutoCloseable {
       names++;
     } else {
       before.names--;
+      if (before != shelf && guarded.getAsBoolean()) shelf.takeDaysOf(before);
     }
     return putter.begin(high, low, before != null, shelf.number);
   }
 
-  boolean hasForgottenAny() {
-    return undatedUpTo != NEVER || !forgottenDays.isEmpty();
-  }
-
-  /** Whether a row of that booking day may have had a name that is forgotten. */
-  boolean isBeforeHorizon(int day) {
-    return day <= undatedUpTo || forgottenDays.contains(day);
+  /** Whether a row of that booking day, or of none, may have had a name that is forgotten. */
+  boolean isBeforeHorizon(int day, boolean mayBeMirror) {
+    return horizon.hides(day) || (mayBeMirror && ofMirrors.hides(day));
   }
 
   NameCount count() {
-    int upTo = Math.max(undatedUpTo, forgottenDays.isEmpty() ? NEVER : forgottenDays.lastInt());
-    return new NameCount(names, limit, upTo == NEVER ? null : DayCount.text(upTo));
+    return new NameCount(names, limit, horizon.lastDay());
   }
 
   /** Makes the new names known to the table, and their number to {@link #lastCount}. */
@@ -152,11 +193,32 @@ final class SavedNames implements AutoCloseable {
 
   /** Forgets the oldest days while there are too many names. A day that is still to come stays. */
   void keepWithinLimit(Stamp stamp) {
-    if (names > limit) {
-      for (Shelf shelf : aged(each -> each.day <= dayOf(stamp))) {
-        if (names > limit) forget(shelf, stamp);
-      }
+    if (names <= limit) return;
+    List<Shelf> due = aged(each -> each.day <= dayOf(stamp) && !awaitsBooking(each));
+    for (Shelf shelf : due) {
+      if (names > limit && shelf.kind == Shelf.Kind.MIRRORS) forget(shelf, stamp);
     }
+    long mirrors =
+        byNumber.values().stream()
+            .filter(each -> each.kind == Shelf.Kind.MIRRORS)
+            .mapToLong(each -> each.names)
+            .sum();
+    for (Shelf shelf : due) {
+      if (names - mirrors > limit && shelf.kind != Shelf.Kind.MIRRORS) forget(shelf, stamp);
+    }
+  }
+
+  /** For how many days after they came its rows may be booked, and would then count twice. */
+  private int bookingLag(Shelf shelf) {
+    return guarded.getAsBoolean() && shelf.day == Bins.UNDATED && !books.isErased(shelf.bin)
+        ? BOOKED_WITHIN_DAYS
+        : 0;
+  }
+
+  /** Forgetting it now would close days that are within the promised three. */
+  private boolean awaitsBooking(Shelf shelf) {
+    int lag = bookingLag(shelf);
+    return lag > 0 && shelf.lastPosition > books.ages().olderThan(KEPT_MILLIS + lag * DAY_MILLIS);
   }
 
   void forgetErased(Stamp stamp) {
@@ -174,20 +236,23 @@ final class SavedNames implements AutoCloseable {
   private void forget(Shelf shelf, Stamp stamp) {
     table.forget(shelf.number);
     byNumber.remove(shelf.number);
-    byBin.remove(shelf.bin);
+    byBin.remove(shelf.kind.keyOf(shelf.bin));
     names -= shelf.names;
     publish();
-    if (shelf.names > 0 && shelf.day == Bins.UNDATED) {
+    if (shelf.names <= 0 || shelf.kind == Shelf.Kind.OFFSETS) return;
+    Horizon moved = shelf.kind == Shelf.Kind.MIRRORS ? ofMirrors : horizon;
+    shelf.formerDays.forEach(moved::close);
+    if (shelf.day == Bins.UNDATED) {
       // A clock that was ahead when they came must not close the days until then.
-      undatedUpTo = Math.max(undatedUpTo, Math.min(shelf.loggedOn, dayOf(stamp) - 3));
-    } else if (shelf.names > 0) {
-      forgottenDays.add(shelf.day);
+      moved.closeUpTo(Math.min(shelf.loggedOn + bookingLag(shelf), dayOf(stamp) - 3));
+    } else {
+      moved.close(shelf.day);
     }
   }
 
   private Shelf keep(Shelf shelf) {
     byNumber.put(shelf.number, shelf);
-    byBin.put(shelf.bin, shelf);
+    byBin.put(shelf.kind.keyOf(shelf.bin), shelf);
     return shelf;
   }
 
@@ -199,26 +264,38 @@ final class SavedNames implements AutoCloseable {
     manifest.writeVarLong(limit).writeVarInt(nextShelf).writeVarInt(byNumber.size());
     for (Shelf shelf : byNumber.values()) {
       manifest.writeVarInt(shelf.number).writeVarInt(shelf.bin).writeSignedVarLong(shelf.day);
+      if (guarded.getAsBoolean()) {
+        manifest.writeByte(shelf.kind.code).writeInts(shelf.formerDays.toIntArray());
+      }
       manifest.writeSignedVarLong(shelf.loggedOn).writeVarLong(shelf.lastPosition);
       manifest.writeVarLong(shelf.names);
     }
-    manifest.writeInts(forgottenDays.toIntArray()).writeSignedVarLong(undatedUpTo);
+    horizon.write(manifest);
+    if (guarded.getAsBoolean()) ofMirrors.write(manifest);
     table.checkpoint(folder, manifest);
   }
 
   /** Fills a new one from a checkpoint. */
   void restore(Path folder, ByteReader in) throws IOException {
+    boolean hasKinds = guarded.getAsBoolean();
     limit = in.readVarLong();
     nextShelf = in.readVarInt();
     for (int left = in.readVarInt(); left > 0; left--) {
-      Shelf shelf = keep(new Shelf(in.readVarInt(), in.readVarInt(), (int) in.readSignedVarLong()));
+      Shelf shelf =
+          keep(
+              new Shelf(
+                  in.readVarInt(),
+                  in.readVarInt(),
+                  (int) in.readSignedVarLong(),
+                  hasKinds ? Shelf.Kind.BY_CODE.get(in.readByte()) : Shelf.Kind.OWN));
+      if (hasKinds) shelf.formerDays.addAll(new IntRBTreeSet(in.readInts()));
       shelf.loggedOn = (int) in.readSignedVarLong();
       shelf.lastPosition = in.readVarLong();
       shelf.names = in.readVarLong();
       names += shelf.names;
     }
-    forgottenDays.addAll(new IntRBTreeSet(in.readInts()));
-    undatedUpTo = (int) in.readSignedVarLong();
+    horizon.read(in);
+    if (hasKinds) ofMirrors.read(in);
     table.restore(folder, in);
     publish();
   }

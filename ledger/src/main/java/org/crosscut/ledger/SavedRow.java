@@ -13,40 +13,52 @@ import org.crosscut.ledger.store.Tombstone;
  * shelf's, and a mirror's bank is part of its name.
  *
  * <pre>
- * Value = flags:u8 [version:varint] [written:u32] [payer:End payee:End amount:Decimal]
- * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if it is a payment
+ * Value = flags:u8 [banks:varint] [version:varint] [written:u32] [payer:End payee:End amount:Decimal]
+ * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if a payment, 5 if banks
  * End   = number:varint | tag:u32          a tag where the Role keeps no id
  * </pre>
+ *
+ * @param banks how many had joined when it was saved, if it may be found by another name than its
+ *     own; or 0, as in all that release 0.5 saved
  */
 record SavedRow(
-    Role role, long version, int written, boolean payment, int payer, int payee, Decimal amount) {
+    Role role,
+    int banks,
+    long version,
+    int written,
+    boolean payment,
+    int payer,
+    int payee,
+    Decimal amount) {
   private static final int VERSIONED = 4;
   private static final int CONVERTED = 8;
   private static final int PAYMENT = 16;
+  private static final int BANKS = 32;
 
-  static SavedRow of(Transfer row, long version, int payer, int payee) {
-    return new SavedRow(row.role, version, row.written, true, payer, payee, row.amount);
+  static SavedRow of(Transfer row, int banks, int payer, int payee) {
+    return new SavedRow(row.role, banks, row.version, row.written, true, payer, payee, row.amount);
   }
 
-  static SavedRow noPayment(Role role, long version) {
-    return new SavedRow(role, version, 0, false, 0, 0, new Decimal());
+  static SavedRow noPayment(Role role, int banks, long version) {
+    return new SavedRow(role, banks, version, 0, false, 0, 0, new Decimal());
   }
 
   SavedRow withVersion(long newVersion) {
-    return new SavedRow(role, newVersion, written, payment, payer, payee, amount);
+    return new SavedRow(role, banks, newVersion, written, payment, payer, payee, amount);
   }
 
   static SavedRow read(ByteReader in) {
     int flags = in.readByte();
     Role role = Role.of(flags);
+    int banks = (flags & BANKS) == 0 ? 0 : in.readVarInt();
     long version = (flags & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
-    if ((flags & PAYMENT) == 0) return noPayment(role, version);
+    if ((flags & PAYMENT) == 0) return noPayment(role, banks, version);
     int written = (flags & CONVERTED) == 0 ? 0 : in.readInt();
     int payer = role.knowsPayer() ? in.readVarInt() : in.readInt();
     int payee = role.knowsPayee() ? in.readVarInt() : in.readInt();
     Decimal amount = new Decimal();
     amount.read(in);
-    return new SavedRow(role, version, written, true, payer, payee, amount);
+    return new SavedRow(role, banks, version, written, true, payer, payee, amount);
   }
 
   void write(ByteWriter out) {
@@ -54,7 +66,9 @@ record SavedRow(
         role.code
             | (version == Facts.NO_VERSION ? 0 : VERSIONED)
             | (written == 0 ? 0 : CONVERTED)
-            | (payment ? PAYMENT : 0));
+            | (payment ? PAYMENT : 0)
+            | (banks == 0 ? 0 : BANKS));
+    if (banks != 0) out.writeVarInt(banks);
     if (version != Facts.NO_VERSION) out.writeVarLong(version);
     if (written != 0) out.writeInt(written);
     if (payment) {
@@ -79,7 +93,9 @@ record SavedRow(
         role,
         true,
         day,
-        role.knowsPayer() ? End.of(accounts, payer) : End.tagged(otherBank, payer),
+        role.knowsPayer()
+            ? End.of(accounts, payer)
+            : End.tagged(role == Role.MIRROR ? otherBank : 0, payer),
         role.knowsPayee() ? End.of(accounts, payee) : End.tagged(0, payee),
         amount.toBigDecimal(),
         written);

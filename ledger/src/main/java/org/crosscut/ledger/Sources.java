@@ -1,6 +1,8 @@
 package org.crosscut.ledger;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -17,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Sources = count:varint (name:string position:varint profile:string){count}
  *           count:varint (name:string disjointFrom:Sources){count}
+ *           [count:varint name:string{count}]          once guarded: the numbered ones
  * </pre>
  */
 final class Sources {
+  /** The number of no source. */
+  static final int UNKNOWN = 0;
+
   /** A profile, and the position at which it was logged. */
   static final class Stored {
     static final Stored NONE = new Stored("{}", 0);
@@ -53,6 +59,19 @@ final class Sources {
   /** By its profile or its latest saved batch, whichever came last. */
   private final Map<String, Set<String>> disjointFrom = new HashMap<>();
 
+  /** Those that have saved a file with no ids, in order. */
+  private final List<String> numbered = new ArrayList<>();
+
+  /** What stands for it in its rows' {@link Copies}. Only the apply thread may ask. */
+  int numberOf(String name) {
+    if (!numbered.contains(name)) numbered.add(name);
+    return numbered.indexOf(name) + 1;
+  }
+
+  String nameOf(int number) {
+    return numbered.get(number - 1);
+  }
+
   Stored get(String name) {
     return profiles.getOrDefault(name, Stored.NONE);
   }
@@ -84,17 +103,21 @@ final class Sources {
             || disjointFrom.getOrDefault(other, Set.of()).contains(sender.source()));
   }
 
-  void write(ByteWriter out) {
+  void write(ByteWriter out, boolean guarded) {
     out.writeVarInt(profiles.size());
     profiles.forEach((name, stored) ->
         out.writeString(name).writeVarLong(stored.position).writeString(stored.json));
     out.writeVarInt(disjointFrom.size());
     new TreeMap<>(disjointFrom)
         .forEach((name, others) -> Entry.writeSources(out.writeString(name), others));
+    if (guarded) {
+      out.writeVarInt(numbered.size());
+      numbered.forEach(out::writeString);
+    }
   }
 
   /** Fills a new one from a checkpoint. */
-  void read(ByteReader in) {
+  void read(ByteReader in, boolean guarded) {
     for (int left = in.readVarInt(); left > 0; left--) {
       String name = in.readString();
       long position = in.readVarLong();
@@ -103,5 +126,6 @@ final class Sources {
     for (int left = in.readVarInt(); left > 0; left--) {
       disjointFrom.put(in.readString(), Entry.readSources(in));
     }
+    for (int left = guarded ? in.readVarInt() : 0; left > 0; left--) numbered.add(in.readString());
   }
 }

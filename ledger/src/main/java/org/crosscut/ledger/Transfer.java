@@ -12,10 +12,11 @@ import org.crosscut.ledger.store.Decimal;
  *
  * <pre>
  * Transfer = 255:u8                                        a row that only takes up an offset
- *          | flags:u8 [day:zigzag] [Named] payer:Account payee:Account amount:Decimal
- * flags    = bits 0-1 the Role, bit 2 set if it has a day, bit 3 if it is Named
- * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint]
- * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again
+ *          | flags:u8 [day:zigzag] [leftBank:u8] [Named] payer:Account payee:Account amount:Decimal
+ * flags    = bits 0-1 the Role, bit 2 set if it has a day, 3 if it is Named, 4 if leftBank
+ * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint] [Aliases]
+ * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again, 6 Aliases
+ * Aliases  = kinds:u8 name:u8{12}*                         a bit and a name for each Alias
  * Account  = length:u8 bank:u8 id:u8{length - 1}
  *          | 245:u8 bank:u8 number:u32                     one of the {@link KnownAccounts}
  *          | 253:u8 bank:u8 number:u32 digest:u64          such a payee of a row between banks
@@ -32,12 +33,35 @@ final class Transfer {
 
   private static final int DATED = 4;
   private static final int NAMED = 8;
+  private static final int LEFT = 16;
   private static final int VERSIONED = 1;
   private static final int CONVERTED = 2;
   private static final int COPIED = 4;
   private static final int NO_PAYMENT = 8;
   private static final int CORRECTS = 16;
   private static final int AGAIN = 32;
+  private static final int ALIASED = 64;
+
+  static final int NO_BANK = -1;
+  private static final int ALIASES = Alias.values().length;
+
+  /** Another name under which a row with an id may be saved. Only a guarded batch has any. */
+  enum Alias {
+    /** With ids by account: as an entry in the other account's statement. */
+    OTHER_ENTRY(0),
+
+    /** Of an amount of zero, which has no sign: as a reversal. */
+    REVERSAL(1),
+
+    /** Of a receipt from a non-member: by that bank's name, whichever account paid. */
+    BY_BANK(2);
+
+    private final int code;
+
+    Alias(int code) {
+      this.code = code;
+    }
+  }
 
   final Decimal amount = new Decimal();
 
@@ -54,6 +78,14 @@ final class Transfer {
   int high;
 
   long low;
+
+  private int aliases;
+  private final int[] aliasHighs = new int[ALIASES];
+  private final long[] aliasLows = new long[ALIASES];
+
+  /** In a guarded batch, the number of a non-member that was a member once. */
+  int leftBank = NO_BANK;
+
   long version = Facts.NO_VERSION;
 
   /** A check of the amount before it was converted, or 0 if it was not. */
@@ -81,8 +113,13 @@ final class Transfer {
 
   /** Writes all that comes before the accounts. */
   void writeHead(ByteWriter out, boolean named) {
-    out.writeByte(role.code | (day == Bins.UNDATED ? 0 : DATED) | (named ? NAMED : 0));
+    out.writeByte(
+        role.code
+            | (day == Bins.UNDATED ? 0 : DATED)
+            | (named ? NAMED : 0)
+            | (leftBank == NO_BANK ? 0 : LEFT));
     if (day != Bins.UNDATED) out.writeSignedVarLong(day);
+    if (leftBank != NO_BANK) out.writeByte(leftBank);
     if (!named) return;
     int marks =
         (version == Facts.NO_VERSION ? 0 : VERSIONED)
@@ -90,11 +127,52 @@ final class Transfer {
             | (copy == 1 ? 0 : COPIED)
             | (payment ? 0 : NO_PAYMENT)
             | (corrects ? CORRECTS : 0)
-            | (again ? AGAIN : 0);
+            | (again ? AGAIN : 0)
+            | (aliases == 0 ? 0 : ALIASED);
     out.writeByte(marks).writeInt(high).writeLong(low);
     if ((marks & VERSIONED) != 0) out.writeVarLong(version);
     if ((marks & CONVERTED) != 0) out.writeInt(written);
     if ((marks & COPIED) != 0) out.writeVarInt(copy);
+    if (aliases == 0) return;
+    out.writeByte(aliases);
+    for (int at = 0; at < ALIASES; at++) {
+      if ((aliases >> at & 1) != 0) out.writeInt(aliasHighs[at]).writeLong(aliasLows[at]);
+    }
+  }
+
+  private void readAliases(ByteReader in) {
+    aliases = in.readByte();
+    for (int at = 0; at < ALIASES; at++) {
+      if ((aliases >> at & 1) == 0) continue;
+      aliasHighs[at] = in.readInt();
+      aliasLows[at] = in.readLong();
+    }
+  }
+
+  void clearAliases() {
+    aliases = 0;
+  }
+
+  void set(Alias alias, int itsHigh, long itsLow) {
+    aliases |= 1 << alias.code;
+    aliasHighs[alias.code] = itsHigh;
+    aliasLows[alias.code] = itsLow;
+  }
+
+  boolean hasAliases() {
+    return aliases != 0;
+  }
+
+  boolean has(Alias alias) {
+    return (aliases >> alias.code & 1) != 0;
+  }
+
+  int high(Alias alias) {
+    return aliasHighs[alias.code];
+  }
+
+  long low(Alias alias) {
+    return aliasLows[alias.code];
   }
 
   static void writeAccount(ByteWriter out, int bank, byte[] id, int from, int to, boolean kept) {
@@ -124,6 +202,7 @@ final class Transfer {
     if (isVoid) return this;
     if (role != Role.of(flags)) role = Role.of(flags);
     day = (flags & DATED) == 0 ? Bins.UNDATED : (int) in.readSignedVarLong();
+    leftBank = (flags & LEFT) == 0 ? NO_BANK : in.readByte();
     int marks = 0;
     if ((flags & NAMED) != 0) {
       marks = in.readByte();
@@ -133,6 +212,8 @@ final class Transfer {
     version = (marks & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
     written = (marks & CONVERTED) == 0 ? 0 : in.readInt();
     copy = (marks & COPIED) == 0 ? 1 : in.readVarInt();
+    aliases = 0;
+    if ((marks & ALIASED) != 0) readAliases(in);
     payment = (marks & NO_PAYMENT) == 0;
     corrects = (marks & CORRECTS) != 0;
     again = (marks & AGAIN) != 0;
@@ -184,6 +265,11 @@ final class Transfer {
   /** The bank that is not this one, or this one's if both ends are here. */
   int otherBank() {
     return bank(role.knowsPayer() ? payeeAt : payerAt);
+  }
+
+  /** The same, also if it has left. */
+  int otherBankEver() {
+    return leftBank == NO_BANK ? otherBank() : leftBank;
   }
 
   /** Of an account that the bank does not keep. */

@@ -36,6 +36,11 @@ record Way(String name) {
     return name.startsWith(IDS);
   }
 
+  /** Whether two sources that name their rows in this way never give one name. */
+  boolean isBySource() {
+    return isById() && name.contains("source");
+  }
+
   boolean isByContent() {
     return equals(DATED_ROWS) || equals(UNDATED_ROWS);
   }

@@ -12,12 +12,13 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Extent;
 
 /**
- * For each booking day, the {@link Way}s and sources by which its owned rows were named. In a
- * checkpoint:
+ * For each booking day, the {@link Way}s and sources by which its rows, but for mirrors, were
+ * named. In a checkpoint:
  *
  * <pre>
- * Ways = count:varint Use{count} feeds:Sources hasOutside:u8
+ * Ways = count:varint Use{count} feeds:Sources hasOutside:u8 [hasEarlyOutside:u8]
  * Use  = day:zigzag way:string source:string rows:varint lowest:varint highest:varint lastBin:varint
+ *        [outsideOf:varint early:u8]                          both parts once it is guarded
  * </pre>
  */
 final class Ways {
@@ -26,8 +27,32 @@ final class Ways {
    *
    * @param lowest of the {@linkplain Extent#arrival arrivals} of their accounts, and {@code
    *     highest} likewise
+   * @param outsideOf 0 for owned rows. For payments with non-members, how many banks had joined
+   *     when the first was saved.
+   * @param early whether any was saved before the guards, when only owned rows were recorded here
    */
-  record Use(int day, Way way, String source, long rows, long lowest, long highest, int lastBin) {
+  record Use(
+      int day,
+      Way way,
+      String source,
+      long rows,
+      long lowest,
+      long highest,
+      int lastBin,
+      int outsideOf,
+      boolean early) {
+    boolean isOutside() {
+      return outsideOf > 0;
+    }
+
+    private boolean isOf(Way itsWay, String itsSource, boolean outside) {
+      return way.equals(itsWay) && source.equals(itsSource) && isOutside() == outside;
+    }
+
+    private Use withRows(long newRows) {
+      return new Use(day, way, source, newRows, lowest, highest, lastBin, outsideOf, early);
+    }
+
     /** This tells apart unrelated sources. */
     boolean mayHave(long arrival) {
       return arrival >= lowest && arrival <= highest;
@@ -39,7 +64,15 @@ final class Ways {
       long high = before.number(highest);
       boolean mixed = high - low != highest - lowest;
       return new Use(
-          day, way, source, rows, mixed ? 0 : low, mixed ? before.size() - 1L : high, lastBin);
+          day,
+          way,
+          source,
+          rows,
+          mixed ? 0 : low,
+          mixed ? before.size() - 1L : high,
+          lastBin,
+          outsideOf,
+          early);
     }
 
     private Use plus(Use more) {
@@ -50,7 +83,9 @@ final class Ways {
           rows + more.rows,
           Math.min(lowest, more.lowest),
           Math.max(highest, more.highest),
-          Math.max(lastBin, more.lastBin));
+          Math.max(lastBin, more.lastBin),
+          Math.min(outsideOf, more.outsideOf),
+          early || more.early);
     }
   }
 
@@ -60,6 +95,7 @@ final class Ways {
   private final Set<String> feeds = new TreeSet<>();
 
   private boolean hasOutside;
+  private boolean hasEarlyOutside;
 
   List<Use> on(int day) {
     return byDay.getOrDefault(day, List.of());
@@ -69,15 +105,27 @@ final class Ways {
     return byDay.values().stream().flatMap(List::stream).toList();
   }
 
-  long rows(int day, Way way) {
-    return on(day).stream().filter(use -> use.way.equals(way)).mapToLong(Use::rows).sum();
+  /** Some rows are no longer saved as they were. */
+  void subtract(int day, Way way, String source, boolean outside, long rows) {
+    List<Use> uses = byDay.get(day);
+    if (uses == null) return;
+    uses.replaceAll(
+        use -> use.isOf(way, source, outside) ? use.withRows(Math.max(0, use.rows - rows)) : use);
+  }
+
+  /** Erased rows are not among those that a file is compared with. */
+  void discount(IntPredicate isErased) {
+    byDay
+        .values()
+        .forEach(
+            uses -> uses.replaceAll(use -> isErased.test(use.lastBin) ? use.withRows(0) : use));
   }
 
   void add(Use more) {
     List<Use> uses = byDay.computeIfAbsent(more.day, _ -> new ArrayList<>());
     for (int at = 0; at < uses.size(); at++) {
       Use use = uses.get(at);
-      if (use.way.equals(more.way) && use.source.equals(more.source)) {
+      if (use.isOf(more.way, more.source, more.isOutside())) {
         uses.set(at, use.plus(more));
         return;
       }
@@ -95,8 +143,14 @@ final class Ways {
         || feeds.contains(source + " " + Way.EARLIER_RELEASE.name());
   }
 
-  void addOutside() {
+  void addOutside(boolean guarded) {
     hasOutside = true;
+    hasEarlyOutside |= !guarded;
+  }
+
+  /** Whether some payments with non-members are in no {@link Use}. */
+  boolean hasEarlyOutside() {
+    return hasEarlyOutside;
   }
 
   /** Whether any payment with a non-member was ever saved. */
@@ -114,19 +168,21 @@ final class Ways {
     byDay.values().forEach(uses -> uses.replaceAll(use -> use.swept(before)));
   }
 
-  void write(ByteWriter out) {
+  void write(ByteWriter out, boolean guarded) {
     List<Use> uses = all();
     out.writeVarInt(uses.size());
     for (Use use : uses) {
       out.writeSignedVarLong(use.day).writeString(use.way.name()).writeString(use.source);
       out.writeVarLong(use.rows).writeVarLong(use.lowest).writeVarLong(use.highest);
       out.writeVarInt(use.lastBin);
+      if (guarded) out.writeVarInt(use.outsideOf).writeBoolean(use.early);
     }
     Entry.writeSources(out, feeds).writeBoolean(hasOutside);
+    if (guarded) out.writeBoolean(hasEarlyOutside);
   }
 
   /** Fills a new one from a checkpoint. */
-  void read(ByteReader in) {
+  void read(ByteReader in, boolean guarded) {
     for (int left = in.readVarInt(); left > 0; left--) {
       add(
           new Use(
@@ -136,9 +192,12 @@ final class Ways {
               in.readVarLong(),
               in.readVarLong(),
               in.readVarLong(),
-              in.readVarInt()));
+              in.readVarInt(),
+              guarded ? in.readVarInt() : 0,
+              !guarded || in.readBoolean()));
     }
     feeds.addAll(Entry.readSources(in));
     hasOutside = in.readBoolean();
+    hasEarlyOutside = guarded ? in.readBoolean() : hasOutside;
   }
 }

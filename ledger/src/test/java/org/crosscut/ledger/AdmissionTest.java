@@ -170,12 +170,13 @@ class AdmissionTest {
   @Test
   void aDateInTheFutureDoesNotCloseItsDay() {
     bank.intake.limitNames(0);
-    bank.post(named(8, "misdated"));
+    bank.post(named(15, "misdated"));
     bank.post(undated("U1"));
-    bank.passDays(7, 0);
+    bank.passDays(14, 0);
     assertEquals(1, bank.ledger.nameCount());
     assertEquals("horizon", refusal(() -> bank.post(named(0, "U1"))));
-    assertEquals(1, bank.post(named(8, "T1")).owned());
+    assertEquals("horizon", refusal(() -> bank.post(named(7, "U1"))));
+    assertEquals(1, bank.post(named(15, "T1")).owned());
   }
 
   @Test

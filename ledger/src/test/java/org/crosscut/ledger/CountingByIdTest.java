@@ -161,10 +161,14 @@ class CountingByIdTest {
     String rows = ids("a,x,a,y,1,2027-03-01,1", "a,x,a,y,1,2027-03-02,1", "a,z,a,y,1,2027-03-02,1");
     assertCounts("owned 3", bank.post(rows, "Source", "daily"));
     assertCounts("repeated 3", bank.post(rows, "Source", "daily"));
+    String one = ids("a,x,a,y,1,2027-03-05,1");
     for (String source : List.of("cards", "wires")) {
       bank.intake.declare(source, "{\"id_scope\": [\"source\"]}");
-      assertCounts("owned 1", bank.post(ids("a,x,a,y,1,2027-03-05,1"), "Source", source));
     }
+    assertCounts("owned 1", bank.post(one, "Source", "cards"));
+    assertThrows(Refused.class, () -> bank.post(one, "Source", "wires"));
+    bank.intake.declare("wires", "{\"id_scope\": [\"source\"], \"disjoint_from\": [\"cards\"]}");
+    assertCounts("owned 1", bank.post(one, "Source", "wires"));
   }
 
   @Test

@@ -45,7 +45,23 @@ class NamesModelTest {
       boolean update) {
 
     String name() {
-      return fromBank + " " + (amount < 0) + " " + id;
+      return name(amount < 0);
+    }
+
+    String name(boolean minus) {
+      return fromBank + " " + minus + " " + id;
+    }
+
+    boolean weighs() {
+      return payment && amount != 0;
+    }
+
+    boolean isOlderThan(Row known) {
+      return version != NONE && version < known.version;
+    }
+
+    boolean corrects(Row known, boolean correct) {
+      return !isOlderThan(known) && (version > known.version || update || correct);
     }
 
     String five() {
@@ -147,17 +163,27 @@ class NamesModelTest {
 
   /** The rules for one row. False if it refuses its batch. */
   private static boolean apply(Row row, boolean correct, Map<String, Row> names) {
-    Row known = names.get(row.name());
+    String name = row.name();
+    Row reversal = row.amount == 0 ? names.get(row.name(true)) : null;
+    if (reversal != null && !names.containsKey(name)) {
+      boolean ordered = row.corrects(reversal, correct) || row.isOlderThan(reversal);
+      if (reversal.payment ? ordered || reversal.amount == 0 : !row.payment) name = row.name(true);
+    } else if (reversal != null && reversal.weighs() && names.getOrDefault(name, row).weighs()) {
+      if (row.corrects(reversal, correct) && row.fromBank.equals("a")) return false;
+    }
+    Row known = names.get(name);
     if (known == null) {
-      if (row.payment || row.version != NONE) names.put(row.name(), row);
+      if (row.payment || row.version != NONE) names.put(name, row);
       return true;
     }
     int highest = Math.max(known.version, row.version);
+    boolean corrects = row.corrects(known, correct);
     if (row.says(known)) {
-      names.put(row.name(), known.with(known.day, highest));
-    } else if (row.version == NONE || row.version >= known.version) {
-      if (row.version <= known.version && !row.update && !correct) return !row.fromBank.equals("a");
-      names.put(row.name(), row.with(row.day == NONE ? known.day : row.day, highest));
+      boolean dates = corrects && row.payment && known.day == NONE;
+      names.put(name, known.with(dates ? row.day : known.day, highest));
+    } else if (!row.isOlderThan(known)) {
+      if (!corrects) return !row.fromBank.equals("a");
+      names.put(name, row.with(row.day == NONE ? known.day : row.day, highest));
     }
     return true;
   }

@@ -34,7 +34,7 @@ class SweepTest {
       assertFalse(isOnDisk(bank, "leaving-id"));
       assertTrue(isOnDisk(bank, "staying-id"));
       assertEquals("repeated 2", Replica.counts(bank.post(rows)));
-      assertEquals(0, bank.post(WITH_IDS + "a,own-id,c,another,5,T1\n").repeated());
+      assertThrows(Refused.class, () -> bank.post(WITH_IDS + "a,own-id,c,another,5,T1\n"));
 
       // A node that has not heard of the departure still spells such ids out.
       bank.restart();

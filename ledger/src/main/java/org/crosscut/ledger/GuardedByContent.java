@@ -1,0 +1,267 @@
+package org.crosscut.ledger;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.crosscut.ledger.Copies.Lot;
+import org.crosscut.ledger.SavedNames.Shelf;
+import org.crosscut.ledger.store.Decimal;
+
+/**
+ * The rules for a file with no ids. A row is compared with the copies that it has in any role, but
+ * for those that are erased and those of a source that is disjoint from its own.
+ */
+final class GuardedByContent extends ByContent {
+  private final boolean hasOutside;
+
+  /** By slot: how many copies leave the totals with non-members, since their bank has joined. */
+  private final Int2IntOpenHashMap moved = new Int2IntOpenHashMap();
+
+  private final BitSet recorded = new BitSet();
+
+  /** By slot, the saved names that are written anew once all rows are posted. */
+  private final Int2ObjectMap<Changed> changed = new Int2ObjectLinkedOpenHashMap<>();
+
+  private record Changed(Copies copies, Role role) {}
+
+  /**
+   * The copies of one row.
+   *
+   * @param kept those that stay as they are
+   * @param movable those that were saved while its other bank was no member
+   * @param uncounted those of both kinds that are not in {@link DayCount#saved}
+   */
+  private record Saved(int kept, int movable, int erased, int uncounted) {
+    static final Saved NOTHING = new Saved(0, 0, 0, 0);
+  }
+
+  GuardedByContent(LedgerState state, Batch batch) {
+    super(state, batch);
+    hasOutside = state.ways.hasOutside();
+  }
+
+  @Override
+  void addOtherNames(Transfer row) {
+    var _ = formerSlot(row);
+    var _ = formerClaim(row);
+  }
+
+  /** Whether it may be saved in the role that it had before its other bank joined or left. */
+  private boolean hasFormer(Transfer row) {
+    return row.role.isOutside()
+        ? row.leftBank != Transfer.NO_BANK
+        : hasOutside && row.bank(row.payerAt) != row.bank(row.payeeAt);
+  }
+
+  private static Role formerRole(Transfer row) {
+    if (!row.role.isOutside()) return row.role.outside();
+    return row.role.knowsPayer() ? Role.OWNED : Role.MIRROR;
+  }
+
+  private static long formerSpace(Transfer row) {
+    return NameSlots.space(formerRole(row), row.role.isOutside() ? row.leftBank : 0);
+  }
+
+  private int formerSlot(Transfer row) {
+    return hasFormer(row) ? slots.add(row, formerSpace(row)) : NONE;
+  }
+
+  private int formerClaim(Transfer row) {
+    return row.again && hasFormer(row) ? claim(row, formerSpace(row)) : NONE;
+  }
+
+  @Override
+  void decide(Transfer row) {
+    int slot = slotOf[row.index];
+    int former = formerSlot(row);
+    Saved saved = saved(row, slot, former);
+    boolean common = row.copy <= saved.kept + saved.movable;
+    int movable = saved.movable == 0 ? 0 : saved.movable - moved.get(former);
+    int missing = row.copy - saved.kept - more[slot];
+    boolean erased = saved.erased > 0;
+    if (row.again) {
+      int claim = claimOf[row.index];
+      int formerClaim = formerClaim(row);
+      boolean done =
+          more[claim] > 0 || stands(claim) || (row.role.isOutside() && stands(formerClaim));
+      missing = done ? 0 : 1;
+      movable = stands(formerClaim) ? movable : 0;
+      erased = isErased(claim) || isErased(formerClaim);
+    }
+    Day day = row.role == Role.MIRROR ? new Day() : day(row);
+    int moves = Math.min(missing, movable);
+    if (missing > 0
+        && missing > moves
+        && !(erased ? admission.restores(row, row.day) : admission.admits(row))) {
+      // Leaving it out settles it, so it must not put its day in doubt.
+      skipped++;
+      return;
+    }
+    // A day that has all the saved rows must be seen to, but an undated one is never sure anyway.
+    if (!common
+        || row.day == Bins.UNDATED
+        || row.copy <= saved.kept + saved.movable - saved.uncounted) {
+      day.rows++;
+      day.common += common ? 1 : 0;
+    }
+    if (missing <= 0) {
+      repeated++;
+      return;
+    }
+    more[slot] += missing;
+    if (row.again) more[claimOf[row.index]] = 1;
+    if (moves > 0) moved.addTo(former, moves);
+    if (row.role != Role.MIRROR) takenBack += moves;
+    day.added += missing - moves;
+    add(row, missing);
+  }
+
+  private boolean isKnown(int slot) {
+    return slot != NONE && slots.shelf(slot) != null;
+  }
+
+  private boolean isErased(int claim) {
+    Shelf shelf = claim == NONE ? null : slots.shelf(claim);
+    return shelf != null && state.books.isErased(shelf.bin);
+  }
+
+  private boolean isErased(Lot lot) {
+    return state.books.isErased(lot.bin());
+  }
+
+  private boolean stands(int claim) {
+    return isKnown(claim) && !isErased(claim);
+  }
+
+  private Saved saved(Transfer row, int slot, int formerSlot) {
+    if (!isKnown(slot) && !isKnown(formerSlot)) return Saved.NOTHING;
+    Role formerRole = formerRole(row);
+    Copies own = copies(slot, row.role);
+    Copies former = copies(formerSlot, formerRole);
+    Predicate<Lot> gone = lot -> isComparable(lot, row.day) && isErased(lot);
+    Predicate<Lot> stands = lot -> isComparable(lot, row.day) && !isErased(lot);
+    Predicate<Lot> early = lot -> lot.source() == Sources.UNKNOWN;
+    if (row.role.isOutside()) {
+      int asMember = former.count(stands);
+      return new Saved(
+          own.count(stands) + asMember,
+          0,
+          own.count(gone) + former.count(gone),
+          own.count(stands.and(early)) + (formerRole == Role.MIRROR ? asMember : 0));
+    }
+    return new Saved(
+        own.count(stands),
+        former.count(movable(row)),
+        own.count(gone) + former.count(gone.and(lot -> hasJoinedSince(lot, row))),
+        former.count(movable(row).and(early)));
+  }
+
+  private Predicate<Lot> movable(Transfer row) {
+    return lot -> hasJoinedSince(lot, row) && isComparable(lot, row.day) && !isErased(lot);
+  }
+
+  /** Banks are numbered as they join, so one that was a member at the time is another bank. */
+  private static boolean hasJoinedSince(Lot lot, Transfer row) {
+    return row.otherBank() >= lot.banks();
+  }
+
+  /** Release 0.5 kept no source with a copy, so it may be of any that had saved the day by then. */
+  private boolean isComparable(Lot lot, int day) {
+    Sources sources = state.sources;
+    if (lot.source() != Sources.UNKNOWN) {
+      return !sources.areDisjoint(batch.sender(), sources.nameOf(lot.source()));
+    }
+    List<Ways.Use> uses =
+        state.ways.on(day).stream()
+            .filter(use -> use.early() && use.way().equals(batch.way()))
+            .toList();
+    return uses.isEmpty()
+        || uses.stream().anyMatch(use -> !sources.areDisjoint(batch.sender(), use.source()));
+  }
+
+  private Copies copies(int slot, Role role) {
+    Copies copies = new Copies(role.isOutside());
+    Shelf shelf = slot == NONE ? null : slots.shelf(slot);
+    return shelf == null ? copies : copies.read(slots.value(slot), shelf.bin);
+  }
+
+  @Override
+  void post(Postings postings) {
+    int source = state.sources.numberOf(batch.sender().source());
+    postings.addAll(
+        adds,
+        _ -> {},
+        (row, bin, payer, payee) -> {
+          int former = moved.isEmpty() ? NONE : formerSlot(row);
+          if (moved.containsKey(former)) {
+            takeBack(
+                former,
+                moved.remove(former),
+                movable(row),
+                formerRole(row),
+                row,
+                payer,
+                payee,
+                postings);
+          }
+          int slot = slotOf[row.index];
+          if (row.again) slots.put(claimOf[row.index], postings.shelf(bin, row.role));
+          if (recorded.get(slot)) return;
+          recorded.set(slot);
+          boolean outside = row.role.isOutside();
+          BigDecimal amount = outside ? row.amount.toBigDecimal() : null;
+          Lot lot = new Lot(more[slot], bin, outside ? batch.banks() : 0, source, amount);
+          if (!isKnown(slot)) {
+            Copies.write(lot, outside, slots.put(slot, postings.shelf(bin, row.role)));
+            return;
+          }
+          // The totals that banks reconcile still have the erased copies that these replace.
+          int replaced = !row.again || isErased(claimOf[row.index]) ? more[slot] : 0;
+          takeBack(
+                  slot,
+                  replaced,
+                  each -> isErased(each) && isComparable(each, row.day),
+                  row.role,
+                  row,
+                  payer,
+                  payee,
+                  postings)
+              .add(lot, state.books::isErased);
+        });
+    changed.forEach((slot, each) ->
+        each.copies.write(slots.put(slot, postings.shelf(each.copies.newestBin(), each.role))));
+  }
+
+  /** Takes some copies of a saved name out of the books, and returns what it is to say instead. */
+  private Copies takeBack(
+      int slot,
+      int most,
+      Predicate<Lot> wanted,
+      Role role,
+      Transfer row,
+      int payer,
+      int payee,
+      Postings postings) {
+    Copies copies =
+        changed.computeIfAbsent(slot, _ -> new Changed(copies(slot, role), role)).copies;
+    for (Lot lot : copies.take(most, wanted)) {
+      Decimal amount = lot.amount() == null ? row.amount : new Decimal().set(lot.amount());
+      SavedRow saved = new SavedRow(role, 0, 0, 0, true, payer, payee, amount);
+      for (int left = lot.copies(); left > 0; left--)
+        postings.remove(lot.bin(), saved, row.otherBank());
+      if (lot.source() != Sources.UNKNOWN && role != Role.MIRROR) {
+        state.ways.subtract(
+            row.day,
+            batch.way(),
+            state.sources.nameOf(lot.source()),
+            role.isOutside(),
+            lot.copies());
+      }
+    }
+    return copies;
+  }
+}

@@ -1,0 +1,275 @@
+package org.crosscut.ledger;
+
+import java.io.IOException;
+import org.crosscut.ledger.SavedRow.Content;
+import org.crosscut.ledger.Transfer.Alias;
+import org.crosscut.ledger.rows.Succession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules for ids. Every row but a mirror is the only copy of its payment, so all those are
+ * guarded alike. A payment is first found, whatever name and role it was saved in, and then
+ * compared without its role.
+ */
+final class GuardedById extends ById {
+  /**
+   * The payment that a row speaks of.
+   *
+   * @param home the slot for a row that takes its place
+   */
+  private record Found(int slot, int home, Known known) {}
+
+  private final boolean hasOutside;
+  private final PayersByBank payers;
+
+  GuardedById(LedgerState state, Batch batch) {
+    super(state, batch);
+    hasOutside = state.ways.hasOutside();
+    payers = new PayersByBank(slots);
+  }
+
+  @Override
+  void find() throws IOException {
+    super.find();
+    if (payers.follow(this::reread)) findSlots();
+  }
+
+  @Override
+  void addOtherNames(Transfer row) {
+    var _ = formerSlot(row, row.high, row.low);
+    if (!row.hasAliases()) return;
+    addName(row, Alias.OTHER_ENTRY);
+    addName(row, Alias.REVERSAL);
+    payers.add(row);
+  }
+
+  private void addName(Transfer row, Alias alias) {
+    if (!row.has(alias)) return;
+    var _ = slots.add(row.high(alias), row.low(alias), space(row, row.role));
+    var _ = formerSlot(row, row.high(alias), row.low(alias));
+  }
+
+  /** The name that a receipt had if it came before its bank joined, or before that left. */
+  private int formerSlot(Transfer row, int high, long low) {
+    if (row.role == Role.MIRROR && hasOutside) {
+      return slots.add(high, low, space(row, Role.FROM_OUTSIDER));
+    }
+    return row.role == Role.FROM_OUTSIDER && row.leftBank != Transfer.NO_BANK
+        ? slots.add(high, low, NameSlots.space(Role.MIRROR, row.leftBank))
+        : NONE;
+  }
+
+  @Override
+  void decide(Transfer row) {
+    Found found = search(row);
+    if (found == null) {
+      if (decideNew(slotOf[row.index], row)) point(row, row.day);
+      return;
+    }
+    Known known = found.known;
+    if (hasMoved(known, row)) {
+      skipped++;
+      return;
+    }
+    String difference = difference(known, row);
+    switch (succession(difference.isEmpty(), known, row)) {
+      case REPEATED -> decideSame(found, row);
+      case OUTDATED -> skipped++;
+      case CORRECTS -> correct(found, row);
+      case CONFLICTS -> {
+        if (row.role != Role.MIRROR) throw conflict(found.slot, row, difference);
+        skipped++;
+      }
+    }
+  }
+
+  /** A row whose offset is saved can only move to the bank that has joined since. */
+  @Override
+  void decideTrimmed(Transfer row) {
+    Found found = hasOutside && !row.role.isOutside() ? searchAsEitherEntry(row) : null;
+    if (found != null && !found.known.erased() && hasJoined(found.known.content(), row)) {
+      saveAnew(found, row);
+    } else {
+      repeated++;
+    }
+  }
+
+  private void decideSame(Found found, Transfer row) {
+    Known known = found.known;
+    int knownDay = known.content().day();
+    int day = Succession.day(knownDay, row.day);
+    if (row.payment && day != knownDay && wouldCorrect(known, row)) {
+      correct(found, row);
+    } else if (known.erased() && admission.mayRestore(day)) {
+      if (admission.restores(row, day)) {
+        saveAnew(found, row);
+      } else {
+        skipped++;
+      }
+    } else if (!known.erased() && hasJoined(known.content(), row)) {
+      saveAnew(found, row);
+    } else {
+      repeat(found.slot, row, known);
+    }
+  }
+
+  private void correct(Found found, Transfer row) {
+    if (!countsAsCorrection(found.known, row)) return;
+    Content known = found.known.content();
+    if (known.amount().signum() < 0 && hasSameEnds(known, row)) amendsReversal.set(row.index);
+    move(found, row);
+  }
+
+  private void saveAnew(Found found, Transfer row) {
+    move(found, row);
+    add(row, 1);
+  }
+
+  private void move(Found found, Transfer row) {
+    Known known = found.known;
+    if (found.slot != found.home) {
+      vacate(found.slot, row, known, row.role, Succession.version(known.version(), row.version));
+    }
+    boolean isOwnName = found.home == slotOf[row.index];
+    replace(found.home, row, known);
+    if (isOwnName) point(row, Succession.day(known.content().day(), row.day));
+  }
+
+  private void point(Transfer row, int day) {
+    if (!row.has(Alias.BY_BANK)) return;
+    int other = payers.slotOf(row);
+    Known known = other == NONE || other == slotOf[row.index] ? null : known(other, row);
+    payers.set(row, slotOf[row.index], day, known != null && known.content().payment());
+  }
+
+  private Succession succession(boolean same, Known known, Transfer row) {
+    return Succession.of(same, known.version(), row.version, corrects(row));
+  }
+
+  private boolean wouldCorrect(Known known, Transfer row) {
+    return succession(false, known, row) == Succession.CORRECTS;
+  }
+
+  /** Whether versions or the sender's word put the two in an order. */
+  private boolean areOrdered(Known known, Transfer row) {
+    return succession(false, known, row) != Succession.CONFLICTS;
+  }
+
+  /** Whether it is a receipt under the name that its bank had outside, and is a mirror by now. */
+  private static boolean hasMoved(Known known, Transfer row) {
+    return known.content().role() == Role.MIRROR
+        && row.role == Role.FROM_OUTSIDER
+        && row.leftBank == Transfer.NO_BANK;
+  }
+
+  /** That its other bank has joined or left is no difference. */
+  private String difference(Known known, Transfer row) {
+    Content saved = known.content();
+    if (saved.payment() && saved.role().isOutside() && !row.role.isOutside()) {
+      return saved.difference(content(row).outside());
+    }
+    if (saved.payment() && !saved.role().isOutside() && row.role.isOutside()) {
+      int bank = (saved.role().knowsPayer() ? saved.payee() : saved.payer()).bank();
+      if (bank == row.leftBank || isResentAsOutside(known, row)) {
+        return saved.outside().difference(content(row));
+      }
+    }
+    return saved.difference(content(row));
+  }
+
+  private boolean hasSameEnds(Content known, Transfer row) {
+    Content sent = content(row);
+    return known.payer().is(sent.payer()) && known.payee().is(sent.payee());
+  }
+
+  private @Nullable Found search(Transfer row) {
+    Found found = searchAsEitherEntry(row);
+    if (row.has(Alias.REVERSAL)) found = chooseForZero(row, found, search(row, Alias.REVERSAL));
+    int own = slotOf[row.index];
+    if (row.has(Alias.BY_BANK) && (found == null || (found.slot == own && !stands(found)))) {
+      int other = payers.slotOf(row);
+      Known known = other == NONE ? null : known(other, row);
+      if (known != null && areOrdered(known, row)) return new Found(other, own, known);
+    }
+    return found;
+  }
+
+  private @Nullable Found searchAsEitherEntry(Transfer row) {
+    Found found = search(row, slotOf[row.index], formerSlot(row, row.high, row.low));
+    if (found != null || !row.has(Alias.OTHER_ENTRY)) return found;
+    Found other = search(row, Alias.OTHER_ENTRY);
+    return other != null && isSameEntry(other.known, row) ? other : null;
+  }
+
+  private @Nullable Found search(Transfer row, Alias alias) {
+    int high = row.high(alias);
+    long low = row.low(alias);
+    return search(row, slots.add(high, low, space(row, row.role)), formerSlot(row, high, low));
+  }
+
+  /** A member's number is a surer name than the account that stands in for a non-member. */
+  private @Nullable Found search(Transfer row, int slot, int formerSlot) {
+    Known known = known(slot, row);
+    Known former = formerSlot == NONE ? null : known(formerSlot, row);
+    if (former != null && row.role != Role.MIRROR) return new Found(formerSlot, formerSlot, former);
+    if (known != null) return new Found(slot, slot, known);
+    return former != null && wasReceipt(former, row) ? new Found(formerSlot, slot, former) : null;
+  }
+
+  /** Banks are numbered as they join, so one that was a member at the time is another bank. */
+  private boolean wasReceipt(Known receipt, Transfer mirror) {
+    Content saved = receipt.content();
+    boolean mayBeItsBank =
+        receipt.banks() == 0
+            ? saved.payee().is(content(mirror).payee())
+            : mirror.otherBank() >= receipt.banks();
+    return hasJoined(saved, mirror) || (mayBeItsBank && areOrdered(receipt, mirror));
+  }
+
+  /**
+   * Two statements may use one number for different payments, even between the same two accounts.
+   * But both legs of a payment may also share theirs, and release 0.5 chose the statement by the
+   * row's role alone.
+   */
+  private boolean isSameEntry(Known known, Transfer row) {
+    Content saved = known.content();
+    boolean early = known.banks() == 0;
+    if (!saved.payment()) return early && !row.role.knowsPayer();
+    if (!row.role.knowsPayer()) return saved.payee().is(content(row).payee());
+    return difference(known, row).isEmpty() || ((early || row.corrects) && hasSameEnds(saved, row));
+  }
+
+  /** A zero has no sign, so it may speak of the payment with its id or of that one's reversal. */
+  private @Nullable Found chooseForZero(
+      Transfer row, @Nullable Found payment, @Nullable Found reversal) {
+    if (reversal == null || !stands(reversal))
+      return payment == null && !row.payment ? reversal : payment;
+    boolean corrects = wouldCorrect(reversal.known, row);
+    if (payment == null)
+      return areOrdered(reversal.known, row) || !weighs(reversal) ? reversal : null;
+    if (corrects && weighs(payment) && weighs(reversal) && row.role != Role.MIRROR) {
+      throw new Refused(
+          Refusal.ofRow(
+              Refusal.CONFLICT,
+              row,
+              "a payment and its reversal both have this id, and an amount of 0 could correct"
+                  + " either. Send the one that is to go with its old amount, as a delete or as a"
+                  + " correction with the status cancelled"));
+    }
+    return payment;
+  }
+
+  private static boolean stands(Found found) {
+    return found.known.content().payment();
+  }
+
+  private static boolean weighs(Found found) {
+    return found.known.content().amount().signum() != 0;
+  }
+
+  @Override
+  void post(Postings postings) {
+    super.post(postings);
+    payers.post(postings);
+  }
+}
