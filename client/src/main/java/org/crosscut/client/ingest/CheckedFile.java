@@ -16,6 +16,7 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.ingest.Spool.Kind;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Notes;
+import org.crosscut.client.input.SavedRows;
 import org.crosscut.client.input.Settlement;
 import org.crosscut.client.input.Transfer;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +65,15 @@ final class CheckedFile implements AutoCloseable {
     }
   }
 
-  private CheckedFile(InputFile input, List<String> banks, boolean alone, LongConsumer onRows) {
+  private CheckedFile(
+      InputFile input,
+      List<String> banks,
+      boolean alone,
+      @Nullable SavedRows saved,
+      LongConsumer onRows) {
     this.input = input;
     this.banks = banks;
-    settlement = new Settlement(input, this::add, alone);
+    settlement = new Settlement(input, this::add, alone, saved);
     spools = new Spool[banks.size()];
     for (int bank = 0; bank < spools.length; bank++) {
       spools[bank] =
@@ -89,15 +95,29 @@ final class CheckedFile implements AutoCloseable {
    */
   static CheckedFile check(
       InputFile input, List<String> banks, boolean alone, LongConsumer onRows) {
-    CheckedFile file = new CheckedFile(input, banks, alone, onRows);
+    CheckedFile file = new CheckedFile(input, banks, alone, null, onRows);
     try {
       file.summary = file.settlement.readIfPlain();
       if (file.summary == null) {
         onRows.accept(-file.spooled);
         file.close();
-        file = new CheckedFile(input, banks, alone, onRows);
+        file = new CheckedFile(input, banks, alone, null, onRows);
         file.summary = file.settlement.read();
       }
+      file.seal();
+      return file;
+    } catch (RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
+  /** The file as it reads beside what its banks have saved, which is mostly itself. */
+  CheckedFile beside(SavedRows saved) {
+    if (!settlement.dependsOnSavedRows()) return this;
+    CheckedFile file = new CheckedFile(input, banks, false, saved, _ -> {});
+    try {
+      file.summary = file.settlement.read();
       file.seal();
       return file;
     } catch (RuntimeException failure) {
@@ -110,7 +130,7 @@ final class CheckedFile implements AutoCloseable {
     int payer = row.fromBank;
     int payee = row.toBank;
     Kind kind = payer == Transfer.OUTSIDER || payee == Transfer.OUTSIDER ? Kind.OUTSIDE : null;
-    kind = row.payment ? kind : Kind.NO_PAYMENT;
+    kind = row.trace ? Kind.TRACE : row.payment ? kind : Kind.NO_PAYMENT;
     if (input.owns(payer)) {
       spool(payer, row, kind == null ? Kind.OWNED : kind);
     }

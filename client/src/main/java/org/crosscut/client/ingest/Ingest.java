@@ -41,6 +41,7 @@ public final class Ingest implements AutoCloseable {
   private final Queue<CheckedFile> open = new ConcurrentLinkedQueue<>();
   private List<CheckedFile> files = List.of();
   private String currency = "";
+  private boolean alone;
 
   /**
    * What became of the input.
@@ -86,6 +87,7 @@ public final class Ingest implements AutoCloseable {
   private static Ingest check(
       TransferInput input, String loadId, boolean alone, Reporter reporter, LongConsumer onRows) {
     Ingest ingest = new Ingest(input.banks(), loadId, reporter);
+    ingest.alone = alone;
     try {
       ingest.files = Tasks.map(input.files(), file -> ingest.check(file, alone, onRows));
       ingest.currency =
@@ -174,15 +176,24 @@ public final class Ingest implements AutoCloseable {
   /** {@code currencies} gives those of all banks that can be asked. */
   Totals send(
       IntFunction<Bank> sites, Supplier<List<String>> currencies, Doubts doubts, String source) {
-    int parts = files.stream().mapToInt(file -> file.contents().size()).sum();
-    Order order = new Order(loadId, doubts, source, currency, parts);
     Tally done = new Tally();
+    boolean planned = false;
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+      Inquiry inquiry = new Inquiry(sites, new Order(loadId, doubts, source, "", 1));
+      files = Tasks.map(files, file -> readBesideSaved(file, inquiry));
+      int parts = files.stream().mapToInt(file -> file.contents().size()).sum();
+      Order order = new Order(loadId, doubts, source, currency, parts);
       List<Verdict> verdicts = Tasks.map(files, file -> begin(file, sites, order));
       List<Share> shares = verdicts.stream().flatMap(verdict -> verdict.shares.stream()).toList();
+      inquiry.compareWith(shares);
+      if (inquiry.isOvertaken()) {
+        inquiry.awaitTurn();
+        continue;
+      }
       checkCurrency(shares, currencies);
       plan(verdicts, shares, done);
-      if (attempt == 0) {
+      if (!planned) {
+        planned = true;
         var _ = Tasks.map(files, file -> refuseIfOld(file, shares, doubts));
         verdicts.forEach(this::sayIfRepeat);
       }
@@ -207,6 +218,22 @@ public final class Ingest implements AutoCloseable {
       OldFileSearch.refuseIfLoaded(file.input, shares, banks, loadId);
     }
     return file;
+  }
+
+  private CheckedFile readBesideSaved(CheckedFile file, Inquiry inquiry) {
+    try {
+      CheckedFile again = alone ? file : file.beside(inquiry.about(file.input));
+      if (!again.equals(file)) {
+        open.add(again);
+        open.remove(file);
+        file.close();
+        again.summary().noteChanges(file.summary(), file.input.path(), reporter);
+      }
+      return again;
+    } catch (Failure refused) {
+      if (inquiry.isOvertaken()) return file;
+      throw refused;
+    }
   }
 
   private void sayIfRepeat(Verdict verdict) {
@@ -264,7 +291,8 @@ public final class Ingest implements AutoCloseable {
         more -> {
           long sofar = Math.min(rows, saved.addAndGet(more));
           reporter.progress(
-              "Saved %,d of %,d rows (%d%%)".formatted(sofar, rows, 100 * sofar / rows));
+              "Saved %,d of %,d rows (%d%%)"
+                  .formatted(sofar, rows, 100 * sofar / Math.max(1, rows)));
         };
     try {
       Tasks.map(
@@ -293,7 +321,9 @@ public final class Ingest implements AutoCloseable {
         Math.min(repeated, payments - done.added()),
         done.corrected(),
         done.added(),
-        shares.stream().mapToLong(share -> share.outcome.skipped()).sum(),
+        Math.max(
+            0,
+            shares.stream().mapToLong(share -> share.outcome.skipped()).sum() - rows(Kind.TRACE)),
         files.stream().allMatch(CheckedFile::hasIds));
   }
 

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.ingest.Spool.Batch;
+import org.crosscut.client.input.InputFile;
 import org.crosscut.ledger.DayCount;
 import org.crosscut.ledger.FileLoad;
 import org.crosscut.ledger.Holdings;
@@ -73,22 +74,22 @@ final class Share {
     spool = file.spool(content.bank());
     previews = new Receipt[spool.batches()];
     holdings = bank.holdings();
-    headers = headers();
+    headers = headers(file.input, order);
   }
 
   /** Ids and amounts have been judged here already, so the bank needs little of the profile. */
-  private Map<String, String> headers() {
+  static Map<String, String> headers(InputFile input, Ingest.Order order) {
     Map<String, String> all = new HashMap<>();
     all.put("Source", order.source());
     all.put("Literal-Ids", "true");
-    Profile naming = file.input.profile().naming();
+    Profile naming = input.profile().naming();
     if (!naming.equals(Profile.NONE)) {
       all.put("Profile", URLEncoder.encode(naming.toJson(), UTF_8));
     }
     if (!order.currency().isEmpty()) {
       all.put("Currency", URLEncoder.encode(order.currency(), UTF_8));
     }
-    if (file.input.corrects()) {
+    if (input.corrects()) {
       all.put("Correct", "true");
     }
     if (order.doubts() != Doubts.REFUSE) {

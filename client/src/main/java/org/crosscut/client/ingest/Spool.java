@@ -40,7 +40,9 @@ final class Spool {
     OWNED,
     MIRROR,
     OUTSIDE,
-    NO_PAYMENT
+    NO_PAYMENT,
+    /** See {@link Settlement.Line#trace}. It is sent even if its line is left out. */
+    TRACE
   }
 
   /** Which rows with no id are added beside equal ones. */
@@ -80,6 +82,7 @@ final class Spool {
   private final List<Place> places = new ArrayList<>();
   private ByteBuffer filling = ByteBuffer.allocate(0);
   private int fillingRows;
+  private int lastLine;
 
   /**
    * @param onRows hears of the rows in each batch that is written
@@ -91,11 +94,13 @@ final class Spool {
 
   void add(Settlement.Line row, Kind kind) {
     int bytes = HEAD_BYTES + row.to - row.from;
-    if (filling.position() + bytes > BATCH_BYTES) {
+    // A trace without its payment would keep that from ever being saved.
+    if (filling.position() + bytes > BATCH_BYTES && (kind != Kind.TRACE || row.line != lastLine)) {
       flush();
     }
     if (filling.remaining() < bytes) {
-      int wanted = Math.min(BATCH_BYTES, Math.max(FIRST_BYTES, 2 * (filling.position() + bytes)));
+      int needed = filling.position() + bytes;
+      int wanted = Math.max(needed, Math.clamp(2L * needed, FIRST_BYTES, BATCH_BYTES));
       filling = ByteBuffer.allocate(wanted).put(filling.flip());
     }
     filling
@@ -106,6 +111,7 @@ final class Spool {
         .putLong(row.digest)
         .put(row.text, row.from, row.to - row.from);
     fillingRows++;
+    lastLine = row.line;
   }
 
   private void flush() {
@@ -152,7 +158,7 @@ final class Spool {
         day = bytes.getInt();
         kind = KINDS[bytes.get()];
         digest = bytes.getLong();
-      } while (notes.isLeftOut(line));
+      } while (kind != Kind.TRACE && notes.isLeftOut(line));
       return true;
     }
   }
@@ -180,7 +186,9 @@ final class Spool {
       }
       String end = furtherFields(row, file, again);
       List<String> merged =
-          file.merged(row.line, row.bytes.array(), row.bytes.position(), row.length);
+          row.kind == Kind.TRACE
+              ? List.of()
+              : file.merged(row.line, row.bytes.array(), row.bytes.position(), row.length);
       if (merged.isEmpty()) {
         lines.add(row.line);
         csv.write(row.bytes.array(), row.bytes.position(), row.length);

@@ -2,6 +2,9 @@ package org.crosscut.client.input;
 
 import static org.crosscut.client.input.Element.firstOf;
 
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -13,6 +16,9 @@ final class CreditTransfers implements Message {
 
   private final Consumer<Payment> out;
   private Element group = new Element("");
+  private final Set<String> currencies = new HashSet<>();
+  private BigDecimal settled = BigDecimal.ZERO;
+  private BigDecimal instructed = BigDecimal.ZERO;
   private long count;
 
   CreditTransfers(Consumer<Payment> out) {
@@ -26,6 +32,14 @@ final class CreditTransfers implements Message {
     if (!element.name.equals("CdtTrfTxInf")) return;
     count++;
     Element amount = element.get("IntrBkSttlmAmt");
+    if (!amount.text.isEmpty()) {
+      currencies.add(amount.currency);
+      settled = settled.add(amount.number());
+      instructed =
+          instructed.add(
+              (element.text("InstdAmt").isEmpty() ? amount : element.get("InstdAmt")).number());
+    }
+    Element ids = element.get("PmtId");
     String day = firstOf(element.text("IntrBkSttlmDt"), group.text("IntrBkSttlmDt"));
     out.accept(
         new Payment(
@@ -36,7 +50,8 @@ final class CreditTransfers implements Message {
             id(element),
             firstOf(day, group.text("CreDtTm")),
             Payment.BOOKED,
-            Entry.NONE));
+            Entry.NONE,
+            new Reference(ids.reference("UETR"), ids.reference("TxId"), "", false, null)));
   }
 
   /** The customer chooses the end-to-end id, and may use one twice, so that names nothing. */
@@ -53,6 +68,18 @@ final class CreditTransfers implements Message {
     if (!announced.isEmpty() && !announced.matches("0*" + count)) {
       throw new BadInput(
           "the message announces %s transactions, and has %d.".formatted(announced, count));
+    }
+    Element sum = group.get("CtrlSum");
+    if (!sum.text.isEmpty()
+        && sum.number().compareTo(settled) != 0
+        && sum.number().compareTo(instructed) != 0) {
+      throw Message.contradiction("the message's CtrlSum", sum.number(), settled);
+    }
+    Element total = group.get("TtlIntrBkSttlmAmt");
+    if (!total.text.isEmpty()
+        && currencies.equals(Set.of(total.currency))
+        && total.number().compareTo(settled) != 0) {
+      throw Message.contradiction("the message's TtlIntrBkSttlmAmt", total.number(), settled);
     }
   }
 }

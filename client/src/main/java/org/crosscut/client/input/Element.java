@@ -5,15 +5,21 @@ import static javax.xml.stream.XMLStreamConstants.CHARACTERS;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.crosscut.ledger.rows.Misread;
 
 /** A small piece of an ISO 20022 message, such as one transaction. Namespaces are ignored. */
 final class Element {
   private static final Element ABSENT = new Element("");
+  private static final Predicate<String> DECIMAL =
+      Pattern.compile("[+-]?(\\d{1,40}(\\.\\d{0,40})?|\\.\\d{1,40})").asMatchPredicate();
 
   final String name;
   String text = "";
@@ -59,6 +65,39 @@ final class Element {
       if (children.get(at).name.equals(child)) return children.get(at);
     }
     return ABSENT;
+  }
+
+  List<Element> all(String child) {
+    return children.stream().filter(each -> each.name.equals(child)).toList();
+  }
+
+  /** All amounts in it, at any depth. */
+  List<Element> amounts() {
+    return currency.isEmpty()
+        ? children.stream().flatMap(child -> child.amounts().stream()).toList()
+        : List.of(this);
+  }
+
+  BigDecimal number() {
+    if (!DECIMAL.test(text)) {
+      throw new BadInput(
+          "%s is %s, and no number.".formatted(firstOf(name, "an amount"), Misread.show(text)));
+    }
+    return new BigDecimal(text);
+  }
+
+  boolean isTrue() {
+    return text.equalsIgnoreCase("true") || text.equals("1");
+  }
+
+  /** Of an entry, a balance or a total. */
+  boolean isDebit() {
+    return text("CdtDbtInd").equals("DBIT");
+  }
+
+  /** Of an account. */
+  boolean hasIban() {
+    return !get("Id").text("IBAN").isEmpty();
   }
 
   /** The text of a child, or "". */

@@ -43,6 +43,8 @@ public final class InputFile {
   private final Receivers receivers;
   private final List<String> banks;
   private final int holder;
+  private final boolean isMessage;
+  private @Nullable Survey survey;
 
   /**
    * What a file held.
@@ -61,9 +63,23 @@ public final class InputFile {
       List<String> remarks) {
     /** Says how many rows were left out, so that none goes silently. */
     public void noteSkipped(Path file, Reporter reporter) {
-      skipped.forEach((why, count) ->
-          reporter.note("%s: skipped %,d of its rows (%s).".formatted(file, count, why)));
-      remarks.forEach(remark -> reporter.note(file + ": " + remark));
+      noteChanges(new Summary(0, Map.of(), "", null, List.of()), file, reporter);
+    }
+
+    /** The same for what an earlier reading did not say. */
+    public void noteChanges(Summary earlier, Path file, Reporter reporter) {
+      List<String> said = earlier.sentences().toList();
+      sentences()
+          .filter(note -> !said.contains(note))
+          .forEach(note -> reporter.note(file + ": " + note));
+    }
+
+    private Stream<String> sentences() {
+      return Stream.concat(
+          skipped.entrySet().stream()
+              .map(kind ->
+                  "skipped %,d of its rows (%s).".formatted(kind.getValue(), kind.getKey())),
+          remarks.stream());
     }
 
     /** For a file that is all there is. */
@@ -79,7 +95,7 @@ public final class InputFile {
     this.path = path;
     parts = Parts.of(path);
     // A message has no signs of its own: its only minus is that of a marked reversal.
-    boolean isMessage = Format.of(parts == null ? path : parts.all.getFirst().file()) == Format.XML;
+    isMessage = Format.of(parts == null ? path : parts.all.getFirst().file()) == Format.XML;
     this.options = isMessage ? options.withMinusAsReversal() : options;
     this.holderName = holderName;
     this.receivers = receivers;
@@ -239,10 +255,34 @@ public final class InputFile {
 
   /** Opens the file for some work, and names it in what goes wrong. */
   <R> R withTable(Tasks.Task<Table, R> work) {
-    try (Table table =
-        parts == null
-            ? Table.open(path, options, holderName, List.of(), false)
-            : new PartsTable(parts, options, holderName)) {
+    return withTable(new Dossier(this::survey), work);
+  }
+
+  /** Whether it is of ISO 20022. */
+  boolean isMessage() {
+    return isMessage;
+  }
+
+  private synchronized Survey survey() {
+    if (survey == null) {
+      Survey filled = new Survey();
+      Tasks.Task<Table, Survey> reading =
+          table -> {
+            forEachRow(table, _ -> {});
+            return filled;
+          };
+      withTable(new Dossier(filled), reading);
+      survey = filled.wantsParties() ? withTable(new Dossier(filled), reading) : filled;
+    }
+    return survey;
+  }
+
+  private <R> R withTable(Dossier dossier, Tasks.Task<Table, R> work) {
+    try (dossier;
+        Table table =
+            parts == null
+                ? Table.open(path, options, holderName, List.of(), false, dossier)
+                : new PartsTable(parts, options, holderName, dossier)) {
       return work.run(table);
     } catch (Misread | BadInput | IOException | UncheckedIOException cause) {
       throw failure(path, this::place, cause);

@@ -33,6 +33,7 @@ final class MessageTable implements Table {
 
   private final InputStream bytes;
   private final Layout layout;
+  private final Dossier dossier;
 
   private final @Nullable String holder;
   private final Queue<Payment> ready = new ArrayDeque<>();
@@ -41,9 +42,12 @@ final class MessageTable implements Table {
   private String lastTag = "";
   private boolean hadMessage;
   private Entry entry = Entry.NONE;
+  private @Nullable Reference reference;
   private long line;
 
-  MessageTable(Path file, @Nullable String holder, Layout layout) throws IOException {
+  MessageTable(Path file, @Nullable String holder, Layout layout, Dossier dossier)
+      throws IOException {
+    this.dossier = dossier;
 
     this.holder = holder;
     this.layout = layout;
@@ -51,11 +55,11 @@ final class MessageTable implements Table {
   }
 
   static MessageTable open(
-      Path file, Profile profile, @Nullable String holder, List<String> partition)
+      Path file, Profile profile, @Nullable String holder, List<String> partition, Dossier dossier)
       throws IOException {
     List<String> names = Table.header(Payment.HEADER, partition);
     return new MessageTable(
-        file, holder, new Layout(names, 0, profile, Medium.FILE, holder != null));
+        file, holder, new Layout(names, 0, profile, Medium.FILE, holder != null), dossier);
   }
 
   private static XMLInputFactory factory() {
@@ -118,6 +122,7 @@ final class MessageTable implements Table {
     Payment payment = ready.poll();
     if (payment == null) return null;
     entry = payment.entry();
+    reference = payment.reference();
     String day = payment.day();
     String[] values = {
       payment.from().bank(),
@@ -155,16 +160,24 @@ final class MessageTable implements Table {
     if (tag.equals(CreditTransfers.TAG)) return new CreditTransfers(ready::add);
     if (tag.equals(Statements.TAG)) {
       if (holder == null) throw new BadInput("a statement is one bank's own. Name it with --bank.");
-      return new Statements(ready::add, holder);
+      return new Statements(
+          ready::add, holder, dossier, layout.profile().skip().contains(Profile.Skip.INCOMPLETE));
     }
     if (lastTag.equals("Document")) throw new BadInput("the message is a " + tag + ". " + ONLY);
-    if (tag.equals("GrpHdr")) throw new BadInput("the message is a " + lastTag + ". " + ONLY);
+    if (tag.equals("GrpHdr") || tag.equals("Assgnmt")) {
+      throw new BadInput("the message is a " + lastTag + ". " + ONLY);
+    }
     return null;
   }
 
   @Override
   public Entry entry() {
     return entry;
+  }
+
+  @Override
+  public @Nullable Reference reference() {
+    return reference;
   }
 
   @Override

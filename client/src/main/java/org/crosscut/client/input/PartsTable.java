@@ -23,6 +23,7 @@ final class PartsTable implements Table {
   private final Parts parts;
   private final InputOptions options;
   private final @Nullable String holder;
+  private final Dossier dossier;
   private final Table first;
   private final Layout layout;
   private final Set<String> remarks = new LinkedHashSet<>();
@@ -34,7 +35,9 @@ final class PartsTable implements Table {
   /** For each column, its place in the present part, or -1. Null if that has just those. */
   private int @Nullable [] places;
 
-  PartsTable(Parts parts, InputOptions options, @Nullable String holder) throws IOException {
+  PartsTable(Parts parts, InputOptions options, @Nullable String holder, Dossier dossier)
+      throws IOException {
+    this.dossier = dossier;
     this.parts = parts;
     this.options = options;
     this.holder = holder;
@@ -81,9 +84,9 @@ final class PartsTable implements Table {
   /** A layout takes longer to make than a small message does to read, so one may be given. */
   private Table open(Part part, @Nullable Layout ofMessages) {
     try {
-      if (ofMessages != null) return new MessageTable(part.file(), holder, ofMessages);
+      if (ofMessages != null) return new MessageTable(part.file(), holder, ofMessages, dossier);
       boolean backslashes = Format.of(part.file()) == Format.TEXT && parts.hasBackslashes(part);
-      return Table.open(part.file(), options, holder, part.columns(), backslashes);
+      return Table.open(part.file(), options, holder, part.columns(), backslashes, dossier);
     } catch (IOException | Misread | BadInput | UncheckedIOException bad) {
       throw InputFile.failure(part.file(), Format.of(part.file())::place, bad);
     }
@@ -205,6 +208,11 @@ final class PartsTable implements Table {
   @Override
   public Entry entry() {
     return table.entry();
+  }
+
+  @Override
+  public @Nullable Reference reference() {
+    return table.reference();
   }
 
   @Override

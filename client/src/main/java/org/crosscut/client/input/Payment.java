@@ -1,6 +1,7 @@
 package org.crosscut.client.input;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One transaction of an ISO 20022 message. */
 record Payment(
@@ -11,7 +12,8 @@ record Payment(
     String id,
     String day,
     String status,
-    Entry entry) {
+    Entry entry,
+    @Nullable Reference reference) {
   static final List<String> HEADER =
       List.of(
           "from_bank,from_account,to_bank,to_account,amount,currency,transaction_id,booking_date,status"
@@ -22,7 +24,7 @@ record Payment(
     static final End NONE = new End("", "");
   }
 
-  static Payment leftOut(Entry why) {
-    return new Payment(End.NONE, End.NONE, "", "", "", "", BOOKED, why);
+  static Payment leftOut(Entry why, String amount, String currency) {
+    return new Payment(End.NONE, End.NONE, amount, currency, "", "", BOOKED, why, null);
   }
 }

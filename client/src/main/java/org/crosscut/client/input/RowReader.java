@@ -157,15 +157,16 @@ final class RowReader {
     String value = convert(written, row);
     require("amount", amount, Intake.amountProblem(value));
     if (facts.negated() && sign != 0) {
-      written = negated(written);
-      value = negated(value);
+      written = Posting.negated(written);
+      value = Posting.negated(value);
     }
     Transfer transfer =
         facts.swapped()
             ? new Transfer(to, payee, from, payer, value)
             : new Transfer(from, payer, to, payee, value);
     String compared = shortest(foreign.isEmpty() ? value : written);
-    return new Posting(transfer, outsider, compared, foreign, facts, (int) row.line());
+    return new Posting(
+        transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
   }
 
   /** Whether the file speaks for this bank, so that what the bank pays in it is no mirror. */
@@ -199,10 +200,6 @@ final class RowReader {
       }
     }
     return amount.substring(0, amount.charAt(end - 1) == '.' ? end - 1 : end);
-  }
-
-  private static String negated(String amount) {
-    return amount.startsWith("-") ? amount.substring(1) : "-" + amount;
   }
 
   private static int signOf(String amount) {

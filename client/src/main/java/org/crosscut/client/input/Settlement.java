@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,6 +45,9 @@ public final class Settlement implements AutoCloseable {
     public int day = Facts.UNDATED;
     public boolean payment = true;
 
+    /** Whether it is one of the {@link Reports}' traces, which belongs with the line before it. */
+    public boolean trace;
+
     /** The same for any spelling of the row, and at any rate. */
     public long digest;
 
@@ -62,6 +66,11 @@ public final class Settlement implements AutoCloseable {
   private final Legs legs = new Legs();
   private final boolean mayHaveLegs;
   private final boolean compared;
+  private final @Nullable Lookup banks;
+
+  /** The lines of transactions that count under another report. */
+  private final BitSet reported = new BitSet();
+
   private final RowText text = new RowText();
   private final Line shown = new Line();
   private int lastLine;
@@ -74,6 +83,13 @@ public final class Settlement implements AutoCloseable {
    * @param alone whether their banks will never be sent any others
    */
   public Settlement(InputFile file, @Nullable Consumer<Line> lines, boolean alone) {
+    this(file, lines, alone, null);
+  }
+
+  /** The same for a file that {@linkplain #dependsOnSavedRows depends on what is saved}. */
+  public Settlement(
+      InputFile file, @Nullable Consumer<Line> lines, boolean alone, @Nullable SavedRows saved) {
+    banks = saved == null ? null : new Lookup(saved, file, this);
     this.file = file;
     this.lines = lines;
     profile = file.profile();
@@ -97,7 +113,12 @@ public final class Settlement implements AutoCloseable {
   }
 
   public boolean hasVersions() {
-    return hasIds() && layout.has(Column.VERSION);
+    return hasIds() && (layout.has(Column.VERSION) || (banks != null && file.isMessage()));
+  }
+
+  /** Ask after the reading whether it must be read again, once its banks can be asked. */
+  public boolean dependsOnSavedRows() {
+    return hasIds() && file.isMessage();
   }
 
   public boolean hasDates() {
@@ -171,9 +192,12 @@ public final class Settlement implements AutoCloseable {
 
   Summary read(Consumer<Posting> sink) {
     Summary summary;
-    try (Relay<Posting> relay = new Relay<>(this::add)) {
+    try (Reports reports = new Reports(file, banks, this::addReported);
+        Relay<Posting> relay =
+            new Relay<>(hasIds() && file.isMessage() ? reports::add : this::add)) {
       summary = file.readPostings(relay.andThen(sink));
       relay.finish();
+      reports.flush();
     }
     return settle(summary);
   }
@@ -216,7 +240,7 @@ public final class Settlement implements AutoCloseable {
     long[] name = hasIds() ? nameOf(row) : null;
     int ends = addEnds(transfer, "");
     addSign(row);
-    String written = row.foreign().isEmpty() ? "" : row.written() + " " + row.foreign();
+    String written = writtenOf(row);
     text.add(written.isEmpty() ? row.written() : written);
     long[] digest = text.digest(facts.day());
     if (mayHaveLegs && facts.payment() && weighs(row)) {
@@ -245,6 +269,35 @@ public final class Settlement implements AutoCloseable {
     }
   }
 
+  private void addReported(Posting row, boolean counted, List<Posting> traces) {
+    if (counted) {
+      lastLine = row.line();
+      reported.set(lastLine);
+    } else {
+      add(row);
+    }
+    if (lines == null) return;
+    shown.trace = true;
+    for (Posting trace : traces) {
+      byte[] bytes = textOf(trace).getBytes(UTF_8);
+      shown.day = trace.facts().day();
+      lines.accept(
+          show(row.transfer().fromBank(), row.transfer().toBank(), bytes, 0, bytes.length, 0));
+    }
+    shown.trace = false;
+  }
+
+  /** As a {@link Line} would have it. */
+  String textOf(Posting row) {
+    addEnds(row.transfer(), row.outsider());
+    addFurtherFields(row, writtenOf(row));
+    return new String(text.bytes, 0, text.length - 1, UTF_8);
+  }
+
+  private static String writtenOf(Posting row) {
+    return row.foreign().isEmpty() ? "" : row.written() + " " + row.foreign();
+  }
+
   private Line show(int fromBank, int toBank, byte[] row, int from, int to, long digest) {
     shown.fromBank = fromBank;
     shown.toBank = toBank;
@@ -267,7 +320,7 @@ public final class Settlement implements AutoCloseable {
   }
 
   /** Each bank keeps its own names for what non-members pay it. A file has only one source. */
-  private long[] nameOf(Posting row) {
+  long[] nameOf(Posting row) {
     Transfer transfer = row.transfer();
     boolean fromNonMember = transfer.fromBank() == Transfer.OUTSIDER;
     NameParts parts = NameParts.of(profile.idScope(), fromNonMember, isPayeesEntry(row));
@@ -347,6 +400,7 @@ public final class Settlement implements AutoCloseable {
 
   private Summary settle(Summary read) {
     notes = new Notes(lastLine, hasVersions(), scratch);
+    reported.stream().forEach(notes::leaveOut);
     refuse(namesakes.settle(notes));
     settleLegs();
     reversals.settle(notes);
@@ -359,6 +413,7 @@ public final class Settlement implements AutoCloseable {
     skipped.put("replaced by another row with their id", namesakes.replaced.sum());
     skipped.put("mirrors whose id an earlier one has", namesakes.conflictingMirrors.sum());
     skipped.put("credits whose debit is there too", legs.doubled.sum());
+    skipped.put("payments that count by another message", (long) reported.cardinality());
     skipped.values().removeIf(rows -> rows == 0);
     int lone = reversals.firstLine(true);
     return new Summary(

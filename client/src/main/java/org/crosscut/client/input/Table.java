@@ -21,12 +21,13 @@ interface Table extends Closeable {
       InputOptions options,
       @Nullable String holder,
       List<String> partition,
-      boolean backslashes)
+      boolean backslashes,
+      Dossier dossier)
       throws IOException {
     return switch (Format.of(file)) {
       case TEXT -> TextTable.open(file, options, holder != null, partition, backslashes);
       case PARQUET -> ParquetTable.open(file, options, holder != null, partition);
-      case XML -> MessageTable.open(file, options.profile(), holder, partition);
+      case XML -> MessageTable.open(file, options.profile(), holder, partition, dossier);
     };
   }
 
@@ -71,5 +72,10 @@ interface Table extends Closeable {
   /** What its user should know of the rows read so far, in sentences. */
   default List<String> remarks() {
     return List.of();
+  }
+
+  /** What else the last row is known by, if it is of a message. */
+  default @Nullable Reference reference() {
+    return null;
   }
 }

@@ -18,4 +18,9 @@ public record Transfer(
   public boolean isOutside() {
     return fromBank == OUTSIDER || toBank == OUTSIDER;
   }
+
+  /** Another amount between the same accounts. */
+  Transfer of(String other) {
+    return new Transfer(fromBank, fromAccount, toBank, toAccount, other);
+  }
 }

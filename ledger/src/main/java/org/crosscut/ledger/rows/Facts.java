@@ -27,4 +27,9 @@ public record Facts(
   /** Those of a row that has only the five columns. */
   public static final Facts PLAIN =
       new Facts("", UNDATED, NO_VERSION, true, false, false, false, false);
+
+  /** Those of another row on the same side of a statement, which corrects nothing. */
+  public Facts as(String otherId, int otherDay, long otherVersion, boolean isPayment) {
+    return new Facts(otherId, otherDay, otherVersion, isPayment, false, swapped, negated, credit);
+  }
 }

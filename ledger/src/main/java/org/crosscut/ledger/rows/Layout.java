@@ -149,7 +149,7 @@ public final class Layout {
     return currencyColumns;
   }
 
-  Profile profile() {
+  public Profile profile() {
     return profile;
   }
 

@@ -1,0 +1,99 @@
+package org.crosscut.client.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import org.crosscut.ledger.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out which of some rows their banks have. A dry run only counts, so mixed ones are halved.
+ */
+final class Lookup {
+  /** So many of the longest rows fit a batch. */
+  static final int MOST_ROWS = 2000;
+
+  private record Asked(String text, int day, int peer, IntList places) {}
+
+  /** Rows for one bank. Namesakes are in different rounds, or they would meet each other. */
+  private record Round(int bank, int number) {}
+
+  final SavedRows saved;
+  private final InputFile file;
+  private final Settlement settlement;
+
+  Lookup(SavedRows saved, InputFile file, Settlement settlement) {
+    this.saved = saved;
+    this.file = file;
+    this.settlement = settlement;
+  }
+
+  /** The places of the rows that are saved just so. An undated one is so on any day. */
+  BitSet same(List<@Nullable Posting> rows) {
+    return find(rows, Receipt::repeated);
+  }
+
+  /** Of rows that are no payments: the places of those whose name a saved payment has. */
+  BitSet paid(List<@Nullable Posting> rows) {
+    return find(rows, Receipt::corrected);
+  }
+
+  private BitSet find(List<@Nullable Posting> rows, ToIntFunction<Receipt> counted) {
+    Map<String, Asked> byText = new HashMap<>();
+    Long2IntOpenHashMap namesakes = new Long2IntOpenHashMap();
+    Map<Round, List<Asked>> rounds = new HashMap<>();
+    for (int place = 0; place < rows.size(); place++) {
+      Posting row = rows.get(place);
+      if (row == null) continue;
+      String text = settlement.textOf(row);
+      Asked asked = byText.get(text);
+      if (asked == null) {
+        Transfer paid = row.transfer();
+        boolean owned = file.owns(paid.fromBank());
+        int peer = owned ? 2 * paid.toBank() : 2 * paid.fromBank() + 1;
+        asked = new Asked(text, row.facts().day(), peer, new IntArrayList(1));
+        byText.put(text, asked);
+        int number = namesakes.addTo(settlement.nameOf(row)[0], 1);
+        Round round = new Round(owned ? paid.fromBank() : paid.toBank(), number);
+        rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(asked);
+      }
+      asked.places.add(place);
+    }
+    BitSet found = new BitSet();
+    rounds.forEach((round, asked) -> {
+      // Rows of one day and with one other bank tend to have come together.
+      asked.sort(Comparator.comparingInt(Asked::day).thenComparingInt(Asked::peer));
+      ToIntFunction<List<Asked>> count = some -> count(round.bank, some, counted);
+      halve(asked, count.applyAsInt(asked), count, found);
+    });
+    return found;
+  }
+
+  private static void halve(
+      List<Asked> rows, int known, ToIntFunction<List<Asked>> count, BitSet found) {
+    if (known >= rows.size()) {
+      rows.forEach(row -> row.places.forEach(found::set));
+    } else if (known > 0) {
+      List<Asked> first = rows.subList(0, rows.size() / 2);
+      int inFirst = count.applyAsInt(first);
+      halve(first, inFirst, count, found);
+      halve(rows.subList(first.size(), rows.size()), known - inFirst, count, found);
+    }
+  }
+
+  private int count(int bank, List<Asked> rows, ToIntFunction<Receipt> counted) {
+    StringBuilder csv = new StringBuilder(settlement.header()).append('\n');
+    rows.forEach(row -> csv.append(row.text).append('\n'));
+    Receipt receipt = saved.preview(bank, csv.toString().getBytes(UTF_8));
+    return receipt == null ? 0 : counted.applyAsInt(receipt);
+  }
+}
