@@ -58,7 +58,7 @@ final class IngestCommand extends FolderAction {
   @Option(
       names = "--source",
       paramLabel = "NAME",
-      description = "The source of these rows, whose profile 'declare' may have stored.")
+      description = "The source of these rows, whose profile 'declare' may have stored (default: default).")
   private @Nullable String source;
 
   @Mixin private InputFlags flags;
@@ -70,10 +70,10 @@ final class IngestCommand extends FolderAction {
       throw new Failure("--resume and --as-new say opposite things of the same rows. Give one.");
     }
     try (ClusterClient cluster = client().amongMembers()) {
-      Sources stored = new Sources(cluster, source == null ? Ingest.DEFAULT_SOURCE : source);
+      ClusterReceivers receivers = new ClusterReceivers(cluster, source, terminal);
       TransferInput transfers =
           TransferInput.open(
-              input, flags.options(), new ClusterReceivers(cluster, source, terminal));
+              input, flags.options(), receivers);
       if (allBanks) {
         transfers.requireForAllBanks();
       }
@@ -91,8 +91,9 @@ final class IngestCommand extends FolderAction {
         if (!allBanks) {
           checked.refuseIfOneBanks();
         }
+        receivers.requireSameProfileAt(checked.receivers());
         Doubts doubts = resume ? Doubts.SAVED : asNew ? Doubts.NEW : Doubts.REFUSE;
-        Steps.ingest(cluster, checked, doubts, stored.source(), terminal);
+        Steps.ingest(cluster, checked, doubts, receivers.source(), terminal);
       }
     }
   }

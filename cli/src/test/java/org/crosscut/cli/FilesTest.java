@@ -173,6 +173,18 @@ class FilesTest {
   }
 
   @Test
+  void theDefaultProfileIsThatOfAFileWithNoSource() throws IOException {
+    String path = "/v1/sources/default";
+    client.site("east").send(Request.putJson(path, "{\"minus\": \"out\"}")).orFail();
+    try {
+      succeed("ingest", cluster, write("east.csv", "", "east,df1,east,df2,-5"));
+    } finally {
+      client.site("east").send(Request.putJson(path, "{}")).orFail();
+    }
+    assertAdded(5);
+  }
+
+  @Test
   void inspectAndCentralSeeWhatIngestSaves() throws IOException {
     Path file =
         write(

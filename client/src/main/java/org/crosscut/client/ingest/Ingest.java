@@ -145,6 +145,15 @@ public final class Ingest implements AutoCloseable {
         .sum();
   }
 
+  /** The banks that it has rows for. */
+  public List<String> receivers() {
+    return files.stream()
+        .flatMap(file -> file.contents().stream())
+        .map(content -> banks.get(content.bank()))
+        .distinct()
+        .toList();
+  }
+
   /** Refuses a single file that is taken to be for all banks, but looks like one bank's export. */
   public void refuseIfOneBanks() {
     files.forEach(CheckedFile::refuseIfOneBanks);
@@ -194,7 +203,7 @@ public final class Ingest implements AutoCloseable {
       plan(verdicts, shares, done);
       if (!planned) {
         planned = true;
-        var _ = Tasks.map(files, file -> refuseIfOld(file, shares, doubts));
+        var _ = Tasks.map(verdicts, verdict -> refuseIfOld(verdict, shares, order));
         verdicts.forEach(this::sayIfRepeat);
       }
       if (shares.stream().noneMatch(Share::isOvertaken)) {
@@ -211,13 +220,11 @@ public final class Ingest implements AutoCloseable {
         "other loads keep coming between. The same command resumes, and doubles nothing.");
   }
 
-  /** Without these options, a bank itself refuses what it cannot compare. */
-  private CheckedFile refuseIfOld(CheckedFile file, List<Share> shares, Doubts doubts) {
-    Profile profile = file.input.profile();
-    if (doubts == Doubts.NEW || !profile.disjointFrom().isEmpty()) {
-      OldFileSearch.refuseIfLoaded(file.input, shares, banks, loadId);
+  private static Verdict refuseIfOld(Verdict verdict, List<Share> shares, Order order) {
+    if (!verdict.isRepeat()) {
+      OldFileSearch.refuseIfLoaded(verdict.file.input, shares, order);
     }
-    return file;
+    return verdict;
   }
 
   private CheckedFile readBesideSaved(CheckedFile file, Inquiry inquiry) {

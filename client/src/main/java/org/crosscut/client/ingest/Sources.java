@@ -45,28 +45,6 @@ public record Sources(ClusterClient cluster, String source) {
     return whole;
   }
 
-  /** What its own bank keeps, or for a file for all banks, what all that keep one agree on. */
-  public Profile forFile(InputFile file, Reporter reporter) {
-    List<String> banks =
-        file.holder().isPresent()
-            ? List.of(cluster.banks().get(file.holder().getAsInt()))
-            : cluster.ownBanks();
-    List<Profile> kept =
-        Tasks.map(banks, this::at).stream().flatMap(Optional::stream).distinct().toList();
-    if (kept.size() > 1) {
-      throw new Failure(
-          ("%s is for all banks, but they keep different profiles for %s. Store one at all with"
-                  + " 'crosscut declare %s %2$s --profile FILE'.")
-              .formatted(file.path(), source, cluster.folder()));
-    }
-    if (kept.isEmpty()) {
-      reporter.note(
-          "%s: no profile is stored for the source %s, so only the options count."
-              .formatted(file.path(), source));
-    }
-    return kept.isEmpty() ? Profile.NONE : kept.getFirst();
-  }
-
   private String path() {
     return "/v1/sources/" + URLEncoder.encode(source, UTF_8);
   }

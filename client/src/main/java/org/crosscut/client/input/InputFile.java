@@ -1,5 +1,6 @@
 package org.crosscut.client.input;
 
+import java.util.Optional;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -208,6 +209,16 @@ public final class InputFile {
       forEachRow(table, row -> reader.addBanks(row, found));
       return found;
     });
+  }
+
+  /** Gives {@code sink} every complete row, also those that a {@link #read} leaves out. */
+  public void readAsWritten(Consumer<WrittenRow> sink) {
+    var _ =
+        withTable(table -> {
+          RowReader reader = readerOf(table);
+          forEachRow(table, row -> Optional.ofNullable(reader.asWritten(row)).ifPresent(sink));
+          return reader;
+        });
   }
 
   private RowReader readerOf(Table table) {

@@ -1,5 +1,6 @@
 package org.crosscut.client.input;
 
+import org.crosscut.ledger.rows.Misread;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.client.input.Transfer.OUTSIDER;
 import static org.crosscut.ledger.rows.Misread.show;
@@ -90,6 +91,30 @@ final class RowReader {
       into.add(fromBank);
       into.add(toBank);
     }
+  }
+
+  /** Null if it is incomplete or unreadable, which only a row that {@link #read} skips can be. */
+  @Nullable WrittenRow asWritten(TableRow row) {
+    try {
+      String fromBank = meaning.bank(row, Column.FROM_BANK);
+      String toBank = meaning.bank(row, Column.TO_BANK);
+      if (!isComplete(row, fromBank, toBank)) {
+        return null;
+      }
+      return new WrittenRow(
+          fromBank,
+          unguarded(field(row, Column.FROM_ACCOUNT)),
+          toBank,
+          unguarded(field(row, Column.TO_ACCOUNT)),
+          amounts.read(field(row, Column.AMOUNT)),
+          meaning.day(row));
+    } catch (BadInput | Misread skipped) {
+      return null;
+    }
+  }
+
+  private String unguarded(String id) {
+    return profile.literalIds() ? id : Ids.unguarded(id);
   }
 
   private boolean isComplete(TableRow row, String fromBank, String toBank) {
@@ -304,7 +329,7 @@ final class RowReader {
     if (oneByteEncoding && !profile.literalIds()) {
       refuseIfUtf8(written);
     }
-    String id = profile.literalIds() ? written : Ids.unguarded(written);
+    String id = unguarded(written);
     id = id.isBlank() ? "" : id;
     // What a bank would refuse must show now, while nothing has been sent.
     require("account", id, Intake.accountProblem(id));

@@ -326,7 +326,8 @@ public final class Meaning {
     return id;
   }
 
-  private int day(Row row) {
+  /** A row's booking day, as {@link Facts#day} has it. */
+  public int day(Row row) {
     String text = row.bare(layout.field(Column.BOOKING_DATE)).strip();
     if (text.isEmpty()) {
       return Facts.UNDATED;
