@@ -28,6 +28,6 @@ the loss under a clock that was ahead, and now forbid it.
 - K4 has no fix. A cut that release 0.2 logged erased by its date when it was first applied, and a voter with a later checkpoint no
   longer has those transfers. A voter that replays the cut must end in the same state. The replay erases nothing that 0.2 had not.
   Checked again for a site's only voter, which has nobody to agree with: later entries of the same log were accepted with those transfers gone. If the
-  operator loaded them again, a replay that kept them would count them twice, and it cannot tell that load from new rows.
+  operator loaded them again, a replay that kept them would count them twice, and it cannot tell that load from new rows. The rows are now [kept aside](rows-that-0-2-erased.md).
 
 The manifest of a checkpoint has 20 more bytes an epoch, and a cut's entry a new version.

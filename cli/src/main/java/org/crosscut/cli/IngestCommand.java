@@ -6,7 +6,6 @@ import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.ingest.ClusterReceivers;
 import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
-import org.crosscut.client.ingest.Sources;
 import org.crosscut.client.input.Piped;
 import org.crosscut.client.input.TransferInput;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,8 @@ final class IngestCommand extends FolderAction {
   @Option(
       names = "--source",
       paramLabel = "NAME",
-      description = "The source of these rows, whose profile 'declare' may have stored (default: default).")
+      description =
+          "The source of these rows, whose profile 'declare' may have stored (default: default).")
   private @Nullable String source;
 
   @Mixin private InputFlags flags;
@@ -71,9 +71,7 @@ final class IngestCommand extends FolderAction {
     }
     try (ClusterClient cluster = client().amongMembers()) {
       ClusterReceivers receivers = new ClusterReceivers(cluster, source, terminal);
-      TransferInput transfers =
-          TransferInput.open(
-              input, flags.options(), receivers);
+      TransferInput transfers = TransferInput.open(input, flags.options(), receivers);
       if (allBanks) {
         transfers.requireForAllBanks();
       }

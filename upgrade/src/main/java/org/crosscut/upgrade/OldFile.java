@@ -1,14 +1,14 @@
 package org.crosscut.upgrade;
 
-import java.time.LocalDate;
-import org.crosscut.ledger.Load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Base64;
 import java.util.Optional;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.ledger.Load;
 import org.crosscut.ledger.rows.Digests;
 
 /**
@@ -28,7 +28,8 @@ import org.crosscut.ledger.rows.Digests;
  * @param firstDay since 1970, of the rows that it saved at the bank; 0 if the note has no dates
  * @param lastDay likewise, or else the day on which it was loaded
  */
-public record OldFile(String path, long loadId, long rows, long first, long last, int firstDay, int lastDay) {
+public record OldFile(
+    String path, long loadId, long rows, long first, long last, int firstDay, int lastDay) {
   private static final int FIRST_DAY = (int) LocalDate.of(1980, 1, 1).toEpochDay();
   private static final int SECOND_BITS = 17;
 

@@ -1,8 +1,8 @@
 package org.crosscut.client.ingest;
 
-import org.crosscut.client.Failure;
 import java.util.List;
 import java.util.Optional;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
@@ -75,7 +75,9 @@ public final class ClusterReceivers implements Receivers {
   public void requireSameProfileAt(List<String> banks) {
     Profile applied = forAllBanks;
     if (applied != null
-        && !Tasks.map(banks, stored::at).stream().flatMap(Optional::stream).allMatch(applied::equals)) {
+        && !Tasks.map(banks, stored::at).stream()
+            .flatMap(Optional::stream)
+            .allMatch(applied::equals)) {
       throw new Failure(
           "a bank's profile of %s was not known when the file was read. Nothing was saved, so run the command again."
               .formatted(source()));

@@ -24,7 +24,6 @@ import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Refused;
 import org.crosscut.ledger.Terms;
-import org.crosscut.ledger.rows.Profile;
 
 /** An INPUT whose every row has been checked, and which can now be sent. */
 public final class Ingest implements AutoCloseable {

@@ -95,7 +95,9 @@ final class OldFileSearch {
   /** One end alone may be a standing order, so it counts only on a day that the old file had. */
   private boolean wouldRepeat(OldFile old) {
     List<IntSortedSet> found =
-        Stream.of(days.get(old.first()), days.get(old.last())).filter(end -> !end.isEmpty()).toList();
+        Stream.of(days.get(old.first()), days.get(old.last()))
+            .filter(end -> !end.isEmpty())
+            .toList();
     List<IntSortedSet> sent = found.stream().filter(end -> end.firstInt() >= changeover).toList();
     if (found.size() == 2) {
       return old.isDated() || !sent.isEmpty();

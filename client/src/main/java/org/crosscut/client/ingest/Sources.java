@@ -4,15 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import org.crosscut.client.Failure;
-import org.crosscut.client.Reporter;
-import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
-import org.crosscut.client.input.InputFile;
 import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package org.crosscut.client.input;
 
-import org.crosscut.ledger.rows.Misread;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.client.input.Transfer.OUTSIDER;
 import static org.crosscut.ledger.rows.Misread.show;
@@ -24,6 +23,7 @@ import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Meaning;
+import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;

@@ -22,7 +22,8 @@ class OldFilesTest extends Loading {
   void leaveItsNote() {
     ByteWriter note = new ByteWriter().writeString("/old.csv").writeLong(OldFile.digest(""));
     note.writeLong(0).writeLong(0).writeVarLong(3);
-    note.writeLong(OldFile.rowDigest("a,Cafe\u0301,b,1", "5")).writeLong(OldFile.rowDigest("a,3,b,3", "7"));
+    note.writeLong(OldFile.rowDigest("a,Cafe\u0301,b,1", "5"))
+        .writeLong(OldFile.rowDigest("a,3,b,3", "7"));
     note.writeLong(0).writeBoolean(false).writeVarInt(0).writeVarLong(0);
     int first = (int) ChronoUnit.DAYS.between(LocalDate.of(1980, 1, 1), LocalDate.of(2027, 3, 1));
     note.writeInt(first << 17).writeInt((first + 1) << 17);
