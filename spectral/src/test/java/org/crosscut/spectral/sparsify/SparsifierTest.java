@@ -127,7 +127,7 @@ class SparsifierTest {
   @Test
   void aSampleThatMeasuresTooFarOffIsRepaired() {
     Banks banks = new Banks(HardCase.ACCOUNTS, HardCase.EQUAL_AMOUNTS.build(1).payments(), _ -> 0);
-    Banks.Merged merged = banks.sparsify(new Budget(0.44, 1, 2, 2, 1, 1));
+    Banks.Merged merged = banks.sparsify(new Budget(0.44, 1, 2, 2, 1, 1, 0));
     assertTrue(merged.repairs() > 0);
     assertEquals(ExactRange.of(banks.whole(), merged.graph()).error(), merged.error(), 0.03);
     assertTrue(merged.error() <= 0.44);
@@ -136,7 +136,7 @@ class SparsifierTest {
   @Test
   void aLimitThatNoRepairCanMeetIsRefused() {
     Banks triangle = new Banks(3, clique(new EdgeList(), 0, 3, 1.08f), _ -> 0);
-    assertThrows(Refusal.class, () -> triangle.sparsify(new Budget(0.01, 1, 2, 2, 1, 1)));
+    assertThrows(Refusal.class, () -> triangle.sparsify(new Budget(0.01, 1, 2, 2, 1, 1, 0)));
   }
 
   private static void assertWithin(double epsilon, Banks banks, Banks.Merged merged) {

@@ -17,6 +17,7 @@ import org.crosscut.spectral.sparsify.slow.SlowResistances;
  */
 public final class CrossBankBound {
   private static final int GRAIN = 1 << 16;
+  private static final float HALF_AN_OCTAVE_DOWN = (float) Math.sqrt(0.5);
 
   private final int own;
   private final char[] local;
@@ -26,6 +27,11 @@ public final class CrossBankBound {
 
   /** By vertex, for the ghosts. */
   private final byte[] classes;
+
+  /** By vertex, the code of the support that this bank gave a ghost, and what each stands for. */
+  private final byte[] given;
+
+  private final float[] valueOfGiven;
 
   private final int[] legs;
   private final float[] rateOfPeer;
@@ -37,7 +43,9 @@ public final class CrossBankBound {
     this.local = local;
     this.budget = budget;
     this.ghostBank = peers.ghostBank();
-    byte[][] support = peers.swapSupport(Support.given(share, local, slow, peers.self(), budget));
+    this.given = Support.given(share, local, slow, peers.self(), budget);
+    this.valueOfGiven = Support.values(peers.self());
+    byte[][] support = peers.swapSupport(given);
     this.footing = new Footing(own, local, slow, peers, support, budget);
     this.classes = peers.swapClasses(footing.classes());
     this.legs = new int[own];
@@ -84,11 +92,17 @@ public final class CrossBankBound {
     return Crossing.bitsOf(itsClass | (itsClass - 1) >> 31 & Crossing.OCTAVES - 1);
   }
 
-  /** Zero if the ghost has none, or one that says no more than the share does. */
+  /** The class nearest to what other banks give a ghost, or zero if the share gives it more. */
   public int classOf(int ghost) {
-    int itsClass = classes[ghost] & 0xff;
-    return itsClass
-        & -Magnitudes.oneIfBelow(resistanceOf(itsClass), Magnitudes.value(local[ghost]));
+    float resistance = 1 / elsewhere(ghost);
+    return Crossing.octaveAbove(resistance * HALF_AN_OCTAVE_DOWN)
+        & -Magnitudes.oneIfBelow(resistance, Magnitudes.value(local[ghost]));
+  }
+
+  /** A class counts the support of all payers, so this bank's own is taken out again. */
+  private float elsewhere(int ghost) {
+    float fromHere = valueOfGiven[given[ghost] & 0xff] / budget.classScale(1);
+    return Math.max(0, 1 / resistanceOf(classes[ghost] & 0xff) - fromHere);
   }
 
   public int bankOf(int ghost) {
@@ -102,7 +116,7 @@ public final class CrossBankBound {
 
   /** The conductance that stands, in a measurement, for a vertex's pairs at other banks. */
   public float ground(int v) {
-    return v < own ? footing.support(v) : 1 / resistanceOf(classes[v] & 0xff);
+    return v < own ? footing.credit(v) : budget.credit() * elsewhere(v);
   }
 
   /**

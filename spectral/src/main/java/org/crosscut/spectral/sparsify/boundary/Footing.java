@@ -172,18 +172,19 @@ final class Footing {
     return Magnitudes.min(1 / (Magnitudes.value(local[v]) + remote), mostOfOwnBulk);
   }
 
-  float support(int v) {
-    return support[v];
+  /** What this bank may count of an own account's support. */
+  float credit(int v) {
+    return budget.credit() * support[v];
   }
 
   /** An own account's local resistance, for a route within the share. */
   float localWithin(int v) {
-    return 1 / (1 / Magnitudes.value(local[v]) + Magnitudes.min(support[v], mostOfOwnBulk));
+    return 1 / (1 / Magnitudes.value(local[v]) + Magnitudes.min(credit(v), mostOfOwnBulk));
   }
 
   /** The same for a route through the base. */
   float localAcross(int v) {
-    return 1 / (Magnitudes.min(1 / Magnitudes.value(local[v]), mostOfOwnBulk) + support[v]);
+    return 1 / (Magnitudes.min(1 / Magnitudes.value(local[v]), mostOfOwnBulk) + credit(v));
   }
 
   /** The rate that slow modes and weak cuts ask for an own account's better route to the base. */

@@ -1,0 +1,54 @@
+package org.crosscut.lab.verify;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.crosscut.lab.verify.SharedAccounts.Kind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Samples that each pass at their bank are within epsilon together. */
+class MergedErrorTest {
+  private static final double[] EPSILONS = {0.1, 0.15, 0.25, 0.5, 0.5, 0.5, 0.7, 0.9};
+
+  @TempDir Path folder;
+
+  @Test
+  void aBanksOwnPairsDoNotVouchForTheirPayees() throws IOException {
+    assertWithin(0.5, new SharedAccounts(Kind.SHOPS, 4000, 2, 20, 10, 294, 40, 11, 1), 1);
+  }
+
+  @Test
+  void oneBanksRoundingLeavesRoomForAnothersSampling() throws IOException {
+    assertWithin(0.1, new SharedAccounts(Kind.TRADING_SHOPS, 1400, 2, 1400, 24, 69.86, 40, 10.48, 0), 1);
+  }
+
+  @Test
+  void twoBanksThatSampleAtTheSameAccountsShareTheError() throws IOException {
+    assertWithin(0.5, new SharedAccounts(Kind.SCATTERED, 3818, 2, 22, 23, 85185.5, 24, 21198, 1), 1);
+  }
+
+  /** The system property {@code crosscut.audits} adds more. */
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("crosscut.audits", 3 * Kind.values().length));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoAnyBanksOnAnyShape(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    double epsilon = EPSILONS[random.nextInt(EPSILONS.length)];
+    Kind kind = Kind.values()[seed % Kind.values().length];
+    assertWithin(epsilon, SharedAccounts.draw(kind, 2 * random.nextInt(200, 2000), random), seed);
+  }
+
+  private void assertWithin(double epsilon, SharedAccounts shape, int seed) throws IOException {
+    Audit audit = Audit.of(shape.build(seed), epsilon, seed, folder);
+    assertTrue(audit.error() <= epsilon && audit.traffic() < 1, audit + " at epsilon " + epsilon + " for " + shape);
+  }
+}
