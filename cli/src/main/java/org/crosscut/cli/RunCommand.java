@@ -1,12 +1,12 @@
 package org.crosscut.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.crosscut.client.Failure;
+import org.crosscut.client.export.Export;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Ingest;
@@ -88,8 +88,7 @@ final class RunCommand extends Action {
             () -> Ingest.checkAsOnlyLoad(transfers, loadId, terminal, onRows),
             Thread.ofPlatform().daemon()::start);
     Tasks.result(CompletableFuture.anyOf(checked, large));
-    // An OUT that cannot be made should show before the work, not after it.
-    Files.createDirectories(export.out);
+    Export.prepare(export.out, input);
     Steps.up(cluster, large.isDone() ? spec : spec.forSmallGraphs(), terminal);
     return Tasks.result(checked);
   }

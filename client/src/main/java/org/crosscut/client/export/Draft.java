@@ -62,18 +62,17 @@ final class Draft implements AutoCloseable {
   }
 
   /**
-   * Any earlier files of these names go, and then the draft's move in. The first name goes first
+   * An earlier export's files go, and then the draft's move in. The manifest goes first
    * and comes last, so a folder that has it never mixes two exports.
    */
-  void moveIn(List<String> names) throws IOException {
-    for (String name : names) {
-      Files.deleteIfExists(out.resolve(name));
-    }
+  void moveIn() throws IOException {
+    List<String> names = Export.filesIn(folder);
+    EarlierExport earlier = EarlierExport.in(out);
+    earlier.removeFor(names);
     for (String name : names.reversed()) {
-      if (Files.exists(folder.resolve(name))) {
-        Disk.publish(folder.resolve(name), out.resolve(name));
-      }
+      Disk.publish(folder.resolve(name), out.resolve(name));
     }
+    earlier.replaced();
   }
 
   @Override

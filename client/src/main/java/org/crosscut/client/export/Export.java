@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,12 +107,24 @@ public final class Export {
       Reporter reporter) {
     try (Draft draft = new Draft(out)) {
       Manifest manifest = new Export(cluster, link, id, draft.folder()).gather(extras, reporter);
-      draft.moveIn(names());
+      draft.moveIn();
       return manifest;
     } catch (IOException e) {
       throw cannotWrite(out, e);
     } catch (UncheckedIOException e) {
       throw cannotWrite(out, Objects.requireNonNull(e.getCause()));
+    }
+  }
+
+  /** Makes {@code out}, and refuses before a long run what would be refused or lost after it. */
+  public static void prepare(Path out, Path input) throws IOException {
+    EarlierExport.in(Files.createDirectories(out))
+        .requireRoomFor(
+            Stream.of(LABELS, MEMBERS, PAYMENTS, CLUSTERS, CANDIDATES).map(table -> table + ".csv").toList());
+    for (String name : filesIn(out)) {
+      if (Files.exists(out.resolve(name)) && Files.isSameFile(out.resolve(name), input)) {
+        throw new Failure("the export would replace " + input + ". Choose another --out.");
+      }
     }
   }
 
@@ -137,7 +150,6 @@ public final class Export {
     reporter.progress("Exporting clustering " + id);
     SiteClient overview = cluster.overview(id);
     ObjectNode manifest = manifest(overview, reporter);
-    Files.writeString(draft.resolve(MANIFEST), Json.pretty(manifest));
     if (extras.contains(Extra.AUDIT)) {
       if (banks.size() < manifest.path("cuts").size()) {
         throw new Failure("--audit needs all of the clustering's banks, and one has left.");
@@ -174,6 +186,8 @@ public final class Export {
         Copies.writeParquet(csv(table), draft.resolve(table + Copies.PARQUET));
       }
     }
+    filesIn(draft).forEach(manifest.putArray(EarlierExport.FILES)::add);
+    Files.writeString(draft.resolve(MANIFEST), Json.pretty(manifest));
     return Json.MAPPER.treeToValue(manifest, Manifest.class);
   }
 
@@ -291,11 +305,12 @@ public final class Export {
     } while (next >= 0 && next != '\n');
   }
 
-  /** Of all files that an export may have, the manifest first. */
-  private static List<String> names() {
+  /** The names that an export may have and that a folder has, the manifest first. */
+  static List<String> filesIn(Path folder) {
     List<String> names = new ArrayList<>(List.of(MANIFEST, SPARSIFIER));
     TABLES.forEach(table -> names.addAll(List.of(table + ".csv", table + Copies.PARQUET)));
     ACCOUNT_TABLES.forEach(table -> names.add(table + Copies.SPREADSHEET));
+    names.removeIf(name -> Files.notExists(folder.resolve(name), LinkOption.NOFOLLOW_LINKS));
     return names;
   }
 }
