@@ -24,6 +24,12 @@ class GreetingTest {
   }
 
   @Test
+  void thisBuildTalksToRelease05AtEitherOfItsLevels() {
+    Greeting own = Greeting.onLink("test/1", Levels.GUARDS);
+    assertTrue(own.fits(of(LINK, 1, 2, 1)) && own.fits(of(LINK, 1, 2, 2)));
+  }
+
+  @Test
   void twoLevelsApartIsRefusedByName() {
     Greeting held = of(LINK, 1, 2, 1);
     Greeting far = of(LINK, 2, 3, 3);
