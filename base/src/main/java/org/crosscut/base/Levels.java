@@ -5,11 +5,11 @@ package org.crosscut.base;
  * the one before it.
  *
  * <p>To change a format or a message, add a constant here, unless this release has one already, and
- * have {@code levels.txt} offer it and all that the release before can be at. Readers take both forms at once, and stored
- * ones for good. A writer keeps the old form until the level is reached: the site's for what it
- * stores or says inside ({@code voter.level().allows(…)}), and the round's for what crosses a link
- * ({@code spec.level()}). Only a field of JSON that is sent, never stored, and safe to overlook
- * needs no level.
+ * have {@code levels.txt} offer it and all that the release before can be at. Readers take both
+ * forms at once, and stored ones for good. A writer keeps the old form until the level is reached:
+ * the site's for what it stores or says inside ({@code voter.level().allows(…)}), and the round's
+ * for what crosses a link ({@code spec.level()}). Only a field of JSON that is sent, never stored,
+ * and safe to overlook needs no level.
  */
 public record Levels(int oldest, int newest) {
   /** All that release 0.5 began with. Earlier releases had no levels. */

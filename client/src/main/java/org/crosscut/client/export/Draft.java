@@ -62,8 +62,8 @@ final class Draft implements AutoCloseable {
   }
 
   /**
-   * An earlier export's files go, and then the draft's move in. The manifest goes first
-   * and comes last, so a folder that has it never mixes two exports.
+   * An earlier export's files go, and then the draft's move in. The manifest goes first and comes
+   * last, so a folder that has it never mixes two exports.
    */
   void moveIn() throws IOException {
     List<String> names = Export.filesIn(folder);

@@ -35,7 +35,8 @@ record EarlierExport(Path out, List<String> files) {
     return new EarlierExport(
         out,
         Export.filesIn(out).stream()
-            .filter(name -> listed.isEmpty() || listed.contains(name) || name.equals(Export.MANIFEST))
+            .filter(
+                name -> listed.isEmpty() || listed.contains(name) || name.equals(Export.MANIFEST))
             .toList());
   }
 
@@ -50,7 +51,9 @@ record EarlierExport(Path out, List<String> files) {
 
   void requireRoomFor(List<String> names) {
     List<String> taken =
-        Export.filesIn(out).stream().filter(name -> names.contains(name) && !files.contains(name)).toList();
+        Export.filesIn(out).stream()
+            .filter(name -> names.contains(name) && !files.contains(name))
+            .toList();
     if (!taken.isEmpty()) {
       throw new Failure(
           "%s holds %s, which no export wrote and this one would replace. Choose another --out."

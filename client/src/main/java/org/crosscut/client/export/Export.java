@@ -120,7 +120,9 @@ public final class Export {
   public static void prepare(Path out, Path input) throws IOException {
     EarlierExport.in(Files.createDirectories(out))
         .requireRoomFor(
-            Stream.of(LABELS, MEMBERS, PAYMENTS, CLUSTERS, CANDIDATES).map(table -> table + ".csv").toList());
+            Stream.of(LABELS, MEMBERS, PAYMENTS, CLUSTERS, CANDIDATES)
+                .map(table -> table + ".csv")
+                .toList());
     for (String name : filesIn(out)) {
       if (Files.exists(out.resolve(name)) && Files.isSameFile(out.resolve(name), input)) {
         throw new Failure("the export would replace " + input + ". Choose another --out.");

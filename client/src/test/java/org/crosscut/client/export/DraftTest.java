@@ -73,6 +73,8 @@ class DraftTest {
   }
 
   private void assertHolds(String... names) throws IOException {
-    assertEquals(List.of(names), Disk.list(out).stream().map(file -> file.getFileName().toString()).toList());
+    assertEquals(
+        List.of(names),
+        Disk.list(out).stream().map(file -> file.getFileName().toString()).toList());
   }
 }

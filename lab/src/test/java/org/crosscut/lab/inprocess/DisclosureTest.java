@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
@@ -33,6 +34,7 @@ import org.crosscut.node.inprocess.Switchboard;
 import org.crosscut.node.inprocess.Switchboard.Message;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.Credits;
 import org.crosscut.protocol.wire.GhostLabels;
@@ -40,6 +42,7 @@ import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.Topics;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** What a round's messages tell the sites that get them. */
@@ -83,6 +86,48 @@ class DisclosureTest extends Rounds {
             .map(message -> Upload.open(message.body(), 1, message.from()))
             .map(upload -> upload.header().errors().get(UploadHeader.MEASURED))
             .toList());
+  }
+
+  @Test
+  void anIslandOfOnePairShowsOnlyACoarseWeight() throws IOException {
+    List<String> banks = List.of("a", "b");
+    LocalLedger payer = ledger(banks, 0);
+    for (int payee = 0; payee < 20; payee++) {
+      payer.add("a", "x", "b", "y" + payee, "5");
+    }
+    int[] amounts = IntStream.range(0, 40).map(i -> 250_000 + 2000 * i).toArray();
+    for (int amount : amounts) {
+      payer.add("a", "payer" + amount, "b", "payee" + amount, Integer.toString(amount));
+    }
+    RoundSpec spec = new RoundSpec(1, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
+    Result result =
+        new InProcessRound(spec, List.of(payer.cut(), ledger(banks, 1).cut()), _ -> Progress.NONE)
+            .attempt(new Switchboard(), _ -> 2);
+    double[] shown =
+        Outcome.decode(result.hub().outcome()).clusters().stream()
+            .skip(1)
+            .mapToDouble(island -> island.volume() / 2)
+            .toArray();
+    assertEquals(amounts.length, shown.length);
+    assertTrue(DoubleStream.of(shown).distinct().count() <= 3);
+    assertEquals(1, DoubleStream.of(shown).sum() / IntStream.of(amounts).sum(), 0.005);
+  }
+
+  @Test
+  @KnownBug("a cluster's cut of one pair shows that pair's weight to within 0.4%")
+  void soDoesACutOfOnePair() throws IOException {
+    List<String> banks = List.of("a");
+    LocalLedger ledger = ledger(banks, 0);
+    for (int account = 0; account < 8; account++) {
+      ledger.add("a", "x" + account, "a", "x" + (account + 2) % 8, "100000");
+    }
+    ledger.add("a", "x0", "a", "x1", "1100");
+    RoundSpec spec = new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
+    Result result =
+        new InProcessRound(spec, List.of(ledger.cut()), _ -> Progress.NONE)
+            .attempt(new Switchboard(), _ -> 1);
+    double cut = Outcome.decode(result.hub().outcome()).clusters().getFirst().cut();
+    assertEquals(1, cut / WeightCode.round(1100), 0.005);
   }
 
   @Test

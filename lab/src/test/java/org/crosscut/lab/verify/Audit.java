@@ -36,13 +36,15 @@ import org.crosscut.protocol.RoundSpec;
 record Audit(double error, Map<String, Map<String, Double>> errors, double traffic) {
   static Audit of(Dataset data, double epsilon, long seed, Path folder) throws IOException {
     RoundSpec spec =
-        new RoundSpec(1, 2, epsilon, seed, Method.MULTILEVEL, data.bankNames(), true, Weighting.AMOUNT);
+        new RoundSpec(
+            1, 2, epsilon, seed, Method.MULTILEVEL, data.bankNames(), true, Weighting.AMOUNT);
     try (Rounds rounds = new Rounds(data, folder)) {
       Switchboard links = new Switchboard();
       Result result =
           new InProcessRound(spec, rounds.load(true), _ -> Progress.NONE).attempt(links, _ -> 1);
       int[] label = rounds.labels(result);
-      int[] live = IntStream.range(0, label.length).filter(account -> label[account] >= 0).toArray();
+      int[] live =
+          IntStream.range(0, label.length).filter(account -> label[account] >= 0).toArray();
       int[] vertex = new int[label.length];
       Arrays.setAll(vertex, account -> Math.max(-1, Arrays.binarySearch(live, account)));
       Partition all = Partition.even(live.length, 1);

@@ -25,12 +25,14 @@ class MergedErrorTest {
 
   @Test
   void oneBanksRoundingLeavesRoomForAnothersSampling() throws IOException {
-    assertWithin(0.1, new SharedAccounts(Kind.TRADING_SHOPS, 1400, 2, 1400, 24, 69.86, 40, 10.48, 0), 1);
+    assertWithin(
+        0.1, new SharedAccounts(Kind.TRADING_SHOPS, 1400, 2, 1400, 24, 69.86, 40, 10.48, 0), 1);
   }
 
   @Test
   void twoBanksThatSampleAtTheSameAccountsShareTheError() throws IOException {
-    assertWithin(0.5, new SharedAccounts(Kind.SCATTERED, 3818, 2, 22, 23, 85185.5, 24, 21198, 1), 1);
+    assertWithin(
+        0.5, new SharedAccounts(Kind.SCATTERED, 3818, 2, 22, 23, 85185.5, 24, 21198, 1), 1);
   }
 
   /** The system property {@code crosscut.audits} adds more. */
@@ -49,6 +51,8 @@ class MergedErrorTest {
 
   private void assertWithin(double epsilon, SharedAccounts shape, int seed) throws IOException {
     Audit audit = Audit.of(shape.build(seed), epsilon, seed, folder);
-    assertTrue(audit.error() <= epsilon && audit.traffic() < 1, audit + " at epsilon " + epsilon + " for " + shape);
+    assertTrue(
+        audit.error() <= epsilon && audit.traffic() < 1,
+        audit + " at epsilon " + epsilon + " for " + shape);
   }
 }

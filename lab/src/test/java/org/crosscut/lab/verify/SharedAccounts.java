@@ -42,7 +42,8 @@ record SharedAccounts(
   }
 
   static SharedAccounts draw(Kind kind, int accounts, SplittableRandom random) {
-    double lightness = kind == Kind.WEAKLY_ATTACHED ? random.nextDouble(2, 5) : random.nextDouble(2);
+    double lightness =
+        kind == Kind.WEAKLY_ATTACHED ? random.nextDouble(2, 5) : random.nextDouble(2);
     return new SharedAccounts(
         kind,
         accounts,
@@ -73,7 +74,8 @@ record SharedAccounts(
     int half = banks / 2;
     return switch (kind) {
       case SHOPS, TRADING_SHOPS -> account % 2 == 1 ? 0 : 1 + (int) (unit * (banks - 1));
-      case BIPARTITE -> account % 2 == 1 ? (int) (unit * half) : half + (int) (unit * (banks - half));
+      case BIPARTITE ->
+          account % 2 == 1 ? (int) (unit * half) : half + (int) (unit * (banks - half));
       case SKEWED -> (int) (unit * unit * banks);
       case ONE_WAY, SCATTERED, WEAKLY_ATTACHED -> (int) (unit * banks);
     };

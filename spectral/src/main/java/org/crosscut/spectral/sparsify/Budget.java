@@ -20,7 +20,13 @@ import org.crosscut.spectral.sparsify.draw.Ends;
  *     pairs have errors of their own. docs/sparsifier.md has the inequality.
  */
 public record Budget(
-    double limit, float rowVariance, float single, float slow, float ghost, float payers, float credit) {
+    double limit,
+    float rowVariance,
+    float single,
+    float slow,
+    float ghost,
+    float payers,
+    float credit) {
   private static final double LIMIT_IN_EPSILONS = 0.88;
   private static final double ROW_DEVIATION_IN_EPSILONS = 0.41;
   private static final double SINGLE_AT_HALF = 7.5;

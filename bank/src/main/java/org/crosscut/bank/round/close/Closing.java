@@ -120,7 +120,9 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
         post.tellHub(TallySums.TOPIC, () -> sums.ofTallies(fields, parts));
         int[] ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), labels.limit());
         int[] idOfRow = Tables.select(ids, labels.byRow());
-        post.tellHub(ClusterSums.TOPIC, () -> sums.ofClusters(ids, idOfRow).encode(ids.length));
+        post.tellHub(
+            ClusterSums.TOPIC,
+            () -> sums.ofClusters(post.spec().k(), ids, idOfRow).encode(ids.length));
 
         progress.stage("rings");
         List<Member> members = table.label(idOfRow, candidateOfRow(list));

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Pool;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
@@ -22,10 +23,12 @@ final class ShareSums {
   /** Added to a watched vertex's label, so that the pass learns both from one read. */
   private static final int WATCHED = Integer.MIN_VALUE;
 
+  private static final int A_LABEL = 3;
+
   private final int own;
   private final Int2IntMap tallyOfVertex;
 
-  /** At twice a label, its weight inside; and next to that, its cut. */
+  /** By label: its weight inside, its cut, and the number of pairs that begin in it. */
   private final double[] sums;
 
   /** The pairs with a watched end. The first end is an own account. */
@@ -37,11 +40,11 @@ final class ShareSums {
   ShareSums(Pairs pairs, int[] label, int limit, Int2IntMap tallyOfVertex) {
     this.own = pairs.own();
     this.tallyOfVertex = tallyOfVertex;
-    this.sums = new double[2 * limit];
+    this.sums = new double[A_LABEL * limit];
     tallyOfVertex.keySet().forEach(vertex -> label[vertex] |= WATCHED);
-    Pool<double[]> scratch = new Pool<>(() -> new double[2 * limit]);
+    Pool<double[]> scratch = new Pool<>(() -> new double[A_LABEL * limit]);
     pairs.gather(tile -> scratch.lend(zeros -> sum(tile, label, zeros))).forEach(this::add);
-    for (int i = 0; i < sums.length; i += 2) {
+    for (int i = 0; i < sums.length; i += A_LABEL) {
       unwatchedVolume += 2 * sums[i] + sums[i + 1];
     }
     for (int i = 0; i < watched.size(); i++) {
@@ -103,8 +106,9 @@ final class ShareSums {
   /** Whether the labels differ is a coin toss, so it takes no branch. */
   private static void add(double[] sums, int one, int other, float weight) {
     int differ = -(one ^ other) >>> 31;
-    sums[2 * one + differ] += weight;
-    sums[2 * other + 1] += Float.intBitsToFloat(Float.floatToRawIntBits(weight) & -differ);
+    sums[A_LABEL * one + differ] += weight;
+    sums[A_LABEL * one + 2]++;
+    sums[A_LABEL * other + 1] += Float.intBitsToFloat(Float.floatToRawIntBits(weight) & -differ);
   }
 
   private void add(byte[] ofTile) {
@@ -118,7 +122,7 @@ final class ShareSums {
   }
 
   /** {@code ids} gives each label's published id, and {@code idOfRow} each row's. */
-  ClusterSums ofClusters(int[] ids, int[] idOfRow) {
+  ClusterSums ofClusters(int k, int[] ids, int[] idOfRow) {
     int[] accounts = new int[ids.length];
     double[] inside = new double[ids.length];
     double[] cut = new double[ids.length];
@@ -126,10 +130,33 @@ final class ShareSums {
       accounts[id]++;
     }
     for (int label = 0; label < ids.length; label++) {
-      inside[ids[label]] = sums[2 * label];
-      cut[ids[label]] = sums[2 * label + 1];
+      inside[ids[label]] = sums[A_LABEL * label];
+      cut[ids[label]] = sums[A_LABEL * label + 1];
     }
+    int[] ofOnePair =
+        IntStream.range(k, ids.length)
+            .filter(island -> sums[A_LABEL * island + 2] == 1)
+            .map(island -> ids[island])
+            .toArray();
+    blurInPlace(ofOnePair, inside);
     return ClusterSums.ofAll(accounts, inside, cut);
+  }
+
+  /**
+   * Rounds single pairs' weights as coarsely as the sparsifier's. Several are then scaled alike to
+   * keep their total, which the conductance of a cluster with most of the volume depends on.
+   */
+  private static void blurInPlace(int[] places, double[] weight) {
+    double exact = 0;
+    double coarse = 0;
+    for (int place : places) {
+      exact += weight[place];
+      weight[place] = WeightCode.round((float) weight[place]);
+      coarse += weight[place];
+    }
+    for (int place : places) {
+      weight[place] *= places.length == 1 ? 1 : exact / coarse;
+    }
   }
 
   /**
