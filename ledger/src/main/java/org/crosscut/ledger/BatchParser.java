@@ -253,6 +253,7 @@ final class BatchParser {
   private boolean readTransfer() {
     from.read(row, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
     to.read(row, layout.field(Column.TO_ACCOUNT), profile.literalIds());
+    if (skips || from.isEmpty()) meaning.requireWholeIfChange(row);
     if (skips && isDeclaredSkipped()) return false;
     int fromBank = readBank(Column.FROM_BANK);
     int toBank = readBank(Column.TO_BANK);

@@ -28,6 +28,7 @@ final class CheckedFile implements AutoCloseable {
 
   final InputFile input;
   private final List<String> banks;
+  private final boolean alone;
   private final Scratch scratch = new Scratch();
   private final Settlement settlement;
   private final Spool[] spools;
@@ -73,6 +74,7 @@ final class CheckedFile implements AutoCloseable {
       LongConsumer onRows) {
     this.input = input;
     this.banks = banks;
+    this.alone = alone;
     settlement = new Settlement(input, this::add, alone, saved);
     spools = new Spool[banks.size()];
     for (int bank = 0; bank < spools.length; bank++) {
@@ -114,7 +116,8 @@ final class CheckedFile implements AutoCloseable {
 
   /** The file as it reads beside what its banks have saved, which is mostly itself. */
   CheckedFile beside(SavedRows saved) {
-    if (!settlement.dependsOnSavedRows()) return this;
+    settlement.checkOrphans(saved);
+    if (alone || !settlement.dependsOnSavedRows()) return this;
     CheckedFile file = new CheckedFile(input, banks, false, saved, _ -> {});
     try {
       file.summary = file.settlement.read();

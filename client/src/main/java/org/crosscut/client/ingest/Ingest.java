@@ -40,7 +40,6 @@ public final class Ingest implements AutoCloseable {
   private final Queue<CheckedFile> open = new ConcurrentLinkedQueue<>();
   private List<CheckedFile> files = List.of();
   private String currency = "";
-  private boolean alone;
 
   /**
    * What became of the input.
@@ -86,7 +85,7 @@ public final class Ingest implements AutoCloseable {
   private static Ingest check(
       TransferInput input, String loadId, boolean alone, Reporter reporter, LongConsumer onRows) {
     Ingest ingest = new Ingest(input.banks(), loadId, reporter);
-    ingest.alone = alone;
+
     try {
       ingest.files = Tasks.map(input.files(), file -> ingest.check(file, alone, onRows));
       ingest.currency =
@@ -228,7 +227,7 @@ public final class Ingest implements AutoCloseable {
 
   private CheckedFile readBesideSaved(CheckedFile file, Inquiry inquiry) {
     try {
-      CheckedFile again = alone ? file : file.beside(inquiry.about(file.input));
+      CheckedFile again = file.beside(inquiry.about(file.input));
       if (!again.equals(file)) {
         open.add(again);
         open.remove(file);

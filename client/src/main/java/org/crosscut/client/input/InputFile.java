@@ -326,6 +326,10 @@ public final class InputFile {
     return line == 0 ? path.toString() : path + ": " + place(line);
   }
 
+  long partOf(int line) {
+    return parts == null ? 0 : parts.startOf(line);
+  }
+
   String place(long line) {
     return parts == null ? Format.of(path).place(line) : parts.place(line);
   }

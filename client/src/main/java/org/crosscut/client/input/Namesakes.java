@@ -74,6 +74,8 @@ final class Namesakes implements AutoCloseable {
       Piles.Numbers names = new Piles.Numbers();
       LongArrayList standing = new LongArrayList();
       pile.forEach((row, at) -> {
+        if (notes.isLeftOut((int) row[at + LINE_AND_FLAGS])) return;
+        if (notes.corrects((int) row[at + LINE_AND_FLAGS])) row[at + LINE_AND_FLAGS] |= CORRECTS;
         int known = NAME_WIDTH * names.of(row[at], row[at + 1]);
         if (known == standing.size()) {
           standing.addElements(known, row, at, WIDTH);

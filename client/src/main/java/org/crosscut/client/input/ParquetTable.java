@@ -209,18 +209,21 @@ final class ParquetTable implements Table {
   public @Nullable TableRow next() throws IOException {
     TableRow next = readRow();
     if (next != null && !literalIds) {
-      refusePadding(next.text(layout.field(Column.FROM_ACCOUNT)));
-      refusePadding(next.text(layout.field(Column.TO_ACCOUNT)));
+      refusePadding("account", next.text(layout.field(Column.FROM_ACCOUNT)));
+      refusePadding("account", next.text(layout.field(Column.TO_ACCOUNT)));
+      refusePadding("id", next.text(layout.field(Column.TRANSACTION_ID)));
     }
     return next;
   }
 
   /** Text shows by its quotes whether spaces belong to an id. Parquet does not. */
-  private static void refusePadding(String id) {
+  private static void refusePadding(String what, String id) {
     if ((id.trim().length() != id.length() && !id.isBlank())
         || (id.endsWith("00") && TEXT_AND_NULS.test(id))) {
       throw new BadInput(
-          "the account "
+          "the "
+              + what
+              + " "
               + show(id)
               + " has spaces or NULs around it, which may be a fixed-width column's padding."
               + " Trim them in the export, or take ids as they are with --literal-ids.");

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,6 +46,8 @@ final class Parts {
               "(?i)\\.(_COPYING_|(gs)?te?mp|(file)?part(ial)?|crdownload|inprogress|bak|old|orig)$"
                   + "|~$|(\\(\\d+\\)| copy( \\d+)?)(\\.|$)")
           .asPredicate();
+
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   /** Hadoop's checksums: "crc\0", how many bytes each covers, and then four bytes for each. */
   private static final int CHECKSUMS = 0x63726300;
@@ -121,9 +124,20 @@ final class Parts {
         .toList();
   }
 
+  /** With numbers in their order, so 9 before 10. */
   static List<Path> list(Path folder) {
     try (Stream<Path> entries = Files.list(folder)) {
-      return entries.sorted().toList();
+      return entries
+          .sorted()
+          .map(entry ->
+              Map.entry(
+                  DIGITS
+                      .matcher(nameOf(entry))
+                      .replaceAll(run -> "0".repeat(Math.max(0, 20 - run.group().length())) + "$0"),
+                  entry))
+          .sorted(Map.Entry.comparingByKey())
+          .map(Map.Entry::getValue)
+          .toList();
     } catch (IOException failure) {
       throw new Failure("cannot list " + folder + ": " + failure);
     }
@@ -212,6 +226,11 @@ final class Parts {
 
   void begins(Part part, long linesBefore) {
     byLinesBefore.put(linesBefore, part.file());
+  }
+
+  /** The same for all lines of one part, once they have been read. */
+  long startOf(long line) {
+    return Objects.requireNonNullElse(byLinesBefore.lowerKey(line), 0L);
   }
 
   /** The part and the place in it, of a line that has been read. */

@@ -131,6 +131,7 @@ final class RowReader {
     if (!entry.leftOutAs.isEmpty()) {
       return skipped(entry.leftOutAs);
     }
+    meaning.requireWholeIfChange(row);
     String fromBank = meaning.bank(row, Column.FROM_BANK);
     String toBank = meaning.bank(row, Column.TO_BANK);
     String fromAccount = field(row, Column.FROM_ACCOUNT);

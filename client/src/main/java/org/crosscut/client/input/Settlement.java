@@ -14,9 +14,11 @@ import java.util.function.Consumer;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Scratch;
 import org.crosscut.client.input.InputFile.Summary;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Meaning;
 import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.Credits;
@@ -61,6 +63,7 @@ public final class Settlement implements AutoCloseable {
   private final @Nullable Consumer<Line> lines;
   private final Scratch scratch = new Scratch();
   private final Namesakes namesakes;
+  private final Changes changes;
   private final Piles equalRows = new Piles(3);
   private final Reversals reversals = new Reversals();
   private final Legs legs = new Legs();
@@ -95,6 +98,7 @@ public final class Settlement implements AutoCloseable {
     profile = file.profile();
     layout = file.layout();
     namesakes = new Namesakes(file.corrects());
+    changes = new Changes(file, layout);
     compared = lines != null && !(alone && !hasIds() && !file.hasRates());
     mayHaveLegs =
         profile.minus() == Minus.DEBIT
@@ -114,6 +118,11 @@ public final class Settlement implements AutoCloseable {
 
   public boolean hasVersions() {
     return hasIds() && (layout.has(Column.VERSION) || (banks != null && file.isMessage()));
+  }
+
+  /** After the reading: refuses the {@link Orphans} that the banks cannot account for. */
+  public void checkOrphans(SavedRows saved) {
+    changes.orphans.check(new Lookup(saved, file, this));
   }
 
   /** Ask after the reading whether it must be read again, once its banks can be asked. */
@@ -249,6 +258,9 @@ public final class Settlement implements AutoCloseable {
     if (name != null) {
       boolean mirror = !transfer.isOutside() && !file.owns(transfer.fromBank());
       namesakes.add(name, text.digest(0)[0], facts, row.line(), mirror);
+      if (facts.change() != Change.NONE || facts.version() != Facts.NO_VERSION || file.corrects()) {
+        changes.add(row, name[0], digest[0]);
+      }
     } else if (compared) {
       addEqual(digest, row.line());
     }
@@ -401,6 +413,7 @@ public final class Settlement implements AutoCloseable {
   private Summary settle(Summary read) {
     notes = new Notes(lastLine, hasVersions(), scratch);
     reported.stream().forEach(notes::leaveOut);
+    changes.settle(notes);
     refuse(namesakes.settle(notes));
     settleLegs();
     reversals.settle(notes);
@@ -410,7 +423,9 @@ public final class Settlement implements AutoCloseable {
     countEqualRows();
     Map<String, Long> skipped = new TreeMap<>(read.skipped());
     skipped.put("repeats of another row's id", namesakes.repeated.sum());
-    skipped.put("replaced by another row with their id", namesakes.replaced.sum());
+    skipped.put(
+        "replaced by another row with their id", namesakes.replaced.sum() + changes.replaced.sum());
+    skipped.merge(Meaning.LeftOut.OLD_IMAGE.toString(), changes.oldImages.sum(), Long::sum);
     skipped.put("mirrors whose id an earlier one has", namesakes.conflictingMirrors.sum());
     skipped.put("credits whose debit is there too", legs.doubled.sum());
     skipped.put("payments that count by another message", (long) reported.cardinality());
@@ -470,6 +485,7 @@ public final class Settlement implements AutoCloseable {
   @Override
   public void close() {
     namesakes.close();
+    changes.close();
     equalRows.close();
     reversals.close();
     legs.close();

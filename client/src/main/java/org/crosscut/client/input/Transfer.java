@@ -23,4 +23,12 @@ public record Transfer(
   Transfer of(String other) {
     return new Transfer(fromBank, fromAccount, toBank, toAccount, other);
   }
+
+  Transfer turned() {
+    return new Transfer(toBank, toAccount, fromBank, fromAccount, amount);
+  }
+
+  Transfer from(int bank) {
+    return new Transfer(bank, fromAccount, toBank, toAccount, amount);
+  }
 }

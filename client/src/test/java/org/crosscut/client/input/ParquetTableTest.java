@@ -113,6 +113,7 @@ class ParquetTableTest {
     Path path = write(folder, 0, "ref-1", "ref-2", "ref-1");
     TransferInput.open(path, options).files().getFirst().read(transfers::add);
     assertEquals(2, transfers.size());
+    Reading.assertRefused(write(folder, 0, "ref-1   "), options, "has spaces or NULs");
   }
 
   @Test

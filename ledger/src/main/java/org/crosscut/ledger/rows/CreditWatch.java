@@ -16,7 +16,7 @@ final class CreditWatch {
           .asPredicate();
 
   /** In such a column, "credit" may be just a word. */
-  private static final Predicate<String> NAMES_A_TEXT =
+  static final Predicate<String> NAMES_A_TEXT =
       Pattern.compile(
               "memo|note|desc|text|remark|comment|narrat|message|detail|info|purpose|reason|zweck"
                   + "|libell|concept|omschrijving|causale|ref|name|label|categ|method"

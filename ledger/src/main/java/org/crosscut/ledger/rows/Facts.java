@@ -1,5 +1,8 @@
 package org.crosscut.ledger.rows;
 
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a row says besides its banks, accounts and amount.
  *
@@ -11,6 +14,7 @@ package org.crosscut.ledger.rows;
  * @param swapped whether the money went from {@code to_account} to {@code from_account}
  * @param negated whether the amount's sign must be turned
  * @param credit whether it is a statement's credit
+ * @param position see {@link FeedOrder#position}
  */
 public record Facts(
     String id,
@@ -20,16 +24,32 @@ public record Facts(
     boolean corrects,
     boolean swapped,
     boolean negated,
-    boolean credit) {
+    boolean credit,
+    Change change,
+    @Nullable BigInteger position) {
   public static final int UNDATED = Integer.MIN_VALUE;
   public static final long NO_VERSION = -1;
 
   /** Those of a row that has only the five columns. */
   public static final Facts PLAIN =
-      new Facts("", UNDATED, NO_VERSION, true, false, false, false, false);
+      new Facts("", UNDATED, NO_VERSION, true, false, false, false, false, Change.NONE, null);
 
   /** Those of another row on the same side of a statement, which corrects nothing. */
   public Facts as(String otherId, int otherDay, long otherVersion, boolean isPayment) {
-    return new Facts(otherId, otherDay, otherVersion, isPayment, false, swapped, negated, credit);
+    return new Facts(
+        otherId,
+        otherDay,
+        otherVersion,
+        isPayment,
+        false,
+        swapped,
+        negated,
+        credit,
+        Change.NONE,
+        null);
+  }
+
+  Facts correcting() {
+    return new Facts(id, day, version, payment, true, swapped, negated, credit, change, position);
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosscut.ledger.rows.Misread.Doubt;
+import org.jspecify.annotations.Nullable;
 
 /** Which field of a row holds each {@link Column}, by a header and a {@link Profile}. */
 public final class Layout {
@@ -63,6 +64,9 @@ public final class Layout {
     findUndeclared(Column.TRANSACTION_ID, ID_NAMES);
     findUndeclared(Column.BOOKING_DATE, DATE_NAMES);
     findUndeclared(Column.VERSION, has(Column.TRANSACTION_ID) ? List.of("version") : List.of());
+    if (has(Column.TRANSACTION_ID) && !Standing.operationsOf(this).isEmpty()) {
+      findUndeclared(Column.VERSION, FeedOrder.COMMITS);
+    }
     if (profile.columns().containsKey(Column.CURRENCY)) {
       currencyColumns = CurrencyColumns.chosen(header, field(Column.CURRENCY));
     } else {
@@ -131,6 +135,15 @@ public final class Layout {
         .filter(standing -> !standing.mayBeEmpty())
         .map(standing -> header.get(standing.field))
         .collect(toSet());
+  }
+
+  /** An undeclared column of operations whose name would do for debits and credits too. */
+  public @Nullable String operationsInDoubt() {
+    return Standing.of(this).stream()
+        .filter(standing -> standing.mayMarkSides)
+        .map(standing -> header.get(standing.field))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Whether the field says anything of a transfer. */

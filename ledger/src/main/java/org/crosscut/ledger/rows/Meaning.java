@@ -5,7 +5,6 @@ import static org.crosscut.ledger.rows.Misread.show;
 
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class Meaning {
               "id|uuid|guid|fitid|(.*reference|.*referen(z|tie|cia)|référence|(.*(bank|tx|txn|trx|transaction|payment|entry|ntry|svcr|our|your))?ref)(no|nr|num|number|id|code)?"
                   + "|(trans(action|fer)?|txn?|trx|payment|pmt|entry|booking|endtoend|e2e|instr(uction)?)(id|no|nr|num|number|uuid|key)")
           .asMatchPredicate();
-  private static final LocalDateTime YEAR_ONE = LocalDate.of(1, 1, 1).atStartOfDay();
+
   private static final int MOST_REMEMBERED_DATES = 4096;
 
   /** A voter keeps every booking day in its heap, and 9999-12-31 stands for no day at all. */
@@ -68,6 +67,7 @@ public final class Meaning {
   private final Times times;
   private final OtherColumns currencyColumns;
   private final List<Standing> standings;
+  private final Feed feed;
   private final List<CreditWatch> creditWatches = new ArrayList<>();
   private final Map<String, Integer> days = new HashMap<>();
   private final Direction meaningOfYes;
@@ -92,6 +92,7 @@ public final class Meaning {
         direction == Layout.ABSENT ? Direction.NEITHER : Direction.flaggedBy(name(direction));
     readsMarks = direction != Layout.ABSENT && profile.actsOnCredits();
     standings = Standing.of(layout);
+    feed = new Feed(layout, standings);
     watchForCredits();
     requireWhatIsDeclared();
   }
@@ -151,6 +152,11 @@ public final class Meaning {
     return banks.of(row, end);
   }
 
+  /** Ask first of each row, since an update or a delete must never be left out as incomplete. */
+  public void requireWholeIfChange(Row row) {
+    feed.requireWholeIfChange(row);
+  }
+
   /**
    * Reads a row that has its accounts and an amount. Null says that it is to be counted as {@link
    * #leftOut}, and no more. So is a mirror with no id, which must not stop the owned rows.
@@ -160,10 +166,15 @@ public final class Meaning {
    * @param ownsTo and if {@code to_account} is
    */
   public @Nullable Facts read(Row row, int sign, boolean ownsFrom, boolean ownsTo) {
-    boolean payment = true;
-    boolean corrects = false;
+    Change change = feed.changeOf(row);
+    boolean isOld = change == Change.OLD_IMAGE;
+    if (isOld && (lacksId(row) || (needsDay() && day(row) == Facts.UNDATED))) {
+      return leave(LeftOut.OLD_IMAGE);
+    }
+    boolean payment = !isOld;
+    boolean corrects = isOld || change == Change.UPDATE;
     boolean undone = false;
-    for (Standing standing : standings) {
+    for (Standing standing : isOld ? List.<Standing>of() : standings) {
       Says says = standing.of(row);
       if (says == Says.IGNORE) {
         return leave(LeftOut.OLD_IMAGE);
@@ -183,6 +194,11 @@ public final class Meaning {
           "this updates or deletes a row, but no column says which. Name the one with its id: "
               + medium.declare("columns", Column.TRANSACTION_ID, "NAME"));
     }
+    if (named && feed.order.by() == FeedOrder.By.NET) {
+      // What a commit leaves standing beats its delete, even if the two come apart.
+      boolean removes = isOld || change == Change.DELETE;
+      corrects = !removes || version(row) == Facts.NO_VERSION;
+    }
     // A payment is pending before it is booked, so only a version can put such a row after that.
     if (!payment && !corrects && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
       return leave(LeftOut.NO_PAYMENT);
@@ -193,7 +209,7 @@ public final class Meaning {
     }
     int day = day(row);
     LocalDate changeover = profile.changeover();
-    if (day == Facts.UNDATED && (changeover != null || profile.idScope().contains(Scope.DAY))) {
+    if (day == Facts.UNDATED && needsDay()) {
       if (!payment && !corrects) {
         return leave(LeftOut.NO_PAYMENT);
       }
@@ -212,18 +228,39 @@ public final class Meaning {
       }
     }
     currencyColumns.see(row, sign);
-    return new Facts(
-        named ? id(row) : "",
-        day,
-        version(row),
-        payment,
-        corrects,
-        swapped,
-        isNegated(row, sign, credit),
-        credit
-            || (profile.credits() == Credits.PAYMENTS
-                && layout.has(Column.DIRECTION)
-                && direction(row) == Direction.CREDIT));
+    Facts facts =
+        new Facts(
+            named ? id(row) : "",
+            day,
+            version(row),
+            payment,
+            corrects,
+            swapped,
+            isNegated(row, sign, credit),
+            credit
+                || (profile.credits() == Credits.PAYMENTS
+                    && layout.has(Column.DIRECTION)
+                    && direction(row) == Direction.CREDIT),
+            change,
+            medium == Medium.FILE ? feed.order.position(row) : null);
+    leftOut = LeftOut.OLD_IMAGE;
+    return medium == Medium.FILE
+        ? facts
+        : feed.inBatch(row, facts, () -> nameBesideId(row, facts, sign));
+  }
+
+  private boolean needsDay() {
+    return profile.changeover() != null || profile.idScope().contains(Scope.DAY);
+  }
+
+  private String nameBesideId(Row row, Facts facts, int sign) {
+    NameParts parts = NameParts.of(profile.idScope(), false, false);
+    return String.join(
+        " ",
+        bank(row, facts.swapped() ? Column.TO_BANK : Column.FROM_BANK),
+        String.valueOf((facts.negated() ? -sign : sign) < 0),
+        parts.day() ? String.valueOf(facts.day()) : "",
+        parts.payer() ? row.bare(layout.field(Column.FROM_ACCOUNT)) : "");
   }
 
   /** Why {@link #read} last gave null. */
@@ -242,6 +279,7 @@ public final class Meaning {
           "column %s is empty, which is neither a debit nor a credit"
               .formatted(show(name(layout.field(Column.DIRECTION)))));
     }
+    feed.finish();
     banks.finish();
     creditWatches.forEach(CreditWatch::finish);
     currencyColumns.finish(into);
@@ -378,7 +416,7 @@ public final class Meaning {
           "the version %s is neither a whole number nor a time. If it orders no corrections, add %s"
               .formatted(show(text), medium.declare("columns", Column.VERSION, "")));
     }
-    return ChronoUnit.MICROS.between(YEAR_ONE, time);
+    return Times.micros(time);
   }
 
   private static Misread refusal(Row row, String cause) {

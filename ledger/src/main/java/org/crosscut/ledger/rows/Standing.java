@@ -1,16 +1,22 @@
 package org.crosscut.ledger.rows;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile.Says;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One column that says whether rows are payments: a status, a flag or a change stream's operation.
@@ -25,13 +31,16 @@ final class Standing {
   private static final Pattern FLAG =
       Pattern.compile(
           "(?:is)?(?:(?<none>pending|cancell?ed|failed|declined|rejected|void(?:ed)?)"
-              + "|(?<deleted>(?:fivetran)?deleted)|reversed|reverted|refunded|returned)(?:flag)?"
+              + "|(?<deleted>(?:fivetran|snowflake|metadata|peerdbis|hevomarked)?deleted)"
+              + "|(?<since>(?:abcdc|sdc)?deleted(?:at|on))|reversed|reverted|refunded|returned)(?:flag)?"
               + "|is(?<paid>settled|completed?|posted|booked|cleared|paid|success(?:ful)?)");
   private static final Predicate<String> NOT_YET =
       Pattern.compile("(is)?pending(flag)?|is(settled|completed?|posted|booked|cleared|paid)")
           .asMatchPredicate();
   private static final Predicate<String> OPERATION =
-      Pattern.compile("(cdc)?(op|operation|optype)|changetype|metadataaction|rowkind")
+      Pattern.compile(
+              "(cdc)?(op|operation|optype)|((source)?metadata)?changetype|metadataaction|rowkind"
+                  + "|syschangeoperation|header(operation|changeoper)")
           .asMatchPredicate();
 
   private static final String PAID =
@@ -41,14 +50,39 @@ final class Standing {
       "pending pdng declined denied failed failure rejected rjct cancelled canceled canc void"
           + " voided expired";
 
+  /** How exports write that a time is not set. */
+  private static final Predicate<String> NO_TIME =
+      Pattern.compile("0|nat|(0000|0001|1970-01-01|9999).*").asMatchPredicate();
+
   private final String name;
   final int field;
   private final Column column;
   private final Medium medium;
   private final boolean flagsPending;
+  private final boolean isFlag;
+
+  /** Whether it holds the time at which a row was deleted. */
+  private final boolean holdsTimes;
+
+  private final boolean isAlone;
+
+  /** Whether its name would also do for a statement's D and C. */
+  final boolean mayMarkSides;
+
+  private final Set<String> declared = new HashSet<>();
+  private final Map<String, Change> changes = new HashMap<>();
   private final Map<String, Says> words = new HashMap<>();
 
-  private Standing(String name, int field, Column column, Profile profile, Medium medium) {
+  /**
+   * @param others what the header's other such columns are
+   */
+  private Standing(
+      String name,
+      int field,
+      Column column,
+      Profile profile,
+      Medium medium,
+      Collection<Column> others) {
     this.name = name;
     this.field = field;
     this.column = column;
@@ -56,57 +90,126 @@ final class Standing {
     String simple = Row.simplify(name);
     Matcher flag = FLAG.matcher(simple);
     flagsPending = NOT_YET.test(simple);
+    isFlag = column != Column.OPERATION && flag.matches();
+    holdsTimes = isFlag && flag.group("since") != null;
+    isAlone = others.isEmpty();
+    mayMarkSides =
+        column == Column.OPERATION
+            && !profile.columns().containsKey(column)
+            && !name.startsWith("_")
+            && (simple.equals("op") || simple.equals("optype"));
     if (column == Column.OPERATION) {
       learnOperations(simple);
-    } else if (flag.matches()) {
+    } else if (isFlag) {
       learnFlag(flag);
     } else {
       learn(PAID, Says.PAYMENT);
       learn(UNPAID, Says.NONE);
     }
-    profile.statuses().forEach((value, says) -> words.put(word(value), says));
+    boolean numbersAreOperations =
+        others.contains(Column.OPERATION)
+            && profile.statuses().entrySet().stream()
+                .anyMatch(entry -> isNumber(entry.getKey()) && isOfOperations(entry.getValue()));
+    profile
+        .statuses()
+        .forEach((value, says) -> {
+          if (isAlone || mayBeMeant(word(value), says, numbersAreOperations)) declare(value, says);
+        });
     profile
         .statuses()
         .forEach((value, says) -> {
           int colon = value.indexOf(':');
           if (colon > 0 && Row.simplify(value.substring(0, colon)).equals(simple)) {
-            words.put(word(value.substring(colon + 1)), says);
+            declare(value.substring(colon + 1), says);
           }
         });
   }
 
+  /** A value that is declared for no column in particular must not undo what another one knows. */
+  private boolean mayBeMeant(String word, Says says, boolean numbersAreOperations) {
+    if (column == Column.OPERATION) return !words.containsKey(word) || isOfOperations(says);
+    return !(isFlag && words.containsKey(word)) && !(numbersAreOperations && isNumber(word));
+  }
+
+  private static boolean isOfOperations(Says says) {
+    return says != Says.PAYMENT && says != Says.NONE;
+  }
+
+  private static boolean isNumber(String value) {
+    return !value.isEmpty() && value.chars().allMatch(Character::isDigit);
+  }
+
+  private void declare(String value, Says says) {
+    if (words.put(word(value), says) != says) changes.remove(word(value));
+    declared.add(word(value));
+  }
+
   /** Those of a header. Flags count beside a declared status, unless that is declared absent. */
   static List<Standing> of(Layout layout) {
-    Profile profile = layout.profile();
-    List<Standing> found = new ArrayList<>();
+    Map<Integer, Column> fields = new LinkedHashMap<>();
     for (Column column : List.of(Column.STATUS, Column.OPERATION)) {
-      boolean isStatus = column == Column.STATUS;
-      boolean declared = profile.columns().containsKey(column);
-      int[] byName =
-          layout.unusedNamed(name ->
-              (!declared && (isStatus ? STATUS : OPERATION).test(name))
-                  || (isStatus && !profile.rulesOut(column) && FLAG.matcher(name).matches()));
-      IntStream.concat(IntStream.of(layout.field(column)), IntStream.of(byName))
-          .filter(field -> field != Layout.ABSENT)
-          .forEach(field ->
-              found.add(
-                  new Standing(
-                      layout.header().get(field), field, column, profile, layout.medium())));
+      fieldsOf(layout, column).forEach(field -> fields.put(field, column));
     }
+    List<Standing> found = new ArrayList<>();
+    fields.forEach((field, column) -> {
+      List<Column> others = new ArrayList<>(fields.values());
+      others.remove(column);
+      found.add(
+          new Standing(
+              layout.header().get(field),
+              field,
+              column,
+              layout.profile(),
+              layout.medium(),
+              others));
+    });
     return found;
   }
 
+  /** The simple names of a header's columns of operations. */
+  static List<String> operationsOf(Layout layout) {
+    return fieldsOf(layout, Column.OPERATION)
+        .mapToObj(field -> Row.simplify(layout.header().get(field)))
+        .toList();
+  }
+
+  private static IntStream fieldsOf(Layout layout, Column column) {
+    Profile profile = layout.profile();
+    boolean isStatus = column == Column.STATUS;
+    boolean declared = profile.columns().containsKey(column);
+    int[] byName =
+        layout.unusedNamed(name ->
+            (!declared && (isStatus ? STATUS : OPERATION).test(name))
+                || (isStatus && !profile.rulesOut(column) && FLAG.matcher(name).matches()));
+    return IntStream.concat(IntStream.of(layout.field(column)), IntStream.of(byName))
+        .filter(field -> field != Layout.ABSENT);
+  }
+
   private void learnOperations(String simpleName) {
-    learn("insert create read snapshot +i", Says.PAYMENT);
-    learn("update upsert update_postimage +u", Says.UPDATE);
-    learn("delete -d", Says.DELETE);
-    learn("update_preimage -u", Says.IGNORE);
+    learn("insert inserted create created +i", Says.PAYMENT);
+    learn("read snapshot refresh", Says.PAYMENT, Change.STATE);
+    learn("update updated update_postimage +u", Says.UPDATE);
+    learn("upsert", Says.UPDATE, Change.STATE);
+    learn("delete deleted -d", Says.DELETE);
+    learn("update_preimage beforeimage -u", Says.IGNORE, Change.OLD_IMAGE);
+    if (name.equalsIgnoreCase("__$operation")) {
+      learn("1", Says.DELETE);
+      learn("2", Says.PAYMENT);
+      learn("3", Says.IGNORE, Change.OLD_IMAGE);
+      learn("4", Says.UPDATE);
+    }
     // Under "operation", a statement's D and C are debits and credits.
     if (!simpleName.equals("operation")) {
-      learn("c r i", Says.PAYMENT);
+      learn("c i", Says.PAYMENT);
+      learn("r", Says.PAYMENT, Change.STATE);
       learn("u", Says.UPDATE);
       learn("d", Says.DELETE);
     }
+  }
+
+  private void learn(String values, Says says, Change change) {
+    learn(values, says);
+    Stream.of(values.split(" ")).forEach(value -> changes.put(value, change));
   }
 
   private void learnFlag(Matcher flag) {
@@ -144,15 +247,42 @@ final class Standing {
   }
 
   boolean knows(Row row) {
-    return words.containsKey(word(row.bare(field)));
+    return said(row) != null;
   }
 
-  /** What to declare this row's value under. "true" and "" mean something else in each column. */
+  private @Nullable Says said(Row row) {
+    String value = row.bare(field).strip();
+    String word = word(value);
+    // No change stream writes its creates so.
+    if (mayMarkSides && value.equals("C") && !declared.contains(word)) return null;
+    Says says = words.get(word);
+    if (says != null || !holdsTimes) return says;
+    if (Ids.isPlaceholder(word) || NO_TIME.test(word)) return Says.PAYMENT;
+    return Character.isDigit(word.charAt(0)) ? Says.DELETE : null;
+  }
+
+  boolean isOperation() {
+    return column == Column.OPERATION;
+  }
+
+  Change changeOf(Row row) {
+    Change plain =
+        switch (of(row)) {
+          case PAYMENT -> Change.INSERT;
+          case UPDATE -> Change.UPDATE;
+          case DELETE -> Change.DELETE;
+          case NONE, IGNORE -> Change.NONE;
+        };
+    return changes.getOrDefault(word(row.bare(field)), plain);
+  }
+
+  /**
+   * What to declare this row's value under. "true", "1" and "" mean something else in each column.
+   */
   String keyOf(Row row) {
     String value = row.bare(field).strip();
-    return FLAG.matcher(Row.simplify(name)).matches() || value.isEmpty()
-        ? name + ":" + value
-        : value;
+    boolean isCode = value.length() == 1 || isNumber(value);
+    return isFlag || value.isEmpty() || (isCode && !isAlone) ? name + ":" + value : value;
   }
 
   Misread hasTooManyValues(Row row) {
@@ -169,7 +299,7 @@ final class Standing {
 
   Says of(Row row) {
     String value = row.bare(field);
-    Says says = words.get(word(value));
+    Says says = said(row);
     if (says == null) {
       String key = keyOf(row);
       throw new Misread(

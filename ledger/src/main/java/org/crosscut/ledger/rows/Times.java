@@ -10,12 +10,14 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads dates and times. Without a declared format, only those that have one reading. */
@@ -34,6 +36,8 @@ final class Times {
           formatter("d[-][ ]MMM[-][ ]uuuu[ H:mm[:ss]]"),
           formatter("MMM d, uuuu"),
           DateTimeFormatter.ISO_ZONED_DATE_TIME);
+
+  private static final LocalDateTime YEAR_ONE = LocalDate.of(1, 1, 1).atStartOfDay();
 
   private final @Nullable DateTimeFormatter declared;
 
@@ -74,6 +78,10 @@ final class Times {
     return time == null || time.getYear() < 1 || time.getYear() > 9999 ? null : time;
   }
 
+  static long micros(LocalDateTime time) {
+    return ChronoUnit.MICROS.between(YEAR_ONE, time);
+  }
+
   private static boolean isPlainIso(String text) {
     return text.length() >= 10 && text.charAt(4) == '-' && text.charAt(7) == '-';
   }
@@ -111,7 +119,11 @@ final class Times {
       LocalTime time = parsed.query(TemporalQueries.localTime());
       ZoneId zone = parsed.query(TemporalQueries.zone());
       if (time == null) {
-        return date.atStartOfDay();
+        // Such as hh with no AM or PM.
+        boolean hasPartOfTime =
+            Stream.of(ChronoField.values())
+                .anyMatch(field -> field.isTimeBased() && parsed.isSupported(field));
+        return hasPartOfTime ? null : date.atStartOfDay();
       }
       return zone == null
           ? date.atTime(time)
