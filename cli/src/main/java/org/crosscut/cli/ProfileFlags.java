@@ -75,7 +75,7 @@ final class ProfileFlags {
       names = "--bank-names",
       split = ",",
       paramLabel = "NAME=MEMBER",
-      description = "Other names for members, such as their BICs.")
+      description = "Other names for members, such as their BICs. NAME=outsider is a non-member.")
   private Map<String, String> bankNames = new HashMap<>();
 
   @Option(

@@ -4,6 +4,7 @@ import static org.crosscut.ledger.rows.Misread.show;
 
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.WrittenAmount;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,18 @@ final class AmountReader {
     unit = "";
     boolean pointIsSettled = stated == DecimalMark.POINT || pointSeen != null;
     return WrittenAmount.isPlain(text, pointIsSettled) ? text : undress(text);
+  }
+
+  /** The same for a row that is left out, which settles nothing. Null if it is unclear. */
+  @Nullable String ifClear(String text) {
+    WrittenAmount written = WrittenAmount.of(text);
+    if (written == null) return null;
+    boolean comma =
+        stated == null
+            ? commaSeen != null || written.withPoint() == null
+            : stated == DecimalMark.COMMA;
+    String plain = comma ? written.withComma() : written.withPoint();
+    return plain == null || Intake.amountProblem(plain).isPresent() ? null : plain;
   }
 
   /** The currency sign or code written with the last amount, or "". */

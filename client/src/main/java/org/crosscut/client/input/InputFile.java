@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,16 +56,18 @@ public final class InputFile {
    * @param currency the one currency of its amounts; empty if it is not named
    * @param loneMinus the refusal that is due unless a bank has the payments that it reverses
    * @param remarks what else its user should know, in sentences
+   * @param unread what the rows are worth that were left out by themselves, and not for another
    */
   public record Summary(
       long rows,
       Map<String, Long> skipped,
       String currency,
       @Nullable String loneMinus,
-      List<String> remarks) {
+      List<String> remarks,
+      BigDecimal unread) {
     /** Says how many rows were left out, so that none goes silently. */
     public void noteSkipped(Path file, Reporter reporter) {
-      noteChanges(new Summary(0, Map.of(), "", null, List.of()), file, reporter);
+      noteChanges(new Summary(0, Map.of(), "", null, List.of(), BigDecimal.ZERO), file, reporter);
     }
 
     /** The same for what an earlier reading did not say. */
@@ -195,7 +198,9 @@ public final class InputFile {
     }
     try (InputStream bytes = TextTable.bytesOf(path)) {
       long rows = new PlainLines(banks, holder, sink).read(bytes);
-      return rows == PlainLines.NOT_PLAIN ? null : new Summary(rows, Map.of(), "", null, List.of());
+      return rows == PlainLines.NOT_PLAIN
+          ? null
+          : new Summary(rows, Map.of(), "", null, List.of(), BigDecimal.ZERO);
     } catch (IOException unreadable) {
       throw failure(path, this::place, unreadable);
     }

@@ -29,12 +29,12 @@ final class Lookup {
 
   final SavedRows saved;
   private final InputFile file;
-  private final Settlement settlement;
+  private final RowForm form;
 
-  Lookup(SavedRows saved, InputFile file, Settlement settlement) {
+  Lookup(SavedRows saved, InputFile file, RowForm form) {
     this.saved = saved;
     this.file = file;
-    this.settlement = settlement;
+    this.form = form;
   }
 
   /** The places of the rows that are saved just so. An undated one is so on any day. */
@@ -54,7 +54,7 @@ final class Lookup {
     for (int place = 0; place < rows.size(); place++) {
       Posting row = rows.get(place);
       if (row == null) continue;
-      String text = settlement.textOf(row);
+      String text = form.textOf(row);
       Asked asked = byText.get(text);
       if (asked == null) {
         Transfer paid = row.transfer();
@@ -62,7 +62,7 @@ final class Lookup {
         int peer = owned ? 2 * paid.toBank() : 2 * paid.fromBank() + 1;
         asked = new Asked(text, row.facts().day(), peer, new IntArrayList(1));
         byText.put(text, asked);
-        int number = namesakes.addTo(settlement.nameOf(row)[0], 1);
+        int number = namesakes.addTo(form.nameOf(row)[0], 1);
         Round round = new Round(owned ? paid.fromBank() : paid.toBank(), number);
         rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(asked);
       }
@@ -91,7 +91,7 @@ final class Lookup {
   }
 
   private int count(int bank, List<Asked> rows, ToIntFunction<Receipt> counted) {
-    StringBuilder csv = new StringBuilder(settlement.header()).append('\n');
+    StringBuilder csv = new StringBuilder(form.header()).append('\n');
     rows.forEach(row -> csv.append(row.text).append('\n'));
     Receipt receipt = saved.preview(bank, csv.toString().getBytes(UTF_8));
     return receipt == null ? 0 : counted.applyAsInt(receipt);

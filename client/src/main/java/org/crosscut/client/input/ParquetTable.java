@@ -13,10 +13,13 @@ import java.time.LocalDate;
 import java.time.temporal.JulianFields;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -88,14 +91,35 @@ final class ParquetTable implements Table {
       }
     }
     literalIds = options.profile().literalIds();
-    List<String> header = Table.header(names, partition);
-    layout = new Layout(header, 0, options.profile(), Medium.FILE, hasHolder);
+    layout =
+        withoutUndeclaredParts(() ->
+            new Layout(
+                Table.header(names, partition), 0, options.profile(), Medium.FILE, hasHolder));
     for (Column column : Column.values()) {
       if (layout.has(column) && layout.field(column) < names.size()) {
         checkType(column, options);
       }
     }
     reader.setRequestedSchema(leaves.stream().map(Leaf::column).toList());
+  }
+
+  /** A part such as {@code settlement.status} may be of something else than the transfer. */
+  private Layout withoutUndeclaredParts(Supplier<Layout> byNames) {
+    Layout found = byNames.get();
+    IntPredicate isPart = field -> field >= schema.getFieldCount() && field < names.size();
+    for (Column column : EnumSet.range(Column.TRANSACTION_ID, Column.OPERATION)) {
+      if (found.profile().columns().containsKey(column)) continue;
+      for (int[] parts; (parts = found.fieldsOf(column).filter(isPart).toArray()).length > 0; ) {
+        String name = names.set(parts[0], names.get(parts[0]) + " (nested)");
+        found = byNames.get();
+        if (found.fieldsOf(column).noneMatch(found::needs)) {
+          throw new BadInput(
+              "the nested %s may be the transfer's %s. If it is, add --columns %2$s=%3$s. If not, add --columns %2$s=."
+                  .formatted(show(name), column, name));
+        }
+      }
+    }
+    return found;
   }
 
   static ParquetTable open(

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one table into postings, or says what is wrong with them. */
 final class RowReader {
-  private static final int MOST_OUTSIDERS = 100_000;
+  private static final int MOST_NAMES = 100_000;
   private static final int OUTSIDERS_SHOWN = 10;
 
   private final Table table;
@@ -47,6 +47,7 @@ final class RowReader {
   private final Map<String, BigDecimal> rates = new HashMap<>();
   private final Map<String, Long> skipped = new TreeMap<>();
   private final Map<String, Long> outsiders = new HashMap<>();
+  private final Map<String, BigDecimal> unread = new HashMap<>();
   private final Currencies currencies = new Currencies();
   private final String heading;
   private final boolean oneByteEncoding;
@@ -127,6 +128,24 @@ final class RowReader {
 
   /** Null if the row is blank or to be skipped. */
   @Nullable Posting read(TableRow row) {
+    Posting posting = postingOf(row);
+    if (posting == null) addUnread(row);
+    return posting;
+  }
+
+  /**
+   * Nothing is refused here. An amount that is unclear, or in a currency with no rate, counts 0.
+   */
+  private void addUnread(TableRow row) {
+    String text = field(row, Column.AMOUNT);
+    String amount = amounts.ifClear(text);
+    if (amount != null && unread.size() < MOST_NAMES) {
+      String currency = Currencies.canonical(row.text(layout.currencyField()).strip());
+      unread.merge(currency, new BigDecimal(amount), BigDecimal::add);
+    }
+  }
+
+  private @Nullable Posting postingOf(TableRow row) {
     Entry entry = table.entry();
     if (!entry.leftOutAs.isEmpty()) {
       return skipped(entry.leftOutAs);
@@ -152,7 +171,7 @@ final class RowReader {
     String outsider = from == OUTSIDER ? fromBank : to == OUTSIDER ? toBank : "";
     if (!outsider.isEmpty()) {
       requireOutsiders(outsider, amount);
-      if (outsiders.size() < MOST_OUTSIDERS) outsiders.merge(outsider, 1L, Long::sum);
+      if (outsiders.size() < MOST_NAMES) outsiders.merge(outsider, 1L, Long::sum);
       if (from == to) {
         return skipped("no member at either end");
       }
@@ -250,7 +269,13 @@ final class RowReader {
     List<String> remarks = new ArrayList<>(table.remarks());
     outsiders.remove(BankNames.OUTSIDER);
     if (!outsiders.isEmpty()) remarks.add(listOutsiders());
-    return new InputFile.Summary(transfers, skipped, currency, null, remarks);
+    BigDecimal worth = BigDecimal.ZERO;
+    for (var sum : unread.entrySet()) {
+      boolean isOwn = sum.getKey().isEmpty() || sum.getKey().equals(currency) || transfers == 0;
+      BigDecimal rate = rates.getOrDefault(sum.getKey(), isOwn ? BigDecimal.ONE : BigDecimal.ZERO);
+      worth = worth.add(sum.getValue().multiply(rate));
+    }
+    return new InputFile.Summary(transfers, skipped, currency, null, remarks, worth);
   }
 
   /** No rule can tell a member under a name that nobody has declared, but its user can. */

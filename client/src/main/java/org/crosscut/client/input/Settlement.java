@@ -19,11 +19,9 @@ import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Meaning;
-import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.Credits;
 import org.crosscut.ledger.rows.Profile.Minus;
-import org.crosscut.ledger.rows.Profile.Scope;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +57,7 @@ public final class Settlement implements AutoCloseable {
 
   private final InputFile file;
   private final Profile profile;
-  private final Layout layout;
+  private final RowForm form;
   private final @Nullable Consumer<Line> lines;
   private final Scratch scratch = new Scratch();
   private final Namesakes namesakes;
@@ -74,11 +72,11 @@ public final class Settlement implements AutoCloseable {
   /** The lines of transactions that count under another report. */
   private final BitSet reported = new BitSet();
 
-  private final RowText text = new RowText();
+  private final RowText text;
+  private final Worth worth = new Worth();
   private final Line shown = new Line();
   private int lastLine;
-  private int lastDay = Facts.UNDATED;
-  private String lastDate = "";
+
   private Notes notes = new Notes(0, false, scratch);
 
   /**
@@ -92,11 +90,14 @@ public final class Settlement implements AutoCloseable {
   /** The same for a file that {@linkplain #dependsOnSavedRows depends on what is saved}. */
   public Settlement(
       InputFile file, @Nullable Consumer<Line> lines, boolean alone, @Nullable SavedRows saved) {
-    banks = saved == null ? null : new Lookup(saved, file, this);
+
     this.file = file;
     this.lines = lines;
     profile = file.profile();
-    layout = file.layout();
+    Layout layout = file.layout();
+    form = new RowForm(file, layout, saved != null);
+    text = form.text;
+    banks = saved == null ? null : new Lookup(saved, file, form);
     namesakes = new Namesakes(file.corrects());
     changes = new Changes(file, layout);
     compared = lines != null && !(alone && !hasIds() && !file.hasRates());
@@ -108,7 +109,7 @@ public final class Settlement implements AutoCloseable {
   }
 
   public boolean hasIds() {
-    return layout.has(Column.TRANSACTION_ID);
+    return form.hasIds();
   }
 
   /** If not, banks are to take the rows as they come, and {@link Line}s may have no digest. */
@@ -117,12 +118,12 @@ public final class Settlement implements AutoCloseable {
   }
 
   public boolean hasVersions() {
-    return hasIds() && (layout.has(Column.VERSION) || (banks != null && file.isMessage()));
+    return form.hasVersions();
   }
 
   /** After the reading: refuses the {@link Orphans} that the banks cannot account for. */
   public void checkOrphans(SavedRows saved) {
-    changes.orphans.check(new Lookup(saved, file, this));
+    changes.orphans.check(new Lookup(saved, file, form));
   }
 
   /** Ask after the reading whether it must be read again, once its banks can be asked. */
@@ -131,23 +132,12 @@ public final class Settlement implements AutoCloseable {
   }
 
   public boolean hasDates() {
-    return layout.has(Column.BOOKING_DATE);
-  }
-
-  private boolean numbersEntries() {
-    return hasIds() && profile.idScope().contains(Scope.ACCOUNT);
+    return form.hasDates();
   }
 
   /** The columns of the {@link Line}s. */
   public String header() {
-    List<String> names = new ArrayList<>(List.of(PlainLines.HEADER));
-    names.add(file.hasRates() ? "written_amount" : "");
-    names.add(hasIds() ? "transaction_id,status" : "");
-    names.add(numbersEntries() ? "payees_entry" : "");
-    names.add(hasDates() ? "booking_date" : "");
-    names.add(hasVersions() ? "version" : "");
-    names.removeIf(String::isEmpty);
-    return String.join(",", names);
+    return form.header();
   }
 
   /** Ask after the reading. */
@@ -246,10 +236,11 @@ public final class Settlement implements AutoCloseable {
     Transfer transfer = row.transfer();
     Facts facts = row.facts();
     lastLine = row.line();
-    long[] name = hasIds() ? nameOf(row) : null;
-    int ends = addEnds(transfer, "");
+    worth.add(row, hasIds() || mayHaveLegs);
+    long[] name = hasIds() ? form.nameOf(row) : null;
+    int ends = form.addEnds(transfer, "");
     addSign(row);
-    String written = writtenOf(row);
+    String written = RowForm.writtenOf(row);
     text.add(written.isEmpty() ? row.written() : written);
     long[] digest = text.digest(facts.day());
     if (mayHaveLegs && facts.payment() && weighs(row)) {
@@ -267,12 +258,12 @@ public final class Settlement implements AutoCloseable {
     if (lines != null) {
       shown.onJoining = 0;
       if (transfer.isOutside()) {
-        ends = addEnds(transfer, row.outsider());
+        ends = form.addEnds(transfer, row.outsider());
         text.add(written.isEmpty() ? row.written() : written);
         shown.onJoining = name == null ? text.digest(facts.day())[0] - digest[0] : 0;
       }
       text.length = ends;
-      addFurtherFields(row, written);
+      form.addFurtherFields(row, written);
       shown.day = facts.day();
       shown.payment = facts.payment();
       long both = digest[0] + (name == null ? 0 : name[0]);
@@ -285,29 +276,19 @@ public final class Settlement implements AutoCloseable {
     if (counted) {
       lastLine = row.line();
       reported.set(lastLine);
+      worth.add(row, true);
     } else {
       add(row);
     }
     if (lines == null) return;
     shown.trace = true;
     for (Posting trace : traces) {
-      byte[] bytes = textOf(trace).getBytes(UTF_8);
+      byte[] bytes = form.textOf(trace).getBytes(UTF_8);
       shown.day = trace.facts().day();
       lines.accept(
           show(row.transfer().fromBank(), row.transfer().toBank(), bytes, 0, bytes.length, 0));
     }
     shown.trace = false;
-  }
-
-  /** As a {@link Line} would have it. */
-  String textOf(Posting row) {
-    addEnds(row.transfer(), row.outsider());
-    addFurtherFields(row, writtenOf(row));
-    return new String(text.bytes, 0, text.length - 1, UTF_8);
-  }
-
-  private static String writtenOf(Posting row) {
-    return row.foreign().isEmpty() ? "" : row.written() + " " + row.foreign();
   }
 
   private Line show(int fromBank, int toBank, byte[] row, int from, int to, long digest) {
@@ -319,41 +300,6 @@ public final class Settlement implements AutoCloseable {
     shown.line = lastLine;
     shown.digest = digest;
     return shown;
-  }
-
-  /** Begins {@link #text}. A bank's names for rows leave out that of a non-member, so ours do. */
-  private int addEnds(Transfer transfer, String outsider) {
-    return text.clear()
-        .add(bankName(transfer.fromBank(), outsider))
-        .add(transfer.fromAccount())
-        .add(bankName(transfer.toBank(), outsider))
-        .add(transfer.toAccount())
-        .length;
-  }
-
-  /** Each bank keeps its own names for what non-members pay it. A file has only one source. */
-  long[] nameOf(Posting row) {
-    Transfer transfer = row.transfer();
-    boolean fromNonMember = transfer.fromBank() == Transfer.OUTSIDER;
-    NameParts parts = NameParts.of(profile.idScope(), fromNonMember, isPayeesEntry(row));
-    return text.clear()
-        .add(bankName(transfer.fromBank(), ""))
-        .add(fromNonMember ? bankName(transfer.toBank(), "") : "")
-        .add(row.isNegative() ? "-" : "")
-        .add(parts.payer() ? transfer.fromAccount() : "")
-        .add(parts.payee() ? transfer.toAccount() : "")
-        .add(row.facts().id())
-        .digest(parts.day() ? row.facts().day() : 0);
-  }
-
-  private boolean isPayeesEntry(Posting row) {
-    return row.facts().swapped()
-        || (row.facts().credit() && profile.credits() == Credits.PAYMENTS)
-        || !file.owns(row.transfer().fromBank());
-  }
-
-  private String bankName(int bank, String outsider) {
-    return bank == Transfer.OUTSIDER ? outsider : file.banks().get(bank);
   }
 
   /** {@link #text} has the row's two ends. */
@@ -386,30 +332,6 @@ public final class Settlement implements AutoCloseable {
     record.add(line);
   }
 
-  private void addFurtherFields(Posting row, String written) {
-    Facts facts = row.facts();
-    text.add(row.transfer().amount());
-    if (file.hasRates()) {
-      text.add(written);
-    }
-    if (hasIds()) {
-      text.add(facts.id()).add(facts.payment() ? "booked" : "void");
-    }
-    if (numbersEntries()) {
-      text.add(isPayeesEntry(row) ? "true" : "");
-    }
-    if (hasDates()) {
-      if (facts.day() != lastDay) {
-        lastDay = facts.day();
-        lastDate = lastDay == Facts.UNDATED ? "" : LocalDate.ofEpochDay(lastDay).toString();
-      }
-      text.add(lastDate);
-    }
-    if (hasVersions()) {
-      text.add(facts.version() == Facts.NO_VERSION ? "" : Long.toString(facts.version()));
-    }
-  }
-
   private Summary settle(Summary read) {
     notes = new Notes(lastLine, hasVersions(), scratch);
     reported.stream().forEach(notes::leaveOut);
@@ -431,12 +353,15 @@ public final class Settlement implements AutoCloseable {
     skipped.put("payments that count by another message", (long) reported.cardinality());
     skipped.values().removeIf(rows -> rows == 0);
     int lone = reversals.firstLine(true);
+    List<String> remarks = new ArrayList<>(read.remarks());
+    if (!skipped.isEmpty()) remarks.addFirst(worth.describe(read, notes));
     return new Summary(
         read.rows(),
         skipped,
         read.currency(),
         lone == 0 ? null : file.loneMinus(lone),
-        read.remarks());
+        remarks,
+        read.unread());
   }
 
   private void refuse(Namesakes.Conflict conflict) {
@@ -486,6 +411,7 @@ public final class Settlement implements AutoCloseable {
   public void close() {
     namesakes.close();
     changes.close();
+    worth.close();
     equalRows.close();
     reversals.close();
     legs.close();

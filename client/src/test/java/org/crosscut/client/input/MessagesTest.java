@@ -147,6 +147,9 @@ class MessagesTest {
     InputFile.Summary summary = summary(file);
     assertEquals("EUR", summary.currency());
     assertEquals(
+        List.of("its rows are 7 worth 960.5: 3 worth 37 taken, and 4 worth 923.5 skipped."),
+        summary.remarks());
+    assertEquals(
         Map.of(
             Entry.NOT_BOOKED.leftOutAs,
             1L,

@@ -117,6 +117,32 @@ class ParquetTableTest {
   }
 
   @Test
+  void aNestedStatusGivesWayToThePlainOneOrIsAskedAbout(@TempDir Path folder) throws IOException {
+    for (String plain : List.of("status", "memo")) {
+      MessageType schema =
+          MessageTypeParser.parseMessageType(
+              """
+              message row {
+                required binary from_bank; required binary from_account; required binary to_bank;
+                required binary to_account; required binary amount; required binary %s;
+                required group settlement { required binary status; }
+              }\
+              """
+                  .formatted(plain));
+      Group row = new SimpleGroup(schema);
+      row.append("from_bank", "a").append("from_account", "x").append("to_bank", "b");
+      row.append("to_account", "y").append("amount", "1").append(plain, "booked");
+      row.addGroup("settlement").append("status", "pending");
+      Path path = write(folder, schema, List.of(row));
+      if (plain.equals("status")) {
+        assertEquals(List.of("a/x>b/y 1"), Reading.rows(path, InputOptions.DEFAULT));
+      } else {
+        Reading.assertRefused(path, InputOptions.DEFAULT, "--columns status=settlement.status");
+      }
+    }
+  }
+
+  @Test
   void refusesAmountsThatHaveLostTheirCents(@TempDir Path folder) throws IOException {
     MessageType schema =
         MessageTypeParser.parseMessageType(

@@ -3,6 +3,7 @@ package org.crosscut.client.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -149,7 +150,14 @@ class SameMeaningTest {
 
     void assertIsIn(Path root, InputOptions options) {
       List<Transfer> read = new ArrayList<>();
-      TransferInput.open(root, options, Reading.BANKS).files().getFirst().read(read::add);
+      InputFile.Summary summary =
+          TransferInput.open(root, options, Reading.BANKS).files().getFirst().read(read::add);
+      long skipped = summary.skipped().values().stream().mapToLong(Long::longValue).sum();
+      int worth = rows.stream().mapToInt(row -> Integer.parseInt(row.get("amount"))).sum();
+      String sums =
+          "its rows are %d worth %d: %d worth .*, and %d worth .*"
+              .formatted(rows.size(), worth, rows.size() - skipped, skipped);
+      assertTrue(summary.remarks().getFirst().matches(sums), summary.toString());
       assertEquals(
           table.values().stream().map(paid -> paid.transfer().toString()).sorted().toList(),
           read.stream().map(Transfer::toString).sorted().toList(),

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one text's rows are as a change stream, and what only several of them show of that. */
 final class Feed {
+  static final String UPDATE_FLAG = "metadataisupdate";
+
   private static final Set<String> DELETES =
       Set.of("delete", "deleted", "remove", "removed", "del", "dl");
   private static final Set<String> OTHER_OPERATIONS =
@@ -72,7 +74,7 @@ final class Feed {
     medium = layout.medium();
     order = new FeedOrder(layout);
     operations = standings.stream().filter(Standing::isOperation).toList();
-    updateFlags = layout.unusedNamed("metadataisupdate"::equals);
+    updateFlags = layout.unusedNamed(UPDATE_FLAG::equals);
     if (operations.isEmpty() && !layout.profile().rulesOut(Column.OPERATION)) {
       for (int field :
           layout.unusedNamed(

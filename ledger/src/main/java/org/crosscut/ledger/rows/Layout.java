@@ -146,6 +146,13 @@ public final class Layout {
         .orElse(null);
   }
 
+  /** All fields with this meaning. There may be several statuses or operations. */
+  public IntStream fieldsOf(Column column) {
+    return column == Column.STATUS || column == Column.OPERATION
+        ? Standing.fieldsOf(this, column)
+        : IntStream.of(field(column)).filter(field -> field != ABSENT);
+  }
+
   /** Whether the field says anything of a transfer. */
   public boolean uses(int field) {
     return needs(field) || Standing.of(this).stream().anyMatch(standing -> standing.field == field);
@@ -155,6 +162,7 @@ public final class Layout {
   public boolean needs(int field) {
     return IntStream.of(fields).anyMatch(used -> used == field)
         || field == currencyField()
+        || names.get(field).equals(Feed.UPDATE_FLAG)
         || neededStandings().contains(header.get(field));
   }
 

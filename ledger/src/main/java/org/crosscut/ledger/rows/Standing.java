@@ -173,7 +173,7 @@ final class Standing {
         .toList();
   }
 
-  private static IntStream fieldsOf(Layout layout, Column column) {
+  static IntStream fieldsOf(Layout layout, Column column) {
     Profile profile = layout.profile();
     boolean isStatus = column == Column.STATUS;
     boolean declared = profile.columns().containsKey(column);
