@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.crosscut.base.codec.ByteReader;
 
 /**
@@ -36,6 +37,9 @@ sealed class Decision permits ById, ByContent, ByOffset {
 
   /** The rows that correct a reversal between the same two accounts. */
   final BitSet amendsReversal = new BitSet();
+
+  /** For each row that moves a saved payment's payee away from another member, that bank. */
+  final Map<Integer, Integer> formerPayeeBanks = new TreeMap<>();
 
   /** The rows whose offsets the stream has saved before. */
   private final BitSet trimmed = new BitSet();

@@ -38,7 +38,8 @@ final class DryRun {
       return new Preview(
           run.decision.receipt(0),
           days,
-          unmatched.mapToObj(row -> (long) parsed.lines().getInt(row)).toList());
+          unmatched.mapToObj(row -> (long) parsed.lines().getInt(row)).toList(),
+          run.moved(parsed));
     } catch (Refused refused) {
       if (refused.refusal().cause().equals(Refusal.STALE_RULES)) {
         throw new Unavailable(refused.refusal().detail() + "; ask again");
@@ -56,6 +57,14 @@ final class DryRun {
     DryRun run = new DryRun(ledger, batch, false);
     var _ = run.decide();
     return run.decision;
+  }
+
+  private List<Preview.Moved> moved(Parsed parsed) {
+    List<String> banks = ledger.members().names();
+    return decision.formerPayeeBanks.entrySet().stream()
+        .map(row ->
+            new Preview.Moved(parsed.lines().getInt(row.getKey()), banks.get(row.getValue())))
+        .toList();
   }
 
   private List<DayCount> decide() {

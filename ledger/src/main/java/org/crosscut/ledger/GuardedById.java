@@ -117,6 +117,11 @@ final class GuardedById extends ById {
     if (!countsAsCorrection(found.known, row)) return;
     Content known = found.known.content();
     if (known.amount().signum() < 0 && hasSameEnds(known, row)) amendsReversal.set(row.index);
+    int bank = known.payee().bank();
+    boolean wasMirrored = known.role() == Role.OWNED && bank != known.payer().bank();
+    if (wasMirrored && (row.role != Role.OWNED || row.otherBank() != bank)) {
+      formerPayeeBanks.put(row.index, bank);
+    }
     move(found, row);
   }
 

@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a batch would do if it were sent now: the reply to a dry run.
@@ -8,5 +9,10 @@ import java.util.List;
  * @param receipt with 0 for a position
  * @param days those of a file with no ids; otherwise none
  * @param unmatched if asked for, the lines of new reversals whose pair has no payment at the bank
+ * @param moved the corrections that take a payment away from a member; release 0.5 gives no list
  */
-public record Preview(Receipt receipt, List<DayCount> days, List<Long> unmatched) {}
+public record Preview(
+    Receipt receipt, List<DayCount> days, List<Long> unmatched, @Nullable List<Moved> moved) {
+  /** A row's line, and the bank that may have a mirror of what it replaces. */
+  public record Moved(long line, String bank) {}
+}

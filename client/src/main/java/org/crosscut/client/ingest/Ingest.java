@@ -185,6 +185,7 @@ public final class Ingest implements AutoCloseable {
       IntFunction<Bank> sites, Supplier<List<String>> currencies, Doubts doubts, String source) {
     Tally done = new Tally();
     boolean planned = false;
+    boolean tidied = false;
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
       Inquiry inquiry = new Inquiry(sites, new Order(loadId, doubts, source, "", 1));
       files = Tasks.map(files, file -> readBesideSaved(file, inquiry));
@@ -205,6 +206,11 @@ public final class Ingest implements AutoCloseable {
         verdicts.forEach(this::sayIfRepeat);
       }
       if (shares.stream().noneMatch(Share::isOvertaken)) {
+        if (!tidied && withdrawStrayMirrors(shares, sites)) {
+          // That has changed those banks' bases.
+          tidied = true;
+          continue;
+        }
         save(verdicts, done);
       }
       if (shares.stream().noneMatch(Share::isOvertaken)) {
@@ -239,6 +245,14 @@ public final class Ingest implements AutoCloseable {
       if (inquiry.isOvertaken()) return file;
       throw refused;
     }
+  }
+
+  private static boolean withdrawStrayMirrors(List<Share> shares, IntFunction<Bank> sites) {
+    boolean any = false;
+    for (Share share : shares) {
+      any |= share.withdrawStrayMirrors(sites);
+    }
+    return any;
   }
 
   private void sayIfRepeat(Verdict verdict) {

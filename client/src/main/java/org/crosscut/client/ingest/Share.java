@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,6 +49,9 @@ final class Share {
   /** Of all banks together, or their batches would outlive the young space of the heap. */
   private static final int BATCHES_IN_ALL = 36;
 
+  /** A batch, and a bank from which some of its rows move their payee. */
+  private record Move(int batch, String from) {}
+
   final Bank bank;
   final Holdings holdings;
   final CheckedFile.Content content;
@@ -61,6 +66,7 @@ final class Share {
   private final @Nullable Receipt[] previews;
   private final Map<String, DayCount> days = new ConcurrentHashMap<>();
   private final NavigableSet<Integer> contested = new ConcurrentSkipListSet<>();
+  private final Map<Move, IntSet> moved = new ConcurrentHashMap<>();
   private IntSet daysAgain = IntSet.of();
   private IntSet mirrorsAgain = IntSet.of();
   private volatile boolean overtaken;
@@ -137,11 +143,35 @@ final class Share {
         Batch batch = batch(index, _ -> true);
         Preview preview = ask(batch, () -> bank.preview(batch.csv(), headers, false));
         previews[index] = preview.receipt();
+        for (Preview.Moved row :
+            Objects.requireNonNullElse(preview.moved(), List.<Preview.Moved>of())) {
+          moved
+              .computeIfAbsent(new Move(index, row.bank()), _ -> new IntOpenHashSet())
+              .add(batch.lineInFile(row.line()));
+        }
         preview.days().forEach(day -> days.merge(day.day(), day, DayCount::plus));
         onCompared.accept(batch.lines().size());
       });
     }
     return overtaken;
+  }
+
+  /**
+   * Comes before {@link #save}, after which no dry run would show them.
+   *
+   * @return whether there were any
+   */
+  boolean withdrawStrayMirrors(IntFunction<Bank> sites) {
+    moved
+        .keySet()
+        .removeIf(move -> file.input.holder().isPresent() || !file.banks().contains(move.from));
+    moved.forEach((move, lines) ->
+        StrayMirrors.withdraw(
+            batch(move.batch, lines::contains).csv(),
+            headers,
+            move.from,
+            sites.apply(file.banks().indexOf(move.from))));
+    return !moved.isEmpty();
   }
 
   /** How the rows of a day compared in the dry runs. */

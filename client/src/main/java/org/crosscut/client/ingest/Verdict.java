@@ -133,7 +133,7 @@ final class Verdict {
           .filter(day -> file.days().contains(day) && sum(day).common() == 0)
           .forEach(again::add);
     }
-    boolean beside = again.stream().anyMatch(day -> sum(day).common() > 0);
+    boolean beside = again.stream().map(this::sum).anyMatch(day -> day.common() > day.own());
     Word word = beside ? Word.FURTHER : doubts == Doubts.SAVED ? Word.SAME : Word.NONE;
     for (Share share : shares) {
       Set<Integer> days = new HashSet<>(again);

@@ -57,11 +57,27 @@ class NightsModelTest {
     });
   }
 
-  private interface Plot {
-    void tell(Story story) throws IOException;
+  @Test
+  void aJobSavesEachPaymentOnceWhateverItsOptions() {
+    List<Executable> stories = new ArrayList<>();
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      for (JobStory.Columns columns : JobStory.Columns.values()) {
+        for (JobStory.LoadIds loadIds : JobStory.LoadIds.values()) {
+          String title = columns + " " + loadIds + ", seed " + seed;
+          SplittableRandom random = new SplittableRandom(title.hashCode());
+          JobStory story = new JobStory(columns, loadIds, seed % 2 == 0, seed % 4 < 2, random);
+          stories.add(() -> tell(title, story, JobStory::run));
+        }
+      }
+    }
+    assertAll(stories);
   }
 
-  private void tell(String habit, Naming naming, boolean large, int seed, Plot plot)
+  private interface Plot<S> {
+    void tell(S story) throws IOException;
+  }
+
+  private void tell(String habit, Naming naming, boolean large, int seed, Plot<Story> plot)
       throws IOException {
     Story story =
         new Story(
@@ -69,12 +85,16 @@ class NightsModelTest {
             large,
             new SplittableRandom(1000L * seed + habit.hashCode()),
             tallies.computeIfAbsent(habit, _ -> new Story.Tally()));
+    tell(habit + ", seed " + seed, story, plot);
+  }
+
+  private <S extends Loading> void tell(String title, S story, Plot<S> plot) throws IOException {
     story.folder = Files.createTempDirectory(folder, "story");
     story.start();
     try {
       plot.tell(story);
     } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError(habit + ", seed " + seed + ":" + story.steps + ": " + e, e);
+      throw new AssertionError(title + ":" + story.steps + ": " + e, e);
     } finally {
       story.stop();
       Disk.deleteTree(story.folder);

@@ -235,6 +235,23 @@ class WithIdsTest extends Loading {
   }
 
   @Test
+  void aPayeeThatMovesToAnotherBankLeavesNoMirror() {
+    String columns = WITH_IDS + ",version";
+    Path first = file(columns, "a,1,b,2,5,2027-03-01,T1,1", "a,1,b,2,6,2027-03-01,T2,1");
+    load(first);
+    load(
+        file(
+            columns,
+            "a,1,a,2,5,2027-03-01,T1,2",
+            "a,1,x,9,6,2027-03-01,T2,2",
+            "a,1,b,2,1,2027-03-01,T3,1"),
+        "--outsiders");
+    load(first);
+    assertSaved(2, "6");
+    assertEquals(1, banks.totals(1).getFirst().mirroredRows());
+  }
+
+  @Test
   void mirrorsStopNoOwnedRow() {
     load(file(",uetr", "b,1,a,2,5,U1", "b,1,a,3,6,U1", "b,1,a,4,7,", "a,1,b,2,1,U1"), "--bank a");
     load(file(",uetr", "b,1,a,9,9,U1", "a,1,b,2,1,U2"), "--bank a");
