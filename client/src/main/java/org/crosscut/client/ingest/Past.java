@@ -184,12 +184,15 @@ final class Past {
   boolean knowsRows() {
     Set<Share> knowing =
         all.stream()
-            .filter(one ->
-                one.hasSameRows()
-                    && (one.isFormer ? one.note.name() != UNKNOWN_NAME : isWholeFile(one)))
+            .filter(one -> one.hasSameRows() && (one.isFormer || isWholeFile(one)))
             .map(Earlier::share)
             .collect(toSet());
     return knowing.size() == shares.size();
+  }
+
+  /** Whether release 0.5 resumed it under some load id, which may be this one. */
+  boolean mayHaveHadThisName() {
+    return all.stream().anyMatch(one -> one.hasSameRows() && one.note.name() == UNKNOWN_NAME);
   }
 
   boolean hasNamedLoads() {

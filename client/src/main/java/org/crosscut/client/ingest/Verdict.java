@@ -99,6 +99,9 @@ final class Verdict {
     if (past.isNameTaken()) {
       return Overlap.TAKEN_NAME;
     }
+    if (past.mayHaveHadThisName()) {
+      return Overlap.NIGHTLY_NAME;
+    }
     if (past.knowsRows()) {
       return undated ? Overlap.RENAMED : Overlap.NEW_NAME;
     }

@@ -94,7 +94,8 @@ final class JobStory extends Loading {
     check();
     if (joins) {
       assertEquals(
-          sum(ends -> ends.equals("a,p,c,q")), banks.pairs(0).get("p,c,q").longValueExact());
+          sum(ends -> ends.equals("a,p,c,q")),
+          banks.pairs(0).getOrDefault("p,c,q", BigDecimal.ZERO).longValueExact());
     }
   }
 

@@ -1,12 +1,15 @@
 package org.crosscut.client.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.codec.digest.MurmurHash3;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.PlainLines;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,21 @@ class WithoutIdsTest extends Loading {
     load(file("", "a,1,a,2,1", "b,1,b,2,10"));
     load(file("", "b,1,b,2,10"), "--bank b --as-new");
     assertSaved(2, "11");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', --as-new", "x, --load-id x"})
+  void aLoadOfTheFifthReleaseIsKnownAgain(String loadId, String options) {
+    String row = "a,1,a,2,5";
+    long digest =
+        MurmurHash3.hash128x64(row.getBytes(UTF_8), 0, row.length(), Integer.MIN_VALUE)[0];
+    String id = loadId.isEmpty() ? "%x-1".formatted(digest) : "14f825b2bbc32dd8d196367fa8776873";
+    String header = "%s 0 file/1/%x/%b/0//a.csv".formatted(id, digest, !loadId.isEmpty());
+    String batch =
+        PlainLines.HEADER + ",copy,again\n" + row + (loadId.isEmpty() ? ",,\n" : ",,true\n");
+    banks.post(0, "key", batch, Map.of("File", header));
+    load(file("", row), options);
+    assertSaved(1, "5");
   }
 
   @Test
