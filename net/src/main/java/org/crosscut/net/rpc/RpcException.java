@@ -29,10 +29,12 @@ public final class RpcException extends RuntimeException {
     this(message, "");
   }
 
-  /** Whether the node's machine said that nothing listens at its port. */
+  /**
+   * Whether the node's machine said that nothing listens at its port. The system's own timeout has
+   * the same type, but every connection is given up long before that.
+   */
   public boolean refused() {
-    return getCause() instanceof ConnectException cause
-        && String.valueOf(cause.getMessage()).contains("refused");
+    return getCause() instanceof ConnectException;
   }
 
   /** Whether the node was reached and its handler threw. The message is then the handler's. */
