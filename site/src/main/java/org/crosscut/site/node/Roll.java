@@ -166,6 +166,7 @@ final class Roll {
   }
 
   private synchronized void answered(Mate mate, Told told, Answer answer) {
+    if (mates.get(mate.member.name()) != mate) return;
     boolean restarted = mate.answer != null && mate.answer.process() != answer.process();
     mate.pulse.answered(answer.process());
     mate.told = restarted ? null : told;
@@ -197,6 +198,9 @@ final class Roll {
       Objects.requireNonNull(mate).member = member;
       mates.put(member.name(), mate);
     }
+    // Those that left are called no more, so their seats would never notice a silence.
+    known.keySet().removeAll(mates.keySet());
+    known.values().forEach(left -> left.pulse.refused());
   }
 
   /** Followers that should prepare to compute. That costs memory, so a slow one keeps its place. */
@@ -273,7 +277,10 @@ final class Roll {
   /** A node that has left never answers. */
   synchronized Pulse pulse(String name) {
     Mate mate = mates.get(name);
-    return mate == null ? new Pulse() : mate.pulse;
+    if (mate != null) return mate.pulse;
+    Pulse left = new Pulse();
+    left.refused();
+    return left;
   }
 
   /** That of the node's last answer, or empty. */

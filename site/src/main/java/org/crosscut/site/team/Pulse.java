@@ -38,7 +38,9 @@ public final class Pulse {
     unansweredSinceMillis = NEVER;
   }
 
-  /** The node's machine says that nothing listens there, which no pause or delay can cause. */
+  /**
+   * Nothing listens at its machine, or it has left the site. No pause or delay can cause either.
+   */
   public void refused() {
     refused = true;
   }
