@@ -13,6 +13,8 @@ import org.crosscut.site.team.Lineup.Candidate;
 
 /** What one round's teams have learnt against a site's nodes. No node is barred if it is needed. */
 public final class Distrust {
+  private static final int CHANCE_LOSSES = 3;
+
   private final Set<String> passedOver = new HashSet<>();
   private final Map<String, Set<String>> partedFrom = new TreeMap<>();
   private final Map<Integer, List<Host>> tightLosses = new TreeMap<>();
@@ -24,15 +26,14 @@ public final class Distrust {
 
   /**
    * Notes a seat that was lost with its heap mostly full, and returns the nodes that its rank has
-   * cost if that can no longer be chance: two at one point of the program, or any three.
+   * cost if that can no longer be chance. A full engine ends only itself, unless its machine or
+   * container runs out of memory. So these are more than a site of seven voters may lose anyway.
    */
   List<String> lostWhileTight(Host host) {
     List<Host> lost = tightLosses.computeIfAbsent(host.seat.rank(), _ -> new ArrayList<>());
     if (lost.contains(host)) return List.of();
-    boolean again =
-        lost.size() >= 2 || lost.stream().anyMatch(o -> o.progress() == host.progress());
     lost.add(host);
-    return again ? lost.stream().map(Host::node).toList() : List.of();
+    return lost.size() > CHANCE_LOSSES ? lost.stream().map(Host::node).toList() : List.of();
   }
 
   /** Whether the rank may need more memory than was estimated. */

@@ -178,7 +178,9 @@ public final class Supervisor {
       boolean starved = host.tight() && host.loss(nowMillis) != null;
       List<String> cost = starved ? distrust.lostWhileTight(host) : List.of();
       if (!cost.isEmpty()) {
-        String reason = String.join(" and ", cost) + " ran out of memory; add memory or workers";
+        String reason =
+            String.join(" and ", cost)
+                + " were each lost while the round nearly filled their engines; add memory or workers";
         return Optional.of(Ending.of(Kind.REFUSED, reason));
       }
     }

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 /** Programs that go wrong, on nodes that do not. {@link TeamSimulationTest} has the opposite. */
 class SupervisorTest implements Supervisor.Site {
   private final Map<String, Pulse> pulses = new HashMap<>();
-  private final Supervisor supervisor = new Supervisor(List.of("a", "b"), this, new Distrust(), 0);
+  private final Distrust distrust = new Distrust();
+  private final Supervisor supervisor = new Supervisor(List.of("a", "b"), this, distrust, 0);
 
   @Test
   void afterAReplayTheResultCountsOnlyIfAllThatWasSentWasReceived() {
@@ -51,7 +52,7 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   @Test
-  void aRankThatExhaustsTwoWorkersRefusesTheRoundAndIsKeptFromTheVoters() {
+  void aRankThatMayExhaustNodesIsKeptFromTheVotersAndRefusedOnlyAtTheFourthLoss() {
     supervisor.hear(tight(1), 0);
     pulse("b").refused();
     assertEquals(Optional.empty(), supervisor.step(0));
@@ -60,9 +61,21 @@ class SupervisorTest implements Supervisor.Site {
     assertEquals(Optional.empty(), supervisor.step(Supervisor.SHARE_MILLIS));
     assertEquals(List.of(new Seat(0, 0, "a"), new Seat(2, 1, "c")), supervisor.seats());
     pulse("c").refused();
+    assertEquals(aborted("c does not answer"), supervisor.step(Supervisor.SHARE_MILLIS + 1));
+    assertEquals(Optional.empty(), loseWhileTight("a"));
     assertEquals(
-        Optional.of(Ending.of(Kind.REFUSED, "b and c ran out of memory; add memory or workers")),
-        supervisor.step(Supervisor.SHARE_MILLIS + 1));
+        Optional.of(
+            Ending.of(
+                Kind.REFUSED,
+                "b and c and a and voter were each lost while the round nearly filled their engines; add memory or workers")),
+        loseWhileTight("voter"));
+  }
+
+  private Optional<Ending> loseWhileTight(String node) {
+    Supervisor next = new Supervisor(List.of(node), this, distrust, 0);
+    next.hear(tight(0), 0);
+    pulse(node).refused();
+    return next.step(0);
   }
 
   @Test
