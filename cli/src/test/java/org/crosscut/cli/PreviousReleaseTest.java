@@ -75,7 +75,10 @@ class PreviousReleaseTest {
   }
 
   private boolean hasRisen(String site) {
-    return cluster.client().site(site).status(site + "-1")
+    return cluster
+        .client()
+        .site(site)
+        .status(site + "-1")
         .map(NodeStatus::level)
         .filter(level -> level.site() == Levels.OFFERED.newest())
         .isPresent();
@@ -86,13 +89,16 @@ class PreviousReleaseTest {
     Manifest round = cluster.client().round(RoundRequest.of(2), Reporter.SILENT);
     long transfers = round.cutOf("north").transfers();
     assertEquals(level, round.level());
-    assertTrue(transfers >= least && transfers <= load.acknowledged() + 1, transfers + " of " + least);
+    assertTrue(
+        transfers >= least && transfers <= load.acknowledged() + 1, transfers + " of " + least);
     return transfers;
   }
 
   private static void previous(Object... words) throws IOException {
     List<String> line =
-        Stream.concat(Stream.of(System.getProperty(LAUNCHER)), Stream.of(words).map(String::valueOf)).toList();
+        Stream.concat(
+                Stream.of(System.getProperty(LAUNCHER)), Stream.of(words).map(String::valueOf))
+            .toList();
     Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
     String said = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, process.onExit().join().exitValue(), said);

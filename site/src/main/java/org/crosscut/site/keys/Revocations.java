@@ -1,9 +1,5 @@
 package org.crosscut.site.keys;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,16 +8,15 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import org.crosscut.base.files.Disk;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.net.tls.Revoked;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.node.Hearsay;
 import org.crosscut.site.node.Node;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /**
  * Spreads the news of retired nodes from any one voter whose key folder has it. A voter tells its
@@ -45,22 +40,14 @@ public final class Revocations {
 
   private final Node node;
   private final Credentials credentials;
-  private final Path file;
+  private final Hearsay<Revoked> file;
   private final Map<String, Told> told = new ConcurrentHashMap<>();
-  private Set<Revoked> saved = Set.of();
 
   Revocations(Node node) {
     this.node = node;
     credentials = node.credentials();
-    file = node.path("revoked");
-    try {
-      saved = Set.of(Json.read(Files.readAllBytes(file), Revoked[].class));
-      credentials.revoke(saved);
-    } catch (NoSuchFileException _) {
-      // It has heard of none.
-    } catch (IOException | JacksonException e) {
-      LOG.warn("cannot read {}, which the voters will send again: {}", file, e.getMessage());
-    }
+    file = new Hearsay<>(node.path("revoked"));
+    credentials.revoke(file.read(Revoked[].class));
   }
 
   void start() {
@@ -116,16 +103,9 @@ public final class Revocations {
                 });
       }
     }
-    if (!all.equals(saved)) {
-      try {
-        Disk.createFolder(Disk.parent(file));
-        Disk.write(file, Json.write(all));
-        saved = all;
-        LOG.info(
-            "turns away the retired nodes {}", all.stream().map(Revoked::node).sorted().toList());
-      } catch (IOException e) {
-        LOG.debug("cannot save {} yet", file, e);
-      }
+    if (file.save(all)) {
+      LOG.info(
+          "turns away the retired nodes {}", all.stream().map(Revoked::node).sorted().toList());
     }
   }
 

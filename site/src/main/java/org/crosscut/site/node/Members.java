@@ -1,6 +1,7 @@
 package org.crosscut.site.node;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A site's nodes as one of them knows them. At a voter the log says who votes, and each voter says
  * where it is: see {@link Fellows}. A worker that hears no leader greets the voters, and the leader
- * tells everyone. Nothing is stored, since a node that is forgotten greets again.
+ * tells everyone. Voters keep those in the file {@code workers}, so that one that is down is still
+ * missed after a restart.
  *
  * <pre>
  * site.greet   the caller's Member as JSON; its certificate must bear that name
@@ -32,19 +34,30 @@ final class Members {
 
   private final NodeConfig config;
   private final Rpc rpc;
+  private final Hearsay<Member> file;
   private final Map<String, Member> joined = new TreeMap<>();
   private final Map<String, Member> voterAddresses = new LinkedHashMap<>();
   private volatile VoterSet voters;
   private volatile List<Member> all;
 
-  Members(NodeConfig config, Rpc rpc) {
+  Members(NodeConfig config, Rpc rpc, Path file) {
+    this.file = new Hearsay<>(file);
     this.config = config;
     this.rpc = rpc;
     this.all = List.copyOf(config.members());
     this.voters = config.voterSet();
     config.listedVoters().forEach(voter -> voterAddresses.put(voter.name(), voter));
     if (config.self().voter()) {
+      adopt(this.file.read(Member[].class));
       rpc.handle(GREET, (from, body) -> admit(from, Json.read(body, Member.class)));
+    }
+  }
+
+  /** Only one thread may call this. */
+  void save() {
+    if (config.self().voter()) {
+      file.save(
+          all.stream().filter(node -> !node.voter() && !config.members().contains(node)).toList());
     }
   }
 

@@ -86,12 +86,13 @@ public final class Node implements AutoCloseable {
                 credentials));
     long unreadBytes = Runtime.getRuntime().maxMemory() / UNREAD_SHARES;
     mesh = new Mesh(rpc, path(SENT_FOLDER), Disk.FLOOR_BYTES, unreadBytes);
-    members = new Members(config, rpc);
+    members = new Members(config, rpc, path("workers"));
     routes = new Routes(rpc);
     engine = own(new Engine(launch, this::tooSmall));
     own(
         Threads.repeat(
             "data-folder", DataFolder.CLOSE_EVERY, () -> DataFolder.keepPrivate(config)));
+    repeat("workers", Duration.ofSeconds(1), members::save);
     repeat("routes", Routes.STEP, routes::step);
     repeat("jars", Duration.ofSeconds(5), engine::lookAtJars);
     troubles().watch("version", engine::trouble);

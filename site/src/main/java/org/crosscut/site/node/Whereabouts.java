@@ -1,20 +1,12 @@
 package org.crosscut.site.node;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.crosscut.base.files.Disk;
 import org.crosscut.net.gateway.Card;
-import org.crosscut.protocol.Json;
 import org.crosscut.protocol.members.Contact;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /**
  * What other sites have said of their gateways' addresses. A site's voters pass it to each other,
@@ -22,7 +14,6 @@ import tools.jackson.core.JacksonException;
  * the sites say it again.
  */
 final class Whereabouts {
-  private static final Logger LOG = LoggerFactory.getLogger(Whereabouts.class);
   private static final int MOST_FORMER = 64;
 
   /**
@@ -33,21 +24,13 @@ final class Whereabouts {
    */
   record Word(int site, Card card, List<Contact.Address> former, long heardMillis) {}
 
-  private final Path file;
+  private final Hearsay<Word> file;
   private final Map<Integer, Word> words = new TreeMap<>();
   private volatile List<Word> all = List.of();
-  private List<Word> saved;
 
   Whereabouts(Path file) {
-    this.file = file;
-    try {
-      merge(List.of(Json.read(Files.readAllBytes(file), Word[].class)));
-    } catch (NoSuchFileException _) {
-      // It has heard of none.
-    } catch (IOException | JacksonException e) {
-      LOG.warn("cannot read {}, which the other sites will say again: {}", file, e.getMessage());
-    }
-    saved = all;
+    this.file = new Hearsay<>(file);
+    merge(this.file.read(Word[].class));
   }
 
   /** The same list, by identity, until it changes. */
@@ -92,13 +75,6 @@ final class Whereabouts {
 
   /** Only one thread may call this. */
   void save() {
-    List<Word> now = all;
-    if (now.equals(saved)) return;
-    try {
-      Disk.write(file, Json.write(now));
-      saved = now;
-    } catch (IOException e) {
-      LOG.debug("cannot save {} yet", file, e);
-    }
+    file.save(all);
   }
 }

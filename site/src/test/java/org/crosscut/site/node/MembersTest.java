@@ -25,16 +25,29 @@ class MembersTest {
       List<Member> leaders =
           List.of(new Member("voter", "127.0.0.1", null, true, 0, port, 0), WORKER);
 
-      Members atWorker = new Members(config("worker"), site.get("worker"));
+      Members atWorker = new Members(config("worker"), site.get("worker"), folder.resolve("none"));
       atWorker.adopt(leaders);
       assertEquals(leaders, atWorker.all());
       byte[] body = {7};
       assertArrayEquals(
           body, site.get("worker").call("voter", "echo", body, Duration.ofMinutes(1)).join());
 
-      Members atVoter = new Members(config("voter"), site.get("voter"));
+      Members atVoter = new Members(config("voter"), site.get("voter"), folder.resolve("none"));
       atVoter.adopt(leaders);
       assertEquals(List.of(VOTER, WORKER), atVoter.all());
+    }
+  }
+
+  @Test
+  void aVoterThatRestartsStillKnowsAWorkerThatHadJoined(@TempDir Path folder) throws IOException {
+    Member added = new Member("added", "127.0.0.1", null, false, 0, 0, 0);
+    Path file = folder.resolve("workers");
+    try (LocalNodes site = new LocalNodes(folder, "before", "after")) {
+      Members before = new Members(config("voter"), site.get("before"), file);
+      before.adopt(List.of(VOTER, WORKER, added));
+      before.save();
+      assertEquals(before.all(), new Members(config("voter"), site.get("after"), file).all());
+      assertEquals(added, before.all().getLast());
     }
   }
 
