@@ -31,6 +31,10 @@ final class AccountsInUse implements AutoCloseable {
   private final Scratch scratch;
   private final Union union;
   private final List<Group> groups = new ArrayList<>();
+
+  /** Those that are in no group. It has its own part of a checkpoint. */
+  final AccountsAhead ahead = new AccountsAhead();
+
   private volatile boolean shrunk;
 
   AccountsInUse(Scratch scratch) {
@@ -56,6 +60,7 @@ final class AccountsInUse implements AutoCloseable {
 
   /** Forgets the groups in which no bin is needed. */
   void retain(IntPredicate isNeeded) {
+    if (ahead.retain(isNeeded)) shrunk = true;
     List<Group> gone = whose(isNeeded.negate());
     if (gone.isEmpty()) return;
     remove(gone);
@@ -98,6 +103,7 @@ final class AccountsInUse implements AutoCloseable {
   /** All of them. */
   BitSet collect() {
     BitSet all = union.of(groups.stream().map(Group::accounts).toList());
+    ahead.addTo(all);
     shrunk = false;
     return all;
   }

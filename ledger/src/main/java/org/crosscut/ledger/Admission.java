@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.rows.Facts;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -22,6 +24,9 @@ final class Admission {
   /** By day, the saved rows that this batch's cannot be compared with. */
   private final Int2ObjectMap<List<Use>> obstacles = new Int2ObjectOpenHashMap<>();
 
+  /** By day, the saved rows that a feed cannot change. */
+  private final Int2ObjectMap<List<Use>> unnamed = new Int2ObjectOpenHashMap<>();
+
   Admission(LedgerState state, Batch batch) {
     this.state = state;
     this.batch = batch;
@@ -36,16 +41,55 @@ final class Admission {
    * @throws Refused if its sender must say
    */
   boolean admits(Transfer row) {
-    if (sender.unchecked() == Unchecked.ADD || (!ofFile && row.day == Bins.UNDATED)) {
-      return true;
+    if (sender.unchecked() == Unchecked.ADD) return true;
+    if (ofFile || row.day != Bins.UNDATED) {
+      if (named && isBeforeHorizon(row)) return admitsForgotten(row);
+      refuseIfNamedOtherwise(row);
     }
-    if (named && isBeforeHorizon(row)) {
-      if (!guards(row) || sender.unchecked() == Unchecked.SKIP) return false;
-      if (!row.payment && !row.corrects) return false;
-      throw beforeHorizon(row);
-    }
-    refuseIfNamedOtherwise(row);
     return true;
+  }
+
+  /** The same for a row whose name may have been forgotten. */
+  boolean admitsForgotten(Transfer row) {
+    if (sender.unchecked() != Unchecked.REFUSE) return sender.unchecked() == Unchecked.ADD;
+    if (!guards(row) || (!row.payment && !row.corrects)) return false;
+    throw beforeHorizon(row);
+  }
+
+  /**
+   * The same for a feed's update or delete of an unknown name. A feed that goes on is not asked
+   * about its new rows, but this one says that it replaces a row, which may be saved with no name.
+   */
+  boolean admitsChange(Transfer row) {
+    if (ofFile || !guards(row) || sender.unchecked() == Unchecked.ADD) return true;
+    List<Use> uses = unnamed.computeIfAbsent(row.day, this::unnamedOn);
+    int own = row.role.knowsPayer() ? row.payerAt : row.payeeAt;
+    for (Use use : uses) {
+      if (!mayHaveHadRole(row, use) || row.find(own, state.books) < 0) continue;
+      if (sender.unchecked() == Unchecked.SKIP) return false;
+      throw new Refused(
+          Refusal.ofRow(
+              Refusal.HORIZON,
+              row,
+              ("this row changes an id that the bank does not know. Its payment may be among the rows"
+                      + " that %s, and only a reversal can correct those. Send the header Unchecked:"
+                      + " add to take such rows as new, or Unchecked: skip to leave them out")
+                  .formatted(use.way().describe())));
+    }
+    return true;
+  }
+
+  /** An earlier release's rows up to its last day, and those of a day that has no comparable ones. */
+  private List<Use> unnamedOn(int day) {
+    if (day != Bins.UNDATED && !state.ways.goesOnAsBefore(sender.source(), batch.way())) return List.of();
+    List<Use> ofDay = day == Bins.UNDATED ? List.of() : state.ways.on(day);
+    Stream<Use> earlier =
+        state.ways.on(Bins.UNDATED).stream()
+            .filter(use -> use.way().equals(Way.EARLIER_RELEASE) && !sender.changedOver())
+            .filter(use -> day <= state.books.loggedOn(use.lastBin()));
+    return Stream.concat(earlier, ofDay.stream().anyMatch(this::isComparable) ? Stream.empty() : ofDay.stream())
+        .filter(use -> !state.sources.areDisjoint(sender, use.source()))
+        .toList();
   }
 
   /**
@@ -90,7 +134,8 @@ final class Admission {
   }
 
   private void refuseIfNamedOtherwise(Transfer row) {
-    if (guards(row) && row.payment) {
+    boolean mayUndo = batch.guarded() && (row.corrects || sender.correct() || row.version != Facts.NO_VERSION);
+    if (guards(row) && (row.payment || mayUndo)) {
       List<Use> uses = obstacles.computeIfAbsent(row.day, this::obstaclesOn);
       if (!uses.isEmpty()) refuseIfAmong(uses, row);
     }

@@ -48,6 +48,7 @@ final class BatchParser {
 
   private final Members members;
   private final boolean guarded;
+  private final boolean correct;
   private final BankIndex bankNames;
   private final Profile profile;
   private final CsvScanner row;
@@ -84,6 +85,7 @@ final class BatchParser {
       Profile stored,
       @Nullable KnownAccounts known) {
     this.guarded = guarded;
+    correct = terms.correct();
     this.members = members;
     this.known = known;
     hasLeft = new boolean[members.names().size()];
@@ -110,6 +112,7 @@ final class BatchParser {
             layout,
             new BankNames(profile, members.names(), Medium.BATCH),
             members.names().get(members.self()));
+    if (guarded) meaning.keepCorrectionsBeforeChangeover(terms.correct());
     currencies.see(heading.currency, headerLine);
     way = wayOf(terms);
     named = !way.equals(Way.KEYS);
@@ -267,9 +270,10 @@ final class BatchParser {
             : meaning.read(
                 row,
                 transfer.amount.signum(),
-                fromBank == members.self(),
-                toBank == members.self());
+                fromBank == members.self() || fromBank == OUTSIDER,
+                toBank == members.self() || toBank == OUTSIDER);
     if (facts == null) return false;
+    transfer.beforeChangeover = meaning.isBeforeChangeover(facts.day());
     from.check(row, Column.FROM_ACCOUNT, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
     to.check(row, Column.TO_ACCOUNT, layout.field(Column.TO_ACCOUNT), profile.literalIds());
     if (layout.currencyField() != Layout.ABSENT && layout.currencyField() < row.fields()) {
@@ -353,8 +357,10 @@ final class BatchParser {
     }
     boolean payeesEntry =
         fileColumns.isPayeesEntry(row, received || (facts.swapped() && payeeIsHere));
+    // A mirror may correct a receipt from before its bank joined.
+    boolean isOrdered = correct || facts.corrects() || facts.version() != Facts.NO_VERSION;
     String outsider =
-        transfer.role == Role.FROM_OUTSIDER
+        transfer.role == Role.FROM_OUTSIDER || (received && isOrdered)
             ? meaning.bank(row, facts.swapped() ? Column.TO_BANK : Column.FROM_BANK)
             : "";
     names.nameById(transfer, facts.id(), payer, payee, payeesEntry);

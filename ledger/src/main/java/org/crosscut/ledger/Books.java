@@ -119,6 +119,11 @@ public final class Books implements AutoCloseable {
     return window.epochOf(bins.get(bin)).last();
   }
 
+  /** The last day on which the bin's epoch logged a row, by the date at the time. */
+  long loggedOn(int bin) {
+    return Math.floorDiv(window.epochOf(bins.get(bin)).lastMillis(), Window.DAY_MILLIS);
+  }
+
   /** All undated rows before this position are erased. */
   public long erasedBefore() {
     return window.erasedBefore();
@@ -182,9 +187,20 @@ public final class Books implements AutoCloseable {
     return inUse.of(bins.get(bin), window.daysAhead(bins.get(bin)));
   }
 
+  /** Whether the bin's accounts are for {@link #ahead}. One day may be only a time zone. */
+  boolean isBookedAhead(int bin) {
+    return window.daysAhead(bins.get(bin)) > 1;
+  }
+
+  AccountsAhead ahead() {
+    return inUse.ahead;
+  }
+
   /** Lets go of the accounts of the erased bins, but for those that still have names. */
   void releaseAccounts(IntPredicate hasNames) {
-    inUse.join(bin -> bins.get(bin).isFolded() && !isErased(bin));
+    IntPredicate isFolded = bin -> bins.get(bin).isFolded() && !isErased(bin);
+    inUse.ahead.handOver(isFolded, this::accountsOf);
+    inUse.join(isFolded);
     inUse.retain(bin -> !isErased(bin) || hasNames.test(bin));
   }
 

@@ -27,6 +27,9 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     Role role = Role.OWNED;
     int otherBank;
 
+    /** The bin that an undated payment stays in, if not today's. */
+    int bin = NONE;
+
     /** Whether the saved row, if there is one, no longer stands. */
     boolean replaced;
   }
@@ -196,13 +199,14 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   private void withdraw(int slot, Revision revision) {
     revision.replaced = true;
+    revision.bin = NONE;
     if (standing[slot] != NONE) adds[standing[slot]] = 0;
     standing[slot] = NONE;
   }
 
   /** A row with no day or no version keeps those of the row that it replaces. */
   final void replace(int slot, Transfer row, Known known) {
-    if (known.content.payment() && row.role != Role.MIRROR) takenBack++;
+    if (known.content.payment() && (row.role != Role.MIRROR || known.content.role().isOutside())) takenBack++;
     Revision revision = revise(slot, row, known);
     withdraw(slot, revision);
     revision.day = row.day == Bins.UNDATED ? revision.day : row.day;
@@ -213,6 +217,21 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
       slotOf[row.index] = slot;
       adds[row.index] = 1;
     }
+  }
+
+  /** The earlier bin of the undated payment that stands for a name, or {@link #NONE}. */
+  final int undatedBin(int slot) {
+    Revision revision = revisions.get(slot);
+    if (revision != null && revision.replaced) return revision.bin;
+    Shelf shelf = slots.shelf(slot);
+    boolean stands = shelf != null && shelf.day == Bins.UNDATED && SavedRow.read(slots.value(slot)).payment();
+    return shelf != null && stands ? shelf.bin : NONE;
+  }
+
+  /** Has the row that has just taken a name's place go to that bin, if it is an undated payment. */
+  final void keepIn(int slot, int bin) {
+    Revision revision = Objects.requireNonNull(revisions.get(slot));
+    if (revision.day == Bins.UNDATED && standing[slot] != NONE) revision.bin = bin;
   }
 
   /** Takes the payment from a name, since the row stands for it under another. */
@@ -242,6 +261,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
         row -> {
           Revision revision = revisionOf(row);
           row.day = revision == null ? row.day : revision.day;
+          row.bin = revision == null ? NONE : revision.bin;
           row.version = revision == null ? row.version : revision.version;
         },
         (row, bin, payer, payee) ->

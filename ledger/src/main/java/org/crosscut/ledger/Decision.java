@@ -32,8 +32,11 @@ sealed class Decision permits ById, ByContent, ByOffset {
   int corrected;
   int skipped;
 
-  /** How many saved payments its rows, but for mirrors, take the place of. */
+  /** How many saved payments its rows take the place of, unless both are mirrors. */
   int takenBack;
+
+  /** The rows whose id is that of a saved payment with a non-member. */
+  final BitSet meetsOutside = new BitSet();
 
   /** The rows that correct a reversal between the same two accounts. */
   final BitSet amendsReversal = new BitSet();

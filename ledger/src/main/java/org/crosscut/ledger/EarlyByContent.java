@@ -74,7 +74,7 @@ final class EarlyByContent extends ByContent {
     if (slots.shelf(slot) != null && row.otherBank() >= banksThen(slot)) {
       moves[row.index] = Math.clamp(saved(slot) + more[slot], 0, copies);
       more[slot] -= moves[row.index];
-      if (row.role != Role.MIRROR) takenBack += moves[row.index];
+      takenBack += moves[row.index];
     }
   }
 

@@ -59,6 +59,7 @@ final class EarlyById extends ById {
     int slot = formerSlot(mirror);
     Known known = slot == NONE ? null : known(slot, mirror);
     if (known != null && hasJoined(known.content(), mirror)) {
+      takenBack++;
       vacate(slot, mirror, known, known.content().role(), known.version());
     }
   }

@@ -1,5 +1,9 @@
 package org.crosscut.ledger;
 
+import java.util.HashMap;
+
+import java.util.Map;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -21,6 +25,7 @@ final class GuardedByContent extends ByContent {
   /** By slot: how many copies leave the totals with non-members, since their bank has joined. */
   private final Int2IntOpenHashMap moved = new Int2IntOpenHashMap();
 
+  private final Map<Integer, Boolean> comparesEarly = new HashMap<>();
   private final BitSet recorded = new BitSet();
 
   /** By slot, the saved names that are written anew once all rows are posted. */
@@ -115,7 +120,7 @@ final class GuardedByContent extends ByContent {
     more[slot] += missing;
     if (row.again) more[claimOf[row.index]] = 1;
     if (moves > 0) moved.addTo(former, moves);
-    if (row.role != Role.MIRROR) takenBack += moves;
+    takenBack += moves;
     day.added += missing - moves;
     add(row, missing);
   }
@@ -175,12 +180,15 @@ final class GuardedByContent extends ByContent {
     if (lot.source() != Sources.UNKNOWN) {
       return !sources.areDisjoint(batch.sender(), sources.nameOf(lot.source()));
     }
-    List<Ways.Use> uses =
-        state.ways.on(day).stream()
-            .filter(use -> use.early() && use.way().equals(batch.way()))
-            .toList();
-    return uses.isEmpty()
-        || uses.stream().anyMatch(use -> !sources.areDisjoint(batch.sender(), use.source()));
+    return comparesEarly.computeIfAbsent(day, this::hasComparableEarlySource);
+  }
+
+  /** A day with only non-members' rows has no record, so any day's source may have sent those. */
+  private boolean hasComparableEarlySource(int day) {
+    Predicate<Ways.Use> early = use -> use.early() && use.way().equals(batch.way());
+    List<Ways.Use> uses = state.ways.on(day).stream().filter(early).toList();
+    if (uses.isEmpty()) uses = state.ways.all().stream().filter(early).toList();
+    return uses.isEmpty() || uses.stream().anyMatch(use -> !state.sources.areDisjoint(batch.sender(), use.source()));
   }
 
   private Copies copies(int slot, Role role) {

@@ -1,5 +1,11 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.Terms.Unchecked;
+
+import org.crosscut.ledger.rows.Facts;
+
+import java.util.OptionalLong;
+
 import java.io.IOException;
 import org.crosscut.ledger.SavedRow.Content;
 import org.crosscut.ledger.Transfer.Alias;
@@ -19,28 +25,37 @@ final class GuardedById extends ById {
    */
   private record Found(int slot, int home, Known known) {}
 
+  /** A version that is a time counts microseconds from the year 1. These are in 1902 and 2219. */
+  private static final long FIRST_TIME = 60_000_000_000_000_000L;
+
+  private static final long LAST_TIME = 70_000_000_000_000_000L;
+
   private final boolean hasOutside;
   private final PayersByBank payers;
+  private final FormerDays formerDays;
 
   GuardedById(LedgerState state, Batch batch) {
     super(state, batch);
     hasOutside = state.ways.hasOutside();
     payers = new PayersByBank(slots);
+    formerDays = new FormerDays(state.names);
   }
 
   @Override
   void find() throws IOException {
     super.find();
+    formerDays.find();
     if (payers.follow(this::reread)) findSlots();
   }
 
   @Override
   void addOtherNames(Transfer row) {
     var _ = formerSlot(row, row.high, row.low);
+    formerDays.add(row);
     if (!row.hasAliases()) return;
     addName(row, Alias.OTHER_ENTRY);
     addName(row, Alias.REVERSAL);
-    payers.add(row);
+    if (hasOutside || row.role != Role.MIRROR) payers.add(row);
   }
 
   private void addName(Transfer row, Alias alias) {
@@ -63,23 +78,44 @@ final class GuardedById extends ById {
   void decide(Transfer row) {
     Found found = search(row);
     if (found == null) {
-      if (decideNew(slotOf[row.index], row)) point(row, row.day);
+      decideUnknown(row);
       return;
     }
     Known known = found.known;
+    if (known.content().role().isOutside()) meetsOutside.set(row.index);
     if (hasMoved(known, row)) {
       skipped++;
       return;
     }
     String difference = difference(known, row);
-    switch (succession(difference.isEmpty(), known, row)) {
+    Succession succession = succession(difference.isEmpty(), known, row);
+    if (!difference.isEmpty() && mayBeAnotherBanks(found, row)) succession = Succession.CONFLICTS;
+    if (row.version != version(known, row)) {
+      row.version = Facts.NO_VERSION;
+      difference += ", and only one of their versions is a time";
+    }
+    if (row.beforeChangeover && !wouldCorrect(known, row)) succession = Succession.OUTDATED;
+    switch (succession) {
       case REPEATED -> decideSame(found, row);
-      case OUTDATED -> skipped++;
+      case OUTDATED -> {
+        if (!row.beforeChangeover) formerDays.mark(row, row.day, known.content().day(), known.version());
+        skipped++;
+      }
       case CORRECTS -> correct(found, row);
       case CONFLICTS -> {
         if (row.role != Role.MIRROR) throw conflict(found.slot, row, difference);
         skipped++;
       }
+    }
+  }
+
+  private void decideUnknown(Transfer row) {
+    OptionalLong moved = formerDays.version(row);
+    boolean outdated = moved.isPresent() && row.version != Facts.NO_VERSION && row.version < moved.getAsLong();
+    if (row.beforeChangeover || outdated || (moved.isPresent() && !admission.admitsForgotten(row)) || (row.corrects && !admission.admitsChange(row))) {
+      skipped++;
+    } else if (decideNew(slotOf[row.index], row)) {
+      point(row, row.day);
     }
   }
 
@@ -98,9 +134,14 @@ final class GuardedById extends ById {
     Known known = found.known;
     int knownDay = known.content().day();
     int day = Succession.day(knownDay, row.day);
-    if (row.payment && day != knownDay && wouldCorrect(known, row)) {
+    // An update that is merely sent again, at another day's rate, asks for no new rate.
+    boolean revalues =
+        row.written != 0
+            && (batch.sender().correct() || row.version > known.version())
+            && known.content().amount().compareTo(row.amount.toBigDecimal()) != 0;
+    if (row.payment && (day != knownDay || revalues) && wouldCorrect(known, row)) {
       correct(found, row);
-    } else if (known.erased() && admission.mayRestore(day)) {
+    } else if (known.erased() && !row.beforeChangeover && admission.mayRestore(day)) {
       if (admission.restores(row, day)) {
         saveAnew(found, row);
       } else {
@@ -122,7 +163,10 @@ final class GuardedById extends ById {
     if (wasMirrored && (row.role != Role.OWNED || row.otherBank() != bank)) {
       formerPayeeBanks.put(row.index, bank);
     }
+    int bin = undatedBin(found.slot);
     move(found, row);
+    // Its days in the window run from when it was first saved, as those of its reversal do.
+    if (!found.known.erased() || batch.sender().unchecked() != Unchecked.ADD) keepIn(found.home, bin);
   }
 
   private void saveAnew(Found found, Transfer row) {
@@ -137,18 +181,44 @@ final class GuardedById extends ById {
     }
     boolean isOwnName = found.home == slotOf[row.index];
     replace(found.home, row, known);
-    if (isOwnName) point(row, Succession.day(known.content().day(), row.day));
+    if (!isOwnName) return;
+    int day = Succession.day(known.content().day(), row.day);
+    point(row, day);
+    formerDays.mark(row, known.content().day(), day, Succession.version(known.version(), row.version));
   }
 
   private void point(Transfer row, int day) {
-    if (!row.has(Alias.BY_BANK)) return;
+    if (!row.has(Alias.BY_BANK) || row.role == Role.MIRROR) return;
     int other = payers.slotOf(row);
     Known known = other == NONE || other == slotOf[row.index] ? null : known(other, row);
     payers.set(row, slotOf[row.index], day, known != null && known.content().payment());
   }
 
   private Succession succession(boolean same, Known known, Transfer row) {
-    return Succession.of(same, known.version(), row.version, corrects(row));
+    return Succession.of(same, known.version(), version(known, row), corrects(row));
+  }
+
+  /** A time and a number are in no order, so the row then counts as having no version. */
+  private static long version(Known known, Transfer row) {
+    boolean comparable = known.version() == Facts.NO_VERSION || isTime(known.version()) == isTime(row.version);
+    return comparable ? row.version : Facts.NO_VERSION;
+  }
+
+  private static boolean isTime(long version) {
+    return version >= FIRST_TIME && version <= LAST_TIME;
+  }
+
+  /** Two non-members may use one id and one account number, and no version orders their rows. */
+  private boolean mayBeAnotherBanks(Found found, Transfer row) {
+    Content saved = found.known.content();
+    return row.has(Alias.BY_BANK)
+        && row.role != Role.MIRROR
+        && found.slot == slotOf[row.index]
+        && found.known.banks() > 0
+        && !payers.knows(row)
+        && !batch.sender().correct()
+        && saved.payment()
+        && !saved.payee().is(content(row).payee());
   }
 
   private boolean wouldCorrect(Known known, Transfer row) {
@@ -191,7 +261,10 @@ final class GuardedById extends ById {
     Found found = searchAsEitherEntry(row);
     if (row.has(Alias.REVERSAL)) found = chooseForZero(row, found, search(row, Alias.REVERSAL));
     int own = slotOf[row.index];
-    if (row.has(Alias.BY_BANK) && (found == null || (found.slot == own && !stands(found)))) {
+    boolean isMirror = row.role == Role.MIRROR;
+    // Under a member's number the name has no account, so what it says there is final.
+    boolean mayHaveOtherPayer = found == null || (!stands(found) && isMirror != (found.slot == own));
+    if (row.has(Alias.BY_BANK) && mayHaveOtherPayer && (hasOutside || !isMirror)) {
       int other = payers.slotOf(row);
       Known known = other == NONE ? null : known(other, row);
       if (known != null && areOrdered(known, row)) return new Found(other, own, known);
@@ -274,6 +347,7 @@ final class GuardedById extends ById {
 
   @Override
   void post(Postings postings) {
+    formerDays.post(postings);
     super.post(postings);
     payers.post(postings);
   }

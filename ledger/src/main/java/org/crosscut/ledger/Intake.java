@@ -33,11 +33,17 @@ public final class Intake {
   /** A small batch counts as this large, which bounds the number of waiting threads. */
   private static final int LEAST_CHARGE_BYTES = 8_000;
 
+  static final String BUSY = "too many batches are in progress; send this one again shortly";
+
+  /** A batch is copied several times on its way through the log, and its decision is larger yet. */
+  private static final int HEAP_BYTES_A_BYTE_OF_CSV = 24;
+
   private static final int MAX_PROFILE_CHARS = 1 << 18;
 
   private final Ledger ledger;
   private final GroupCommit log;
   private final Semaphore room = new Semaphore(ROOM_BYTES);
+  private final HeapShare heap = new HeapShare(HEAP_BYTES_A_BYTE_OF_CSV);
   private final ColdStart coldStart = new ColdStart();
   private volatile BooleanSupplier mayGuard = () -> true;
   private volatile Runnable catchUp = () -> {};
@@ -170,9 +176,9 @@ public final class Intake {
     }
     int charge = Math.max(csv.length, LEAST_CHARGE_BYTES);
     if (!room.tryAcquire(charge)) {
-      throw new Unavailable("too many batches are in progress; send this one again shortly");
+      throw new Unavailable(BUSY);
     }
-    try {
+    try (var _ = heap.take(csv.length)) {
       return work.get();
     } finally {
       room.release(charge);
@@ -214,7 +220,7 @@ public final class Intake {
     if (source.position() == 0
         && terms.file() == null
         && !terms.source().equals(Terms.DEFAULT_SOURCE)
-        && terms.declared().equals(Profile.NONE)) {
+        && (!terms.hasProfile() || ledger.profiles().keySet().stream().anyMatch(terms.source()::equalsIgnoreCase))) {
       throw new BadBatch(
           "no source is called %1$s. Declare it with PUT /v1/sources/%1$s"
               .formatted(terms.source()));

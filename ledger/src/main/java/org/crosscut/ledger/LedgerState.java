@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * names:
  *
  * <pre>
- * Manifest = Envelope(Books Peers currency:string Watermark Sources Ways Loads KeyTable SavedNames)
+ * Manifest = Envelope(Books [AccountsAhead] Peers currency:string Watermark Sources Ways Loads
+ *                     KeyTable SavedNames)
  * </pre>
  */
 final class LedgerState implements AutoCloseable {
@@ -250,6 +251,7 @@ final class LedgerState implements AutoCloseable {
   void checkpoint(Path folder) throws IOException {
     ByteWriter manifest = new ByteWriter();
     books.checkpoint(folder, manifest);
+    if (guarded) books.ahead().write(manifest);
     peers.write(manifest);
     watermark.write(manifest.writeString(currency));
     sources.write(manifest, guarded);
@@ -271,6 +273,7 @@ final class LedgerState implements AutoCloseable {
     ByteReader manifest = Envelope.read(FORMAT, version, sealed);
     guarded = version == VERSION_OF_GUARDS;
     books.restore(folder, manifest);
+    if (guarded) books.ahead().read(manifest);
     peers.read(manifest);
     currency = manifest.readString();
     watermark = Watermark.read(manifest);

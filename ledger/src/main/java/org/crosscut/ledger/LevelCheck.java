@@ -49,7 +49,8 @@ final class LevelCheck {
     ByteReader in = new ByteReader(guarded.rows());
     Transfer row = new Transfer();
     for (int index = 0; index < guarded.count(); index++) {
-      if (row.read(guarded.rows(), in, index).isVoid || row.role == Role.MIRROR) continue;
+      if (row.read(guarded.rows(), in, index).isVoid) continue;
+      if (row.role == Role.MIRROR && !right.meetsOutside.get(index)) continue;
       if (right.adds[index] != logged.adds[index]) return tooEarly(index + 1);
     }
     return right.takenBack == logged.takenBack ? null : tooEarly(0);

@@ -64,6 +64,11 @@ final class PayersByBank {
     return slots.size() > before;
   }
 
+  /** Whether any receipt has come with the row's bank and id. */
+  boolean knows(Transfer row) {
+    return receipts.containsKey(alias(row));
+  }
+
   /** The slot of the one receipt with the row's bank and id, or {@link ById#NONE}. */
   int slotOf(Transfer row) {
     return Math.max(ById.NONE, receipts.get(alias(row)));

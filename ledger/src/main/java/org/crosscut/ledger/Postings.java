@@ -60,12 +60,12 @@ final class Postings {
     final Decimal sum = new Decimal();
     final Rows owned = new Rows();
     final Rows outside = new Rows();
-    final BitSet accounts;
+    final boolean isAhead;
 
-    Day(int day, int bin, BitSet accounts) {
+    Day(int day, int bin, boolean isAhead) {
       this.day = day;
       this.bin = bin;
-      this.accounts = accounts;
+      this.isAhead = isAhead;
     }
   }
 
@@ -80,6 +80,7 @@ final class Postings {
   private final Digests digests = new Digests();
   private int unmarked;
   private @Nullable Day lastDay;
+  private int lastKey;
   private final Map<Shelf.Kind, Shelf> lastShelves = new EnumMap<>(Shelf.Kind.class);
 
   Postings(LedgerState state, Batch batch, long position, Stamp stamp) {
@@ -113,16 +114,32 @@ final class Postings {
   }
 
   private Day day(int day) {
-    if (lastDay == null || lastDay.day != day) {
+    if (lastDay == null || lastKey != day) {
       markAccounts();
       lastDay = days.computeIfAbsent(day, this::open);
+      lastKey = day;
     }
     return lastDay;
   }
 
   private Day open(int day) {
     int bin = books.bin(position, stamp, day);
-    return new Day(day, bin, books.accountsOf(bin));
+    // Release 0.5 gave even an empty bin its group, whose end then called for a sweep.
+    if (!batch.guarded()) {
+      var _ = books.accountsOf(bin);
+    }
+    return new Day(day, bin, batch.guarded() && books.isBookedAhead(bin));
+  }
+
+  /** An undated bin that is not today's. Its key is one that no booking day can have. */
+  private Day earlier(int bin) {
+    int key = Bins.UNDATED + 1 + bin;
+    days.computeIfAbsent(key, _ -> new Day(Bins.UNDATED, bin, false));
+    return day(key);
+  }
+
+  private void use(Day day, int account, int rows) {
+    if (!day.isAhead || !books.ahead().add(day.bin, account, rows)) state.block.unmarked[unmarked++] = account;
   }
 
   /** Adds so many copies of each row of the batch, once {@code amend} has seen it. */
@@ -158,9 +175,9 @@ final class Postings {
       if (row.role.knowsPayer() && payer < 0) payer = numbers[next++];
       if (row.role.knowsPayee() && payee < 0) payee = numbers[next++];
       amend.accept(row);
-      Day day = day(row.day);
-      if (row.role.knowsPayer()) state.block.unmarked[unmarked++] = payer;
-      if (row.role.knowsPayee()) state.block.unmarked[unmarked++] = payee;
+      Day day = row.bin < 0 ? day(row.day) : earlier(row.bin);
+      if (row.role.knowsPayer()) use(day, payer, copies[row.index]);
+      if (row.role.knowsPayee()) use(day, payee, copies[row.index]);
       for (int left = copies[row.index]; left > 0; left--) {
         add(row, day, payer, payee);
       }
@@ -170,8 +187,9 @@ final class Postings {
 
   /** In a loop of its own, since each mark misses the cache. */
   private void markAccounts() {
-    Day day = lastDay;
-    for (int at = 0; day != null && at < unmarked; at++) day.accounts.set(state.block.unmarked[at]);
+    if (lastDay == null || unmarked == 0) return;
+    BitSet accounts = books.accountsOf(lastDay.bin);
+    for (int at = 0; at < unmarked; at++) accounts.set(state.block.unmarked[at]);
     unmarked = 0;
   }
 
@@ -200,6 +218,8 @@ final class Postings {
 
   /** Takes a saved payment out of its own bin, so that it leaves a window exactly. */
   void remove(int bin, SavedRow row, int payerBank) {
+    if (row.role().knowsPayer()) books.ahead().remove(bin, row.payer());
+    if (row.role().knowsPayee()) books.ahead().remove(bin, row.payee());
     BigDecimal negative = row.amount().toBigDecimal().negate();
     if (row.role() == Role.OWNED) {
       books.count(bin, -1, negative);

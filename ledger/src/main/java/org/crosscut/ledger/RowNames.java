@@ -83,7 +83,7 @@ final class RowNames {
    * Gives a row that has just been named by its id each {@link Alias} that applies.
    *
    * @param payeeIsHere whether the payee's statement is at this bank
-   * @param outsider the name of the payer's bank if that is no member, or else ""
+   * @param outsider the name of the payer's bank if that is or was no member, or else ""
    */
   void addAliases(
       Transfer row,

@@ -1,5 +1,9 @@
 package org.crosscut.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+
+import it.unimi.dsi.fastutil.ints.IntSet;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * SavedNames = limit:varint nextShelf:varint count:varint Shelf{count} Horizon [ofMirrors:Horizon]
  *              NameTable
- * Shelf      = number:varint bin:varint day:zigzag [kind:u8 formerDays:ints] loggedOn:zigzag
+ * Shelf      = number:varint bin:varint day:zigzag [kind:u8] loggedOn:zigzag
  *              lastPosition:varint names:varint
  * </pre>
  */
@@ -54,9 +58,12 @@ final class SavedNames implements AutoCloseable {
       MIRRORS(1),
 
       /** Those of {@link ByOffset}, which move no horizon. */
-      OFFSETS(2);
+      OFFSETS(2),
 
-      private static final List<Kind> BY_CODE = List.of(OWN, MIRRORS, OFFSETS);
+      /** The marks of {@link FormerDays}, which do not count as names. */
+      MARKS(3);
+
+      private static final List<Kind> BY_CODE = List.of(OWN, MIRRORS, OFFSETS, MARKS);
 
       private final int code;
 
@@ -74,9 +81,6 @@ final class SavedNames implements AutoCloseable {
     final int day;
     private final Kind kind;
 
-    /** The days that its rows had before they were corrected. A replay may still give them. */
-    private final IntSortedSet formerDays = new IntRBTreeSet();
-
     private int loggedOn = NEVER;
     private long lastPosition;
     private long names;
@@ -88,17 +92,9 @@ final class SavedNames implements AutoCloseable {
       this.day = day;
     }
 
-    /** A slip that dated a row ahead closes no day. */
-    private void takeDaysOf(Shelf before) {
-      if (!before.formerDays.isEmpty()) formerDays.addAll(before.formerDays);
-      if (before.day != day && before.day != Bins.UNDATED && before.day <= loggedOn)
-        formerDays.add(before.day);
-    }
-
     /** Its place in the order of forgetting. */
     private int latestDay() {
-      int own = day == Bins.UNDATED ? loggedOn : day;
-      return formerDays.isEmpty() ? own : Math.max(own, formerDays.lastInt());
+      return day == Bins.UNDATED ? loggedOn : day;
     }
   }
 
@@ -110,6 +106,10 @@ final class SavedNames implements AutoCloseable {
   private final Horizon horizon = new Horizon();
   private final Horizon ofMirrors = new Horizon();
   private final BooleanSupplier guarded;
+
+  /** Replaced, and never changed. */
+  private IntSet markedDays = IntSet.of();
+
   private int nextShelf;
   private long names;
   private volatile long published;
@@ -154,10 +154,9 @@ final class SavedNames implements AutoCloseable {
   ByteWriter put(int high, long low, @Nullable Shelf before, Shelf shelf) {
     shelf.names++;
     if (before == null) {
-      names++;
+      names += shelf.kind == Shelf.Kind.MARKS ? 0 : 1;
     } else {
       before.names--;
-      if (before != shelf && guarded.getAsBoolean()) shelf.takeDaysOf(before);
     }
     return putter.begin(high, low, before != null, shelf.number);
   }
@@ -165,6 +164,15 @@ final class SavedNames implements AutoCloseable {
   /** Whether a row of that booking day, or of none, may have had a name that is forgotten. */
   boolean isBeforeHorizon(int day, boolean mayBeMirror) {
     return horizon.hides(day) || (mayBeMirror && ofMirrors.hides(day));
+  }
+
+  /** The days whose {@link FormerDays} may have outlasted the names that they mark. */
+  IntSet markedDays() {
+    return horizon.hides(Bins.UNDATED) ? markedDays : IntSet.of();
+  }
+
+  private void findMarkedDays() {
+    markedDays = IntOpenHashSet.toSet(byNumber.values().stream().filter(each -> each.kind == Shelf.Kind.MARKS).mapToInt(each -> each.day));
   }
 
   NameCount count() {
@@ -191,10 +199,11 @@ final class SavedNames implements AutoCloseable {
     return books.ages().olderThan(KEPT_MILLIS);
   }
 
-  /** Forgets the oldest days while there are too many names. A day that is still to come stays. */
+  /** Forgets the oldest days while there are too many names, but none of the last three or later. */
   void keepWithinLimit(Stamp stamp) {
     if (names <= limit) return;
-    List<Shelf> due = aged(each -> each.day <= dayOf(stamp) && !awaitsBooking(each));
+    int lastDay = dayOf(stamp) - (guarded.getAsBoolean() ? 3 : 0);
+    List<Shelf> due = aged(each -> each.day <= lastDay && !awaitsBooking(each));
     for (Shelf shelf : due) {
       if (names > limit && shelf.kind == Shelf.Kind.MIRRORS) forget(shelf, stamp);
     }
@@ -237,11 +246,11 @@ final class SavedNames implements AutoCloseable {
     table.forget(shelf.number);
     byNumber.remove(shelf.number);
     byBin.remove(shelf.kind.keyOf(shelf.bin));
-    names -= shelf.names;
+    names -= shelf.kind == Shelf.Kind.MARKS ? 0 : shelf.names;
     publish();
+    if (shelf.kind == Shelf.Kind.MARKS) findMarkedDays();
     if (shelf.names <= 0 || shelf.kind == Shelf.Kind.OFFSETS) return;
     Horizon moved = shelf.kind == Shelf.Kind.MIRRORS ? ofMirrors : horizon;
-    shelf.formerDays.forEach(moved::close);
     if (shelf.day == Bins.UNDATED) {
       // A clock that was ahead when they came must not close the days until then.
       moved.closeUpTo(Math.min(shelf.loggedOn + bookingLag(shelf), dayOf(stamp) - 3));
@@ -253,6 +262,7 @@ final class SavedNames implements AutoCloseable {
   private Shelf keep(Shelf shelf) {
     byNumber.put(shelf.number, shelf);
     byBin.put(shelf.kind.keyOf(shelf.bin), shelf);
+    if (shelf.kind == Shelf.Kind.MARKS && !markedDays.contains(shelf.day)) findMarkedDays();
     return shelf;
   }
 
@@ -264,9 +274,7 @@ final class SavedNames implements AutoCloseable {
     manifest.writeVarLong(limit).writeVarInt(nextShelf).writeVarInt(byNumber.size());
     for (Shelf shelf : byNumber.values()) {
       manifest.writeVarInt(shelf.number).writeVarInt(shelf.bin).writeSignedVarLong(shelf.day);
-      if (guarded.getAsBoolean()) {
-        manifest.writeByte(shelf.kind.code).writeInts(shelf.formerDays.toIntArray());
-      }
+      if (guarded.getAsBoolean()) manifest.writeByte(shelf.kind.code);
       manifest.writeSignedVarLong(shelf.loggedOn).writeVarLong(shelf.lastPosition);
       manifest.writeVarLong(shelf.names);
     }
@@ -288,11 +296,10 @@ final class SavedNames implements AutoCloseable {
                   in.readVarInt(),
                   (int) in.readSignedVarLong(),
                   hasKinds ? Shelf.Kind.BY_CODE.get(in.readByte()) : Shelf.Kind.OWN));
-      if (hasKinds) shelf.formerDays.addAll(new IntRBTreeSet(in.readInts()));
       shelf.loggedOn = (int) in.readSignedVarLong();
       shelf.lastPosition = in.readVarLong();
       shelf.names = in.readVarLong();
-      names += shelf.names;
+      names += shelf.kind == Shelf.Kind.MARKS ? 0 : shelf.names;
     }
     horizon.read(in);
     if (hasKinds) ofMirrors.read(in);

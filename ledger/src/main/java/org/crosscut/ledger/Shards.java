@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import java.util.function.IntPredicate;
+
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -80,7 +82,7 @@ public final class Shards {
    */
   public record Received(int account, int bank, Ring.Sum sum, long rows) {}
 
-  /** An own account's totals with banks that are not members. Neither is below zero. */
+  /** An own account's totals with banks that are not members. Reversals may take one below zero. */
   public record Outside(int account, Ring.Sum paid, Ring.Sum received) {}
 
   /** The accounts that a search is for. */
@@ -190,13 +192,14 @@ public final class Shards {
       if (wanted < 0) break;
       if (wanted > account) {
         sums.skipTo(outsideKey(wanted, false));
-      } else if (sums.amount().signum() > 0) {
+      } else if (sums.amount().signum() != 0) {
+        Ring.Sum sum = sums.amount().signum() > 0 ? Ring.Sum.of(sums) : new Ring.Sum(sums.amount().toBigDecimal(), sums.payments());
         boolean hasPaid = !totals.isEmpty() && totals.getLast().account == account;
         Ring.Sum paid = hasPaid ? totals.removeLast().paid : Ring.Sum.ZERO;
         totals.add(
             sums.key() == outsideKey(account, true)
-                ? new Outside(account, paid, Ring.Sum.of(sums))
-                : new Outside(account, Ring.Sum.of(sums), Ring.Sum.ZERO));
+                ? new Outside(account, paid, sum)
+                : new Outside(account, sum, Ring.Sum.ZERO));
       }
     }
     return totals;
@@ -207,14 +210,32 @@ public final class Shards {
     void visit(int account, boolean received, float weight);
   }
 
-  /** Visits all of those totals that are positive. */
+  /** Visits all of those totals that are not zero. A negative one has a negative weight. */
   public static void forEachOutside(Shard shard, Weighting weighting, OutsideVisitor visitor) {
     for (Sums sums = shard.sums(); sums.next(); ) {
-      if (sums.amount().signum() > 0) {
+      int sign = sums.amount().signum();
+      if (sign != 0) {
         visitor.visit(
             shard.account((int) (sums.key() / 2)),
             sums.key() % 2 == 1,
-            weighting.of(sums.amount().doubleValue(), sums.count()));
+            sign * weighting.of(sign * sums.amount().doubleValue(), sums.count()));
+      }
+    }
+  }
+
+  /** Visits what each account has received, by the shard's mirrors, from each of some banks. */
+  public static void forEachMirroredFrom(Shard shard, IntPredicate banks, Weighting weighting, OutsideVisitor visitor) {
+    int first = IntStream.range(0, Mirrors.LAST_BANK).filter(banks).findFirst().orElse(Mirrors.LAST_BANK);
+    long[] bounds = {Mirrors.key(first, 0, 0), Mirrors.key(first, 1, 0)};
+    for (Mirrors mirrors = new Mirrors(shard.sums(bounds)); mirrors.next(); ) {
+      if (banks.test(mirrors.bank())) {
+        Ring.Sum sum = mirrors.received();
+        if (sum.amount().signum() <= 0) continue;
+        visitor.visit(shard.account(mirrors.line()), true, weighting.of(sum.amount().doubleValue(), mirrors.rows()));
+      } else if (mirrors.bank() < Mirrors.LAST_BANK) {
+        mirrors.skipTo(Math.max(first, mirrors.bank() + 1), 0);
+      } else {
+        break;
       }
     }
   }

@@ -39,6 +39,8 @@ public record Terms(
   static final Profile LITERAL_IDS = Profile.parse("{\"literal_ids\": true}");
   private static final Profile OUTSIDERS = Profile.parse("{\"outsiders\": true}");
 
+  private static final Profile FLAGS = LITERAL_IDS.with(OUTSIDERS);
+
   public static final Terms NONE = of(Map.of());
 
   /** What becomes of rows that the bank cannot tell from saved ones. */
@@ -87,6 +89,11 @@ public record Terms(
       throw new BadBatch("the header " + name + " is true or false");
     }
     return Boolean.parseBoolean(value);
+  }
+
+  /** Whether it declares more than the headers that are true or false can. */
+  boolean hasProfile() {
+    return !declared.with(FLAGS).equals(FLAGS);
   }
 
   static String sourceName(String name) {

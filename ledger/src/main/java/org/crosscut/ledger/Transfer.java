@@ -15,7 +15,8 @@ import org.crosscut.ledger.store.Decimal;
  *          | flags:u8 [day:zigzag] [leftBank:u8] [Named] payer:Account payee:Account amount:Decimal
  * flags    = bits 0-1 the Role, bit 2 set if it has a day, 3 if it is Named, 4 if leftBank
  * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint] [Aliases]
- * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again, 6 Aliases
+ * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again, 6 Aliases,
+ *            7 before the changeover
  * Aliases  = kinds:u8 name:u8{12}*                         a bit and a name for each Alias
  * Account  = length:u8 bank:u8 id:u8{length - 1}
  *          | 245:u8 bank:u8 number:u32                     one of the {@link KnownAccounts}
@@ -41,6 +42,7 @@ final class Transfer {
   private static final int CORRECTS = 16;
   private static final int AGAIN = 32;
   private static final int ALIASED = 64;
+  private static final int BEFORE_CHANGEOVER = 128;
 
   static final int NO_BANK = -1;
   private static final int ALIASES = Alias.values().length;
@@ -97,6 +99,12 @@ final class Transfer {
   boolean payment = true;
   boolean corrects;
 
+  /** Whether it is from before its source's changeover, and so can only correct a saved row. */
+  boolean beforeChangeover;
+
+  /** While it is posted: the earlier bin that it goes to, or -1. */
+  int bin = -1;
+
   /** In a file with no ids: whether it is another transfer than any equal one that is saved. */
   boolean again;
 
@@ -128,7 +136,7 @@ final class Transfer {
             | (payment ? 0 : NO_PAYMENT)
             | (corrects ? CORRECTS : 0)
             | (again ? AGAIN : 0)
-            | (aliases == 0 ? 0 : ALIASED);
+            | (aliases == 0 ? 0 : ALIASED) | (beforeChangeover ? BEFORE_CHANGEOVER : 0);
     out.writeByte(marks).writeInt(high).writeLong(low);
     if ((marks & VERSIONED) != 0) out.writeVarLong(version);
     if ((marks & CONVERTED) != 0) out.writeInt(written);
@@ -216,6 +224,8 @@ final class Transfer {
     if ((marks & ALIASED) != 0) readAliases(in);
     payment = (marks & NO_PAYMENT) == 0;
     corrects = (marks & CORRECTS) != 0;
+    beforeChangeover = (marks & BEFORE_CHANGEOVER) != 0;
+    bin = -1;
     again = (marks & AGAIN) != 0;
     payerAt = skipAccount(in);
     payeeAt = skipAccount(in);

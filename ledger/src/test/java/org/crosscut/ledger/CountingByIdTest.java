@@ -215,7 +215,7 @@ class CountingByIdTest {
     bank.post(csv(",transaction_id", "a,x,a,z,6,T1"), "Correct", "true");
     assertEquals(Map.of("x>a:y", 2f, "x>a:z", 6f), bank.graph(4));
     bank.passDays(4, 4);
-    assertEquals(Map.of("x>a:z", 6f), bank.graph(4));
+    assertEquals(Map.of(), bank.graph(4));
   }
 
   @Test

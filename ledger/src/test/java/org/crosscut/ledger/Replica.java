@@ -1,5 +1,11 @@
 package org.crosscut.ledger;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import java.util.function.Consumer;
+
+import java.util.Set;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -34,6 +40,9 @@ final class Replica implements AutoCloseable {
   long position;
   long nowMillis = 20_000 * Window.DAY_MILLIS;
 
+  /** Whether the site's level allows guarded batches. */
+  boolean mayGuard = true;
+
   /** How far the date is ahead of the true time. */
   long wrongByMillis;
 
@@ -45,13 +54,15 @@ final class Replica implements AutoCloseable {
 
   private final int memtableRows;
   private final Map<Long, byte[]> log = new TreeMap<>();
+  private final List<Consumer<Ledger>> steps = new ArrayList<>();
+  private Consumer<Ledger> seating = _ -> {};
   private List<String> banks = BANKS;
 
   Replica(Path folder, int memtableRows) {
     this.folder = folder;
     this.memtableRows = memtableRows;
     ledger = newLedger();
-    intake = new Intake(ledger, this::append);
+    intake = newIntake();
   }
 
   Receipt submit(String key, String... rows) {
@@ -139,7 +150,7 @@ final class Replica implements AutoCloseable {
   private <T> T atACut(int windowDays, Function<Snapshot, T> read) {
     long round = position;
     T result = read.apply(cut(round, windowDays));
-    ledger.release(round);
+    step(voter -> voter.release(round));
     return result;
   }
 
@@ -148,7 +159,7 @@ final class Replica implements AutoCloseable {
     ledger.close();
     banks = moreBanks;
     ledger = newLedger();
-    intake = new Intake(ledger, this::append);
+    intake = newIntake();
     log.forEach(ledger::apply);
   }
 
@@ -167,8 +178,7 @@ final class Replica implements AutoCloseable {
       add("b,p,a,q,1");
       long round = position;
       cut(round, windowDays);
-      ledger.published(round);
-      ledger.release(round);
+      publish(round);
     }
   }
 
@@ -177,9 +187,35 @@ final class Replica implements AutoCloseable {
   }
 
   Snapshot cut(long round, int windowDays) {
-    ledger.cut(
-        round, ++position, ledger.stamp(), windowDays, ledger.clocks(nowMillis + hubWrongByMillis));
+    long at = ++position;
+    Stamp stamp = ledger.stamp();
+    Clocks clocks = ledger.clocks(nowMillis + hubWrongByMillis);
+    step(voter -> voter.cut(round, at, stamp, windowDays, clocks));
     return ledger.snapshot(round);
+  }
+
+  void publish(long round) {
+    step(voter -> voter.published(round));
+    step(voter -> voter.release(round));
+  }
+
+  void seat(List<String> names, Set<Integer> left) {
+    Set<Integer> leftByNow = Set.copyOf(left);
+    seating = voter -> voter.seat(names, leftByNow);
+    step(seating);
+  }
+
+  private void step(Consumer<Ledger> step) {
+    steps.add(step);
+    step.accept(ledger);
+  }
+
+  /** Gives the whole log to a new ledger, which must answer each entry as before. */
+  void replay() {
+    ledger.close();
+    ledger = newLedger();
+    intake = newIntake();
+    steps.forEach(step -> step.accept(ledger));
   }
 
   Path checkpoint() throws IOException {
@@ -201,8 +237,9 @@ final class Replica implements AutoCloseable {
     nowMillis += millis;
     downMillis += millis;
     ledger = newLedger();
-    intake = new Intake(ledger, this::append);
+    intake = newIntake();
     ledger.restore(checkpoint);
+    seating.accept(ledger);
     Disk.deleteTree(checkpoint);
   }
 
@@ -250,6 +287,12 @@ final class Replica implements AutoCloseable {
     ledger.close();
   }
 
+  private Intake newIntake() {
+    Intake made = new Intake(ledger, this::append);
+    made.guardOnce(() -> mayGuard);
+    return made;
+  }
+
   private Ledger newLedger() {
     Stamper stamper =
         new Stamper(
@@ -261,6 +304,9 @@ final class Replica implements AutoCloseable {
     entries.add(entry);
     log.put(++position, entry);
     lastReply = ledger.apply(position, entry);
+    long at = position;
+    byte[] reply = lastReply;
+    steps.add(voter -> assertArrayEquals(reply, voter.apply(at, entry)));
     return CompletableFuture.completedFuture(lastReply);
   }
 }

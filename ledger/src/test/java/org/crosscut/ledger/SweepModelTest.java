@@ -90,10 +90,10 @@ class SweepModelTest {
   }
 
   @ParameterizedTest(name = "seed {0}")
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 3101})
   void idsLeaveWithTheirLastTransferAndNoOtherDoes(int seed) throws IOException {
     random.setSeed(seed);
-    int window = 2 * seed - 1;
+    int window = 2 * ((seed - 1) % 4) + 1;
     int keptDays = Math.max(window, 3) + 2;
     int mostNumbers = 0;
     for (int night = 1; night <= NIGHTS; night++) {
@@ -151,7 +151,7 @@ class SweepModelTest {
       voter.published(round);
       voter.release(round);
     });
-    return Collections.max(names.keySet()) + 1;
+    return names.keySet().stream().reduce(-1, Math::max) + 1;
   }
 
   /** New rows, or else recent ones again, or corrections of them. */
@@ -266,6 +266,7 @@ class SweepModelTest {
 
   private static Map<Integer, String> names(Snapshot cut) {
     Map<Integer, String> names = new TreeMap<>();
+    if (cut.accounts().size() == 0) return names;
     new NamePage(cut.namePage(0))
         .forEach((place, _, name, from, to) ->
             names.put(place, new String(name, from, to - from, ISO_8859_1)));

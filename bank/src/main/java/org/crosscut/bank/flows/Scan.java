@@ -129,7 +129,10 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
     private void mirrors() {
       int found = readBatch();
       for (int pair = 0; pair < sums.pairs(); pair++) {
-        if (directory.placeOf(sums.payerBank(pair)) < 0) additions[pair] = 0;
+        // A bank that has left counts as any other non-member does.
+        if (directory.placeOf(sums.payerBank(pair)) < 0) {
+ additions[pair] = Habits.atPayee(habits.of(days.before(pair), 0));
+}
       }
       addAtPayees();
       for (int link = 0; link < found; link++) {

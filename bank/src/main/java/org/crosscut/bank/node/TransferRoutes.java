@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.ledger.HeapShare;
+
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -23,6 +25,7 @@ import org.crosscut.site.node.Voter;
 final class TransferRoutes {
   private final Voter<?, ?, ?> voter;
   private final Intake intake;
+  private final HeapShare bodies = new HeapShare(8);
   private final Counter saved;
   private final Counter leftOut;
   private final Counter refused;
@@ -39,7 +42,7 @@ final class TransferRoutes {
     refused =
         api.metrics()
             .counter("batches_refused_total", "Batches that did not fit the ledger.", "cause");
-    Stream.of(Refusal.KEY_REUSED, Refusal.CONFLICT, Refusal.HORIZON, Refusal.OTHER_WAY)
+    Stream.of(Refusal.KEY_REUSED, Refusal.CONFLICT, Refusal.HORIZON, Refusal.OTHER_WAY, Refusal.LEVEL)
         .forEach(refused::initLabelValues);
     count(new Receipt(0, 0, 0, false));
   }
@@ -64,7 +67,16 @@ final class TransferRoutes {
     };
   }
 
+  /** A body that waits for its turn unread costs no heap. */
   private void take(Context request) throws IOException {
+    long length = request.req().getContentLengthLong();
+    if (length > Intake.MAX_BATCH_BYTES) throw new TooLarge();
+    try (var _ = bodies.take(length < 0 ? Intake.MAX_BATCH_BYTES : (int) length)) {
+      read(request);
+    }
+  }
+
+  private void read(Context request) throws IOException {
     Terms terms = Terms.read(request::header);
     if (Terms.flag(request::header, "Dry-Run")) {
       byte[] csv = body(request);

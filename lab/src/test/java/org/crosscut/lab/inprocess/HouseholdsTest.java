@@ -37,6 +37,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class HouseholdsTest {
   private static final List<String> BANKS = List.of("a", "b", "c", "d");
+
+  /** The ledgers know it as a member, and no round has it. */
+  private static final String LEFT = "e";
+
+  private static final List<String> EVER = List.of("a", "b", "c", "d", LEFT);
   private static final int TOWNS = 5;
   private static final int TOWN = 1000;
   private static final int HOUSEHOLD = 10_000;
@@ -54,7 +59,7 @@ class HouseholdsTest {
   @BeforeEach
   void towns(@TempDir Path folder) {
     BANKS.forEach(
-        bank -> ledgers.add(new LocalLedger(folder.resolve(bank), BANKS, ledgers.size())));
+        bank -> ledgers.add(new LocalLedger(folder.resolve(bank), EVER, ledgers.size())));
     for (int row = 0; row < 10 * TOWNS * TOWN; row++) {
       int town = random.nextInt(20) == 0 ? random.nextInt(TOWNS) : row / 10 / TOWN;
       pay(row / 10, town * TOWN + random.nextInt(TOWN), random.nextInt(20, 80));
@@ -136,6 +141,18 @@ class HouseholdsTest {
     TallySums sums = new TallySums(1);
     sums.add(bodyFrom(0, screen), new int[tallies]);
     assertEquals(WeightCode.round(12_345), sums.nonMembers(0), 50);
+  }
+
+  /** No edge of the graph changes here either. */
+  @Test
+  void paymentsWithABankThatHasLeftAreWithANonMember() {
+    cycle(RING, 10_000);
+    assertEquals(0, round().candidates().getFirst().nonMembers());
+    ledgers.getFirst().add(LEFT, "employer", "a", "n" + RING, "10000");
+    assertEquals(10_000, round().candidates().getFirst().nonMembers(), 2000);
+    ledgers.getFirst().add("a", "n" + RING, LEFT, "landlord", "25000");
+    payOutside(RING, -5000);
+    assertEquals(30_000, round().candidates().getFirst().nonMembers(), 0.005 * 30_000);
   }
 
   private static byte[] bodyFrom(int site, List<Switchboard.Message> messages) {

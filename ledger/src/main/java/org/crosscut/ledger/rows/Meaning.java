@@ -73,6 +73,8 @@ public final class Meaning {
   private final Direction meaningOfYes;
   private final boolean readsMarks;
   private LeftOut leftOut = LeftOut.NO_PAYMENT;
+  private boolean keepsCorrections;
+  private boolean allCorrect;
   private boolean hasBlankSide;
   private long firstBlankMark;
 
@@ -219,7 +221,7 @@ public final class Meaning {
               + " its column with "
               + medium.declare("columns", Column.BOOKING_DATE, "NAME"));
     }
-    if (changeover != null && day < changeover.toEpochDay()) {
+    if (isBeforeChangeover(day) && !mayCorrectEarlierRow(row, corrects)) {
       return leave(LeftOut.BEFORE_CHANGEOVER);
     }
     for (int at = creditWatches.size() - 1; at >= 0; at--) {
@@ -261,6 +263,26 @@ public final class Meaning {
         String.valueOf((facts.negated() ? -sign : sign) < 0),
         parts.day() ? String.valueOf(facts.day()) : "",
         parts.payer() ? row.bare(layout.field(Column.FROM_ACCOUNT)) : "");
+  }
+
+  /**
+   * Has {@link #read} keep a row from before the changeover if it may correct a saved one. Only a
+   * bank can tell, and it adds no such row.
+   *
+   * @param correct whether the sender has said that every row corrects
+   */
+  public void keepCorrectionsBeforeChangeover(boolean correct) {
+    keepsCorrections = true;
+    allCorrect = correct;
+  }
+
+  public boolean isBeforeChangeover(int day) {
+    LocalDate changeover = profile.changeover();
+    return changeover != null && day < changeover.toEpochDay();
+  }
+
+  private boolean mayCorrectEarlierRow(Row row, boolean corrects) {
+    return keepsCorrections && !lacksId(row) && (corrects || allCorrect || version(row) != Facts.NO_VERSION);
   }
 
   /** Why {@link #read} last gave null. */

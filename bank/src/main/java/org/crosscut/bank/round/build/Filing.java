@@ -107,7 +107,9 @@ final class Filing {
   private EdgeList withoutStrangers(EdgeList all) {
     EdgeList kept = new EdgeList(all.from(), all.to(), all.weight(), 0);
     for (int i = 0; i < all.size(); i++) {
-      kept.addIf(~source.holder(all.to()[i]) >>> 31, all.from()[i], all.to()[i], all.weight()[i]);
+      int holder = source.holder(all.to()[i]);
+      if (holder < 0) residue.addStranger(all.from()[i], all.to()[i], all.weight()[i]);
+      kept.addIf(~holder >>> 31, all.from()[i], all.to()[i], all.weight()[i]);
     }
     return kept;
   }

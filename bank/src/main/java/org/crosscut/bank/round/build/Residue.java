@@ -14,6 +14,7 @@ public final class Residue {
 
   private final short[] checksums = new short[BUCKETS];
   private final Int2LongOpenHashMap cancelled = new Int2LongOpenHashMap();
+  private boolean paysStrangers;
 
   /** A number that lasts from round to round, and whose low bits are the account's bucket. */
   public static int keyOf(int id) {
@@ -50,6 +51,16 @@ public final class Residue {
     checksums[keyOf(id) & BUCKETS - 1] += (short) part;
   }
 
+  /** Whether any pair pays a bank that has left, and so is not in the share. */
+  public boolean paysStrangers() {
+    return paysStrangers;
+  }
+
+  void addStranger(int payer, int payee, float weight) {
+    paysStrangers = true;
+    addChecksum(payer, (int) (hashOf(payer, payee, weight) >>> Integer.SIZE));
+  }
+
   void addCancelled(int payee, long count) {
     cancelled.addTo(payee, count);
   }
@@ -58,6 +69,7 @@ public final class Residue {
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       checksums[bucket] += other.checksums[bucket];
     }
+    paysStrangers |= other.paysStrangers;
     other.cancelled.forEach(this::addCancelled);
   }
 }

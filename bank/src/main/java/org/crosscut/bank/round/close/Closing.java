@@ -43,7 +43,7 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
     post.map().takeIdsBack();
     try (TableDraft table =
         new TableDraft(post, voters, earlier == null ? null : earlier.table())) {
-      NonMembers nonMembers = new NonMembers(post, voters);
+      NonMembers nonMembers = new NonMembers(post, voters, built.residue());
       post.tellHub(
           Watchlist.NON_MEMBERS_TOPIC, () -> Watchlist.encodeHasNonMembers(nonMembers.hasAny()));
       byte[] checksums = earlier == null ? new byte[0] : earlier.checksums();

@@ -1,5 +1,11 @@
 package org.crosscut.bank.round.close;
 
+import java.util.ArrayList;
+
+import java.util.HashMap;
+
+import java.util.Map;
+
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -21,7 +27,8 @@ import org.crosscut.protocol.wire.Watchlist;
 /**
  * What the bank's accounts paid to and received from banks that are no members. That is no part of
  * the graph, but it leaves a group, and without it every household would look like a closed ring.
- * All non-members together weigh as one account.
+ * All non-members together weigh as one account. A bank that has left is one of them, though what
+ * was saved until then is still among the pairs and the mirrors.
  */
 final class NonMembers {
   private final Post post;
@@ -29,27 +36,54 @@ final class NonMembers {
   private final AtomicIntegerArray checksums = new AtomicIntegerArray(Residue.BUCKETS);
   private final boolean hasAny;
 
+  // Whether this rank's shards have pairs, or mirrors, with a bank that has left.
+  private final boolean paysStrangers;
+  private volatile boolean isPaidByStrangers;
+
   /** Reads this rank's shards through. Collective. */
-  NonMembers(Post post, Voters voters) {
+  NonMembers(Post post, Voters voters, Residue residue) {
     this.post = post;
     this.voters = voters;
+    this.paysStrangers = residue.paysStrangers();
     int[] shards = BuiltShare.shardsOf(post.team());
-    boolean here = Parallel.map(shards.length, i -> read(shards[i])).contains(true);
+    boolean here = Parallel.map(shards.length, i -> read(shards[i])).contains(true) || paysStrangers;
     this.hasAny = Collectives.sum(post.team(), here ? 1L : 0L) > 0;
   }
 
   /** Returns whether the shard has any. */
   private boolean read(int shard) {
     boolean[] found = {false};
-    Shards.forEachOutside(
-        voters.outside(shard),
-        post.spec().weights(),
-        (id, received, weight) -> {
+    Shards.OutsideVisitor note = (id, received, weight) -> {
           int checksum = (int) Hashing.mix(received ? ~id : id, Float.floatToRawIntBits(-weight));
           checksums.addAndGet(Residue.keyOf(id) & Residue.BUCKETS - 1, checksum);
           found[0] = true;
-        });
+        };
+    Shards.forEachOutside(voters.outside(shard), post.spec().weights(), note);
+    Shards.forEachMirroredFrom(voters.mirrors(shard), this::hasLeft, post.spec().weights(), (id, received, weight) -> {
+      isPaidByStrangers = true;
+      note.visit(id, received, weight);
+    });
     return found[0];
+  }
+
+  private boolean hasLeft(int bank) {
+    return post.spec().placeOf(bank) < 0;
+  }
+
+  /** An account may have several. Every payee at a member has a seat. */
+  private List<Shards.Outside> totals(int shard, Shards.Wanted wanted) {
+    List<Shards.Outside> totals = new ArrayList<>(Shards.outside(voters.outside(shard), wanted));
+    if (paysStrangers) {
+      Shards.paidBy(voters.shard(shard), wanted, (_, payee) -> post.map().seatOfId(payee) < 0)
+          .forEach(pair -> totals.add(new Shards.Outside(pair.account(), pair.sum(), Sum.ZERO)));
+    }
+    if (isPaidByStrangers) {
+      int lastBank = post.spec().numbers().getLast();
+      Shards.mirroredTo(voters.mirrors(shard), wanted, lastBank).stream()
+          .filter(income -> hasLeft(income.bank()))
+          .forEach(income -> totals.add(new Shards.Outside(income.account(), Sum.ZERO, income.sum())));
+    }
+    return totals;
   }
 
   /** Whether any of the bank's accounts has such payments. The same at every rank. */
@@ -81,15 +115,12 @@ final class NonMembers {
   private double[] weights(int[] ids) {
     Int2IntMap place = new Int2IntOpenHashMap(ids, IntStream.range(0, ids.length).toArray());
     double[] weights = new double[2 * ids.length];
-    List<Shards.Outside> totals =
-        Search.byShard(
-            post.team(),
-            Arrays.stream(ids),
-            (shard, wanted) -> Shards.outside(voters.outside(shard), wanted));
-    for (Shards.Outside total : totals) {
-      weights[2 * place.get(total.account())] = weightOf(total.paid());
-      weights[2 * place.get(total.account()) + 1] = weightOf(total.received());
+    Map<Integer, Sum> sums = new HashMap<>();
+    for (Shards.Outside total : Search.byShard(post.team(), Arrays.stream(ids), this::totals)) {
+      sums.merge(2 * place.get(total.account()), total.paid(), Sum::plus);
+      sums.merge(2 * place.get(total.account()) + 1, total.received(), Sum::plus);
     }
+    sums.forEach((at, sum) -> weights[at] = weightOf(sum));
     return Collectives.sum(post.team(), weights);
   }
 

@@ -1,0 +1,315 @@
+package org.crosscut.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.crosscut.base.codec.Envelope;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rows that the rules of release 0.5 lost, doubled or refused. In a row, @3 is the third day. */
+class GuardsTest {
+  private static final String[] OUTSIDERS = {"Outsiders", "true"};
+  private static final String[] CORRECT = {"Correct", "true"};
+  private static final String BY_ACCOUNT = "{\"id_scope\": [\"account\"]}";
+  private static final List<String> WITH_D = List.of("a", "b", "c", "d");
+
+  private final Replica bank;
+
+  GuardsTest(@TempDir Path folder) {
+    bank = new Replica(folder, 64);
+  }
+
+  @AfterEach
+  void close() {
+    bank.close();
+  }
+
+  private static String csv(String further, String... rows) {
+    return Pattern.compile("@(-?\\d+)")
+        .matcher(Replica.HEADER.strip() + further + "\n" + String.join("\n", rows) + "\n")
+        .replaceAll(day -> DayCount.text(20_000 + Integer.parseInt(day.group(1))));
+  }
+
+  private static String dated(String... rows) {
+    return csv(",booking_date", rows);
+  }
+
+  private static String ids(String... rows) {
+    return csv(",booking_date,transaction_id", rows);
+  }
+
+  private static String changes(String... rows) {
+    return csv(",booking_date,transaction_id,version,op", rows);
+  }
+
+  private static void assertCounts(String expected, Receipt receipt) {
+    assertEquals(expected, Replica.counts(receipt));
+  }
+
+  private void assertRefused(String cause, Executable send) {
+    Watermark before = bank.ledger.watermark();
+    assertEquals(cause, assertThrows(Refused.class, send).refusal().cause());
+    assertEquals(before, bank.ledger.watermark());
+  }
+
+  @Test
+  void aPaymentWithANonMemberConflictsAsAnOwnedOneDoes() {
+    bank.post(ids("a,x,b,y,5,@0,1", "ZZ,p,a,q,3,@0,1"), OUTSIDERS);
+    assertRefused("conflict", () -> bank.post(ids("a,z,ZZ,y,9,@1,1"), OUTSIDERS));
+    assertRefused("conflict", () -> bank.post(ids("ZZ,p,a,q,4,@0,1"), OUTSIDERS));
+    assertRefused("conflict", () -> bank.post(changes("YY,p,a,r,4,@0,1,7,insert"), OUTSIDERS));
+  }
+
+  @Test
+  void aStandingOrderWithANonMemberPutsItsFileInDoubt() {
+    bank.postFile("january", csv("", "a,x,a,y,1", "ZZ,boss,a,x,30"), OUTSIDERS);
+    byte[] february = csv("", "a,x,a,y,2", "ZZ,boss,a,x,30").getBytes(UTF_8);
+    assertEquals(
+        List.of(new DayCount(DayCount.UNDATED, 2, 1, 2, 0, false)),
+        bank.intake.preview(february, bank.ofFile("february", OUTSIDERS), false).days());
+  }
+
+  @Test
+  void paymentsWithNonMembersStandInEachOthersWayAndInThatOfANewcomersOnly() {
+    bank.post(ids("a,x,d,y,5,@0,T1"), OUTSIDERS);
+    assertRefused("other_way", () -> bank.postFile("f", dated("a,x,d,y,5,@0"), OUTSIDERS));
+    assertCounts("owned 1", bank.postFile("g", dated("a,x,b,y,5,@0")));
+    bank.seat(WITH_D, Set.of());
+    assertRefused("other_way", () -> bank.postFile("f", dated("a,x,d,y,5,@0")));
+  }
+
+  @Test
+  void aPaymentWithANonMemberIsRefusedBeforeTheHorizon() {
+    bank.post(ids("a,x,a,y,1,@0,OLD"));
+    bank.passDays(6, 2);
+    assertRefused("horizon", () -> bank.post(ids("a,x,ZZ,y,1,@0,NEW"), OUTSIDERS));
+  }
+
+  @Test
+  void erasedRowsAreSavedAnewButUndatedOnesOnlyOnTheSendersWord() {
+    String withId = ids("a,x,a,y,1,@-1,T1");
+    String withDate = dated("a,p,a,q,2,@-2");
+    String undated = csv("", "a,r,a,s,4");
+    List.of(withId, withDate, undated).forEach(file -> bank.postFile("f", file));
+    bank.graph(1);
+    bank.passDays(2, 1);
+    assertEquals(Map.of(), bank.graph(30));
+    assertCounts("skipped 1", bank.postFile("f", withId, "Unchecked", "skip"));
+    assertRefused("horizon", () -> bank.postFile("f", undated));
+    for (String counts : List.of("owned 1", "repeated 1")) {
+      assertCounts(counts, bank.post(withId));
+      assertCounts(counts, bank.postFile("f", withDate));
+      assertCounts(counts, bank.postFile("f", undated, "Unchecked", "add"));
+    }
+    assertEquals(Map.of("x>a:y", 1f, "p>a:q", 2f, "r>a:s", 4f), bank.graph(30));
+    assertEquals(3, bank.ledger.ownedRows());
+  }
+
+  @Test
+  void eachStatementNumbersItsOwnEntriesAndTwoLegsMayShareANumber() {
+    bank.intake.declare("default", "{\"id_scope\": [\"account\"], \"credits\": \"incoming\"}");
+    String rows =
+        csv(",transaction_id,direction", "a,A,b,X,50,1,DBIT", "a,B,a,A,5,1,CRDT", "a,C,a,A,7,2,CRDT", "a,A,a,C,7,2,DBIT");
+    assertCounts("owned 3 repeated 1", bank.post(rows));
+    assertCounts("repeated 4", bank.post(rows));
+  }
+
+  @Test
+  void aMirrorInThePayersNumberingFollowsItsPayeeAndAnEarlyOneIsStillKnown() {
+    String columns = ",transaction_id,version,payees_entry";
+    bank.mayGuard = false;
+    bank.postFile("f", csv(columns, "b,p,a,early,1,6,1,"), "Profile", BY_ACCOUNT);
+    bank.mayGuard = true;
+    String rows = csv(columns, "b,p,a,early,1,6,1,", "b,p,a,wrong,5,7,1,", "b,p,a,right,5,7,2,");
+    assertCounts("mirrored 1 repeated 1 corrected 1", bank.postFile("f", rows, "Profile", BY_ACCOUNT));
+  }
+
+  @Test
+  void aCorrectionOfANonMembersAccountReplacesTheReceiptInAnyOrder() throws IOException {
+    bank.post(changes("ZZ,wrong,a,q,3,@0,1,1,insert", "ZZ,right,a,r,4,@0,2,2,insert"), OUTSIDERS);
+    bank.restart();
+    String others = changes("ZZ,right,a,q,3,@0,1,2,insert", "ZZ,wrong,a,r,4,@0,2,1,insert", "YY,third,a,s,5,@0,1,3,insert");
+    assertCounts("corrected 1 skipped 1 outside 1", bank.post(others, OUTSIDERS));
+    assertEquals("q<3 r<4 s<5", bank.outsideTotals());
+  }
+
+  @Test
+  void anUndatedIdIsKnownOrRefusedOnTheDaysOnWhichItMayBeBooked() {
+    bank.intake.limitNames(0);
+    bank.post(ids("a,x,a,y,1,,T1"));
+    bank.passDays(6, 0);
+    assertCounts("repeated 1", bank.post(ids("a,x,a,y,1,@5,T1")));
+    bank.passDays(6, 0);
+    assertRefused("horizon", () -> bank.post(ids("a,x,a,y,1,@5,T1")));
+  }
+
+  @Test
+  void aRowThatWasBookedAheadDoesNotCloseToday() {
+    bank.intake.limitNames(0);
+    bank.post(ids("a,x,a,y,1,@5,T1"));
+    bank.passDays(7, 0);
+    assertCounts("owned 1", bank.post(ids("a,x,a,y,1,@5,T2")));
+  }
+
+  @Test
+  void mirrorsNeitherPushOutOtherNamesNorMoveTheirHorizon() throws IOException {
+    bank.intake.limitNames(1);
+    bank.post(ids("a,x,a,y,1,@-1,T1", "b,p,a,q,1,@0,M1", "b,p,a,q,1,@0,M2"));
+    bank.passDays(6, 0);
+    bank.restart();
+    assertCounts("owned 1 repeated 1 skipped 1", bank.post(ids("a,x,a,y,1,@-1,T1", "a,x,a,y,1,@0,T2", "b,p,a,q,1,@0,M1")));
+  }
+
+  @Test
+  void aStreamIsKeptWhileItsRowsAreBookedAhead() {
+    bank.post(dated("a,x,a,y,1,@10"), "Load", "s 0 0");
+    bank.add("a,p,a,q,1");
+    bank.passDays(12, 7);
+    bank.post(dated("a,x,a,y,1,@10"), "Load", "s 0 0");
+    assertEquals(Map.of("x>a:y", 1f), bank.graph(7));
+  }
+
+  @Test
+  void aCorrectionGivesAPaymentItsDayOrItsRate() {
+    String columns = ",booking_date,transaction_id,written_amount";
+    bank.postFile("f", csv(columns, "a,x,a,y,1,,T1,", "a,p,a,q,920,@0,T2,100 USD"));
+    String right = csv(columns, "a,x,a,y,1,@-100,T1,", "a,p,a,q,92,@0,T2,100 USD");
+    assertCounts("repeated 2", bank.postFile("f", right));
+    assertCounts("corrected 2", bank.postFile("f", right, CORRECT));
+    assertEquals(Map.of("p>a:q", 92f), bank.graph(30));
+  }
+
+  @Test
+  void aZeroThatMayCorrectAPaymentOrItsRefundIsRefusedWithAdviceThatWorks() {
+    bank.post(changes("a,x,a,y,50,@0,T1,,insert", "a,x,a,y,-2,@0,T1,,insert"));
+    assertRefused("conflict", () -> bank.post(changes("a,x,a,y,-0.00,@0,T1,,update")));
+    bank.post(changes("a,x,a,y,-2,@0,T1,,delete"));
+    assertEquals(Map.of("x>a:y", 50f), bank.graph());
+  }
+
+  @Test
+  void aCorrectedFullReversalHasSomethingToReverse() {
+    bank.post(ids("a,x,a,y,100,@0,T1", "a,x,a,y,-100,@0,R1", "a,x,a,y,-1,@0,R2"));
+    byte[] csv = ids("a,x,a,y,-80,@0,R1", "a,x,a,z,-1,@0,R2").getBytes(UTF_8);
+    assertEquals(List.of(3L), bank.intake.preview(csv, Replica.terms(CORRECT), true).unmatched());
+  }
+
+  @Test
+  void anEarlierReleasesRowsStopANewSourceAndAFeedsChangesOfThem() {
+    Carryover old = bank.ledger.carryOver();
+    int bin = old.books().bin(++bank.position, bank.ledger.stamp(), Bins.UNDATED);
+    old.books().count(bin, 1, BigDecimal.ONE);
+    old.unnamedRows(bin, 1);
+    assertCounts("owned 1", bank.post(changes("a,x,a,y,1,@0,T0,,insert")));
+    assertRefused("horizon", () -> bank.post(changes("a,x,a,y,1,@0,T1,,update")));
+    assertRefused("horizon", () -> bank.post(changes("a,x,a,y,1,,T1,,delete")));
+    assertCounts("owned 1", bank.post(changes("a,x,a,y,1,@1,T2,,update")));
+    bank.intake.declare("core", "{}");
+    assertRefused("other_way", () -> bank.post(ids("a,x,a,y,1,@-1,T3"), "Source", "core"));
+    bank.intake.declare("core", "{\"changeover\": \"" + DayCount.text(20_001) + "\"}");
+    assertCounts("owned 1", bank.post(ids("a,x,a,y,1,@1,T3"), "Source", "core"));
+  }
+
+  @Test
+  void aDeleteOnADayThatHasNoIdsIsRefused() {
+    bank.postFile("f", dated("a,x,a,y,1,@0"));
+    String delete = changes("a,x,a,y,1,@0,T1,2,delete");
+    assertRefused("other_way", () -> bank.post(delete));
+    bank.post(ids("a,x,a,y,1,@1,T2"));
+    assertRefused("horizon", () -> bank.post(delete));
+    assertCounts("skipped 1", bank.post(delete, "Unchecked", "skip"));
+  }
+
+  @Test
+  void aRowFromBeforeTheChangeoverCorrectsAndNeverAdds() {
+    bank.post(changes("a,x,a,y,1,@0,T1,1,insert", "a,x,a,z,1,@0,T2,1,insert"));
+    bank.intake.declare("core", "{\"changeover\": \"" + DayCount.text(20_001) + "\"}");
+    String rows = changes("a,x,a,y,7,@0,T1,2,update", "a,x,a,z,9,@0,T2,1,insert", "a,x,a,y,5,@0,T3,2,update");
+    assertCounts("corrected 1 skipped 2", bank.post(rows, "Source", "core"));
+    assertEquals(Map.of("x>a:y", 7f, "x>a:z", 1f), bank.graph());
+  }
+
+  @Test
+  void anOldVersionIsNotNewOnceTheDayOfItsCorrectionIsForgotten() throws IOException {
+    String first = changes("a,x,a,y,5,@20,T1,1,insert");
+    bank.post(first);
+    bank.post(changes("a,x,a,y,5,@0,T1,2,delete"));
+    bank.passDays(6, 3);
+    bank.restart();
+    assertEquals(0, bank.ledger.nameCount());
+    assertCounts("skipped 1", bank.post(first));
+    assertCounts("owned 1", bank.post(first.replace("T1", "T2")));
+  }
+
+  @Test
+  void aTimeDoesNotOutrankANumber() {
+    bank.post(changes("a,x,a,y,5,@0,T1,1,insert"));
+    bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert"));
+    assertCounts("corrected 1", bank.post(changes("a,x,a,y,6,@0,T1,2,insert")));
+    assertRefused("conflict", () -> bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert")));
+  }
+
+  @Test
+  void noFlagMakesAnUnknownSourceKnown() {
+    bank.intake.declare("cards", "{\"minus\": \"out\"}");
+    String rows = ids("a,x,a,y,-5,@0,T1");
+    assertThrows(BadBatch.class, () -> bank.post(rows, "Source", "card", "Outsiders", "true"));
+    assertThrows(BadBatch.class, () -> bank.post(rows, "Source", "Cards", "Profile", BY_ACCOUNT));
+    assertCounts("owned 1", bank.post(rows, "Source", "wires", "Profile", BY_ACCOUNT));
+  }
+
+  @Test
+  void theIdOfARowThatIsBookedAheadLeavesWithItsOwnLastTransfer() throws IOException {
+    bank.post(ids("a,slip,a,q,1,@16000,T1", "a,soon,a,q,1,@5,T2", "a,late,a,q,1,@15,T3"));
+    bank.restart();
+    bank.post(ids("a,slip,a,q,1,@0,T1"), CORRECT);
+    bank.passDays(11, 3);
+    while (bank.ledger.sweepEntry().isEmpty()) Thread.onSpinWait();
+    var _ = bank.append(bank.ledger.sweepEntry().orElseThrow());
+    assertEquals(2, bank.ledger.accounts());
+    assertEquals(Map.of("late>a:q", 1f), bank.graph(3));
+  }
+
+  @Test
+  void aRowThatIsAddedAgainEveryDayKeepsItsCount() {
+    for (int day = 0; day < 70; day++) {
+      bank.postFile("f" + day, csv(",again", "a,x,ZZ,y,1,true"), OUTSIDERS);
+      bank.nowMillis += Window.DAY_MILLIS;
+    }
+    assertCounts("outside 1", bank.postFile("all", csv(",copy", "a,x,ZZ,y,1,71"), OUTSIDERS));
+  }
+
+  @Test
+  void beforeTheGuardsNothingIsLostAndAllIsStoredAsBefore() throws IOException {
+    bank.mayGuard = false;
+    bank.seat(Replica.BANKS, Set.of());
+    bank.post(ids("a,x,b,y,5,,1"));
+    String[] offsets = {"Outsiders", "true", "Load", "s 0 0"};
+    String toD = csv("", "a,x,d,y,7");
+    bank.post(toD, offsets);
+    assertRefused("conflict", () -> bank.post(ids("a,z,ZZ,y,9,@1,1"), OUTSIDERS));
+    assertRefused("level", () -> bank.post(ids("a,x,b,y,5,@0,1"), CORRECT));
+    assertEquals(List.of(4, 4), bank.entries.stream().map(Envelope::version).toList());
+    assertEquals(7, Envelope.version(Files.readAllBytes(bank.checkpoint().resolve("ledger.manifest"))));
+
+    var _ = bank.append(bank.ledger.guardsEntry().orElseThrow());
+    bank.restart();
+    assertCounts("corrected 1", bank.post(ids("a,x,b,y,5,@0,1"), CORRECT));
+    bank.seat(WITH_D, Set.of());
+    assertRefused("horizon", () -> bank.post(toD, offsets));
+    for (int again = 0; again < 2; again++) bank.post(toD, "Load", "s 0 0", "Unchecked", "add");
+    assertEquals(1, bank.ledger.totals().get(3).ownedRows());
+  }
+}
