@@ -72,7 +72,11 @@ final class AccountsAhead {
     out.writeVarInt(byBin.size());
     byBin.forEach((bin, counts) -> {
       out.writeVarInt(bin).writeVarInt(counts.size());
-      counts.keySet().intStream().sorted().forEach(account -> out.writeVarInt(account).writeVarInt(counts.get(account)));
+      counts
+          .keySet()
+          .intStream()
+          .sorted()
+          .forEach(account -> out.writeVarInt(account).writeVarInt(counts.get(account)));
     });
   }
 

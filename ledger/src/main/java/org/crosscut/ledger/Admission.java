@@ -1,13 +1,12 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.rows.Facts;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Terms.Unchecked;
 import org.crosscut.ledger.Ways.Use;
+import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.store.Extent;
 
 /**
@@ -79,15 +78,19 @@ final class Admission {
     return true;
   }
 
-  /** An earlier release's rows up to its last day, and those of a day that has no comparable ones. */
+  /**
+   * An earlier release's rows up to its last day, and those of a day that has no comparable ones.
+   */
   private List<Use> unnamedOn(int day) {
-    if (day != Bins.UNDATED && !state.ways.goesOnAsBefore(sender.source(), batch.way())) return List.of();
+    if (day != Bins.UNDATED && !state.ways.goesOnAsBefore(sender.source(), batch.way()))
+      return List.of();
     List<Use> ofDay = day == Bins.UNDATED ? List.of() : state.ways.on(day);
     Stream<Use> earlier =
         state.ways.on(Bins.UNDATED).stream()
             .filter(use -> use.way().equals(Way.EARLIER_RELEASE) && !sender.changedOver())
             .filter(use -> day <= state.books.loggedOn(use.lastBin()));
-    return Stream.concat(earlier, ofDay.stream().anyMatch(this::isComparable) ? Stream.empty() : ofDay.stream())
+    return Stream.concat(
+            earlier, ofDay.stream().anyMatch(this::isComparable) ? Stream.empty() : ofDay.stream())
         .filter(use -> !state.sources.areDisjoint(sender, use.source()))
         .toList();
   }
@@ -134,7 +137,8 @@ final class Admission {
   }
 
   private void refuseIfNamedOtherwise(Transfer row) {
-    boolean mayUndo = batch.guarded() && (row.corrects || sender.correct() || row.version != Facts.NO_VERSION);
+    boolean mayUndo =
+        batch.guarded() && (row.corrects || sender.correct() || row.version != Facts.NO_VERSION);
     if (guards(row) && (row.payment || mayUndo)) {
       List<Use> uses = obstacles.computeIfAbsent(row.day, this::obstaclesOn);
       if (!uses.isEmpty()) refuseIfAmong(uses, row);

@@ -206,7 +206,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   /** A row with no day or no version keeps those of the row that it replaces. */
   final void replace(int slot, Transfer row, Known known) {
-    if (known.content.payment() && (row.role != Role.MIRROR || known.content.role().isOutside())) takenBack++;
+    if (known.content.payment() && (row.role != Role.MIRROR || known.content.role().isOutside()))
+      takenBack++;
     Revision revision = revise(slot, row, known);
     withdraw(slot, revision);
     revision.day = row.day == Bins.UNDATED ? revision.day : row.day;
@@ -224,7 +225,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     Revision revision = revisions.get(slot);
     if (revision != null && revision.replaced) return revision.bin;
     Shelf shelf = slots.shelf(slot);
-    boolean stands = shelf != null && shelf.day == Bins.UNDATED && SavedRow.read(slots.value(slot)).payment();
+    boolean stands =
+        shelf != null && shelf.day == Bins.UNDATED && SavedRow.read(slots.value(slot)).payment();
     return shelf != null && stands ? shelf.bin : NONE;
   }
 

@@ -51,7 +51,9 @@ final class FormerDays {
   OptionalLong version(Transfer row) {
     if (!markedDays.contains(row.day)) return OptionalLong.empty();
     int slot = slot(sought, row, row.day);
-    return sought.shelf(slot) == null ? OptionalLong.empty() : OptionalLong.of(sought.value(slot).readSignedVarLong());
+    return sought.shelf(slot) == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(sought.value(slot).readSignedVarLong());
   }
 
   /** The row's name stands on one day at that version, and had the former day in another. */
@@ -69,6 +71,8 @@ final class FormerDays {
       throw new UncheckedIOException(e);
     }
     marks.forEach((slot, mark) ->
-        written.put(slot, postings.shelf(postings.bin(mark.day), Shelf.Kind.MARKS)).writeSignedVarLong(mark.version));
+        written
+            .put(slot, postings.shelf(postings.bin(mark.day), Shelf.Kind.MARKS))
+            .writeSignedVarLong(mark.version));
   }
 }

@@ -1,15 +1,13 @@
 package org.crosscut.ledger;
 
-import java.util.HashMap;
-
-import java.util.Map;
-
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.crosscut.ledger.Copies.Lot;
 import org.crosscut.ledger.SavedNames.Shelf;
@@ -188,7 +186,8 @@ final class GuardedByContent extends ByContent {
     Predicate<Ways.Use> early = use -> use.early() && use.way().equals(batch.way());
     List<Ways.Use> uses = state.ways.on(day).stream().filter(early).toList();
     if (uses.isEmpty()) uses = state.ways.all().stream().filter(early).toList();
-    return uses.isEmpty() || uses.stream().anyMatch(use -> !state.sources.areDisjoint(batch.sender(), use.source()));
+    return uses.isEmpty()
+        || uses.stream().anyMatch(use -> !state.sources.areDisjoint(batch.sender(), use.source()));
   }
 
   private Copies copies(int slot, Role role) {

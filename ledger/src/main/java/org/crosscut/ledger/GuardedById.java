@@ -1,14 +1,11 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.Terms.Unchecked;
-
-import org.crosscut.ledger.rows.Facts;
-
-import java.util.OptionalLong;
-
 import java.io.IOException;
+import java.util.OptionalLong;
 import org.crosscut.ledger.SavedRow.Content;
+import org.crosscut.ledger.Terms.Unchecked;
 import org.crosscut.ledger.Transfer.Alias;
+import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Succession;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +95,8 @@ final class GuardedById extends ById {
     switch (succession) {
       case REPEATED -> decideSame(found, row);
       case OUTDATED -> {
-        if (!row.beforeChangeover) formerDays.mark(row, row.day, known.content().day(), known.version());
+        if (!row.beforeChangeover)
+          formerDays.mark(row, row.day, known.content().day(), known.version());
         skipped++;
       }
       case CORRECTS -> correct(found, row);
@@ -111,8 +109,12 @@ final class GuardedById extends ById {
 
   private void decideUnknown(Transfer row) {
     OptionalLong moved = formerDays.version(row);
-    boolean outdated = moved.isPresent() && row.version != Facts.NO_VERSION && row.version < moved.getAsLong();
-    if (row.beforeChangeover || outdated || (moved.isPresent() && !admission.admitsForgotten(row)) || (row.corrects && !admission.admitsChange(row))) {
+    boolean outdated =
+        moved.isPresent() && row.version != Facts.NO_VERSION && row.version < moved.getAsLong();
+    if (row.beforeChangeover
+        || outdated
+        || (moved.isPresent() && !admission.admitsForgotten(row))
+        || (row.corrects && !admission.admitsChange(row))) {
       skipped++;
     } else if (decideNew(slotOf[row.index], row)) {
       point(row, row.day);
@@ -123,7 +125,7 @@ final class GuardedById extends ById {
   @Override
   void decideTrimmed(Transfer row) {
     Found found = hasOutside && !row.role.isOutside() ? searchAsEitherEntry(row) : null;
-    if (found != null && !found.known.erased() && hasJoined(found.known.content(), row)) {
+    if (found != null && becomesMembers(found.known, row)) {
       saveAnew(found, row);
     } else {
       repeated++;
@@ -147,11 +149,19 @@ final class GuardedById extends ById {
       } else {
         skipped++;
       }
-    } else if (!known.erased() && hasJoined(known.content(), row)) {
+    } else if (becomesMembers(known, row)) {
       saveAnew(found, row);
     } else {
       repeat(found.slot, row, known);
     }
+  }
+
+  /** An older version does not undo a correction that moved a payment from a member. */
+  private boolean becomesMembers(Known known, Transfer row) {
+    boolean isOlder = succession(false, known, row) == Succession.OUTDATED;
+    return !known.erased()
+        && hasJoined(known.content(), row)
+        && (!isOlder || row.otherBank() >= known.banks());
   }
 
   private void correct(Found found, Transfer row) {
@@ -166,7 +176,8 @@ final class GuardedById extends ById {
     int bin = undatedBin(found.slot);
     move(found, row);
     // Its days in the window run from when it was first saved, as those of its reversal do.
-    if (!found.known.erased() || batch.sender().unchecked() != Unchecked.ADD) keepIn(found.home, bin);
+    if (!found.known.erased() || batch.sender().unchecked() != Unchecked.ADD)
+      keepIn(found.home, bin);
   }
 
   private void saveAnew(Found found, Transfer row) {
@@ -184,7 +195,8 @@ final class GuardedById extends ById {
     if (!isOwnName) return;
     int day = Succession.day(known.content().day(), row.day);
     point(row, day);
-    formerDays.mark(row, known.content().day(), day, Succession.version(known.version(), row.version));
+    formerDays.mark(
+        row, known.content().day(), day, Succession.version(known.version(), row.version));
   }
 
   private void point(Transfer row, int day) {
@@ -200,7 +212,8 @@ final class GuardedById extends ById {
 
   /** A time and a number are in no order, so the row then counts as having no version. */
   private static long version(Known known, Transfer row) {
-    boolean comparable = known.version() == Facts.NO_VERSION || isTime(known.version()) == isTime(row.version);
+    boolean comparable =
+        known.version() == Facts.NO_VERSION || isTime(known.version()) == isTime(row.version);
     return comparable ? row.version : Facts.NO_VERSION;
   }
 
@@ -263,7 +276,8 @@ final class GuardedById extends ById {
     int own = slotOf[row.index];
     boolean isMirror = row.role == Role.MIRROR;
     // Under a member's number the name has no account, so what it says there is final.
-    boolean mayHaveOtherPayer = found == null || (!stands(found) && isMirror != (found.slot == own));
+    boolean mayHaveOtherPayer =
+        found == null || (!stands(found) && isMirror != (found.slot == own));
     if (row.has(Alias.BY_BANK) && mayHaveOtherPayer && (hasOutside || !isMirror)) {
       int other = payers.slotOf(row);
       Known known = other == NONE ? null : known(other, row);

@@ -220,7 +220,8 @@ public final class Intake {
     if (source.position() == 0
         && terms.file() == null
         && !terms.source().equals(Terms.DEFAULT_SOURCE)
-        && (!terms.hasProfile() || ledger.profiles().keySet().stream().anyMatch(terms.source()::equalsIgnoreCase))) {
+        && (!terms.hasProfile()
+            || ledger.profiles().keySet().stream().anyMatch(terms.source()::equalsIgnoreCase))) {
       throw new BadBatch(
           "no source is called %1$s. Declare it with PUT /v1/sources/%1$s"
               .formatted(terms.source()));

@@ -30,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  * after it.
  */
 public final class Ledger implements AutoCloseable {
-  /** A row and its name take about 250 bytes in all memtables, which get an eighth of a small heap. */
-  private static final int MEMTABLE_ROWS = Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 2048), 1 << 12, 1 << 18);
+  /**
+   * A row and its name take about 250 bytes in all memtables, which get an eighth of a small heap.
+   */
+  private static final int MEMTABLE_ROWS =
+      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 2048), 1 << 12, 1 << 18);
 
   private final Path scratchFolder;
   private final Members configured;

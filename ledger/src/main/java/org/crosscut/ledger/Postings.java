@@ -139,7 +139,8 @@ final class Postings {
   }
 
   private void use(Day day, int account, int rows) {
-    if (!day.isAhead || !books.ahead().add(day.bin, account, rows)) state.block.unmarked[unmarked++] = account;
+    if (!day.isAhead || !books.ahead().add(day.bin, account, rows))
+      state.block.unmarked[unmarked++] = account;
   }
 
   /** Adds so many copies of each row of the batch, once {@code amend} has seen it. */

@@ -1,14 +1,10 @@
 package org.crosscut.ledger;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-
-import it.unimi.dsi.fastutil.ints.IntSet;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -172,7 +168,11 @@ final class SavedNames implements AutoCloseable {
   }
 
   private void findMarkedDays() {
-    markedDays = IntOpenHashSet.toSet(byNumber.values().stream().filter(each -> each.kind == Shelf.Kind.MARKS).mapToInt(each -> each.day));
+    markedDays =
+        IntOpenHashSet.toSet(
+            byNumber.values().stream()
+                .filter(each -> each.kind == Shelf.Kind.MARKS)
+                .mapToInt(each -> each.day));
   }
 
   NameCount count() {
@@ -199,7 +199,9 @@ final class SavedNames implements AutoCloseable {
     return books.ages().olderThan(KEPT_MILLIS);
   }
 
-  /** Forgets the oldest days while there are too many names, but none of the last three or later. */
+  /**
+   * Forgets the oldest days while there are too many names, but none of the last three or later.
+   */
   void keepWithinLimit(Stamp stamp) {
     if (names <= limit) return;
     int lastDay = dayOf(stamp) - (guarded.getAsBoolean() ? 3 : 0);

@@ -1,7 +1,5 @@
 package org.crosscut.ledger;
 
-import java.util.function.IntPredicate;
-
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -193,7 +192,10 @@ public final class Shards {
       if (wanted > account) {
         sums.skipTo(outsideKey(wanted, false));
       } else if (sums.amount().signum() != 0) {
-        Ring.Sum sum = sums.amount().signum() > 0 ? Ring.Sum.of(sums) : new Ring.Sum(sums.amount().toBigDecimal(), sums.payments());
+        Ring.Sum sum =
+            sums.amount().signum() > 0
+                ? Ring.Sum.of(sums)
+                : new Ring.Sum(sums.amount().toBigDecimal(), sums.payments());
         boolean hasPaid = !totals.isEmpty() && totals.getLast().account == account;
         Ring.Sum paid = hasPaid ? totals.removeLast().paid : Ring.Sum.ZERO;
         totals.add(
@@ -224,14 +226,19 @@ public final class Shards {
   }
 
   /** Visits what each account has received, by the shard's mirrors, from each of some banks. */
-  public static void forEachMirroredFrom(Shard shard, IntPredicate banks, Weighting weighting, OutsideVisitor visitor) {
-    int first = IntStream.range(0, Mirrors.LAST_BANK).filter(banks).findFirst().orElse(Mirrors.LAST_BANK);
+  public static void forEachMirroredFrom(
+      Shard shard, IntPredicate banks, Weighting weighting, OutsideVisitor visitor) {
+    int first =
+        IntStream.range(0, Mirrors.LAST_BANK).filter(banks).findFirst().orElse(Mirrors.LAST_BANK);
     long[] bounds = {Mirrors.key(first, 0, 0), Mirrors.key(first, 1, 0)};
     for (Mirrors mirrors = new Mirrors(shard.sums(bounds)); mirrors.next(); ) {
       if (banks.test(mirrors.bank())) {
         Ring.Sum sum = mirrors.received();
         if (sum.amount().signum() <= 0) continue;
-        visitor.visit(shard.account(mirrors.line()), true, weighting.of(sum.amount().doubleValue(), mirrors.rows()));
+        visitor.visit(
+            shard.account(mirrors.line()),
+            true,
+            weighting.of(sum.amount().doubleValue(), mirrors.rows()));
       } else if (mirrors.bank() < Mirrors.LAST_BANK) {
         mirrors.skipTo(Math.max(first, mirrors.bank() + 1), 0);
       } else {

@@ -136,7 +136,8 @@ final class Transfer {
             | (payment ? 0 : NO_PAYMENT)
             | (corrects ? CORRECTS : 0)
             | (again ? AGAIN : 0)
-            | (aliases == 0 ? 0 : ALIASED) | (beforeChangeover ? BEFORE_CHANGEOVER : 0);
+            | (aliases == 0 ? 0 : ALIASED)
+            | (beforeChangeover ? BEFORE_CHANGEOVER : 0);
     out.writeByte(marks).writeInt(high).writeLong(low);
     if ((marks & VERSIONED) != 0) out.writeVarLong(version);
     if ((marks & CONVERTED) != 0) out.writeInt(written);

@@ -291,10 +291,14 @@ class BooksModelTest {
       into.put(new Pair(Kind.PAID_OUTSIDE, one.account(), 0), one.paid());
       into.put(new Pair(Kind.RECEIVED_OUTSIDE, one.account(), 0), one.received());
     }
-    into.entrySet().removeIf(each -> each.getValue().equals(Ring.Sum.ZERO) || isOverReversed(each.getKey(), each.getValue()));
+    into.entrySet()
+        .removeIf(each ->
+            each.getValue().equals(Ring.Sum.ZERO)
+                || isOverReversed(each.getKey(), each.getValue()));
   }
 
   private static boolean isOverReversed(Pair pair, Ring.Sum sum) {
-    return (pair.kind == Kind.PAID_OUTSIDE || pair.kind == Kind.RECEIVED_OUTSIDE) && sum.amount().signum() < 0;
+    return (pair.kind == Kind.PAID_OUTSIDE || pair.kind == Kind.RECEIVED_OUTSIDE)
+        && sum.amount().signum() < 0;
   }
 }

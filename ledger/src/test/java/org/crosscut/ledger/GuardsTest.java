@@ -121,7 +121,12 @@ class GuardsTest {
   void eachStatementNumbersItsOwnEntriesAndTwoLegsMayShareANumber() {
     bank.intake.declare("default", "{\"id_scope\": [\"account\"], \"credits\": \"incoming\"}");
     String rows =
-        csv(",transaction_id,direction", "a,A,b,X,50,1,DBIT", "a,B,a,A,5,1,CRDT", "a,C,a,A,7,2,CRDT", "a,A,a,C,7,2,DBIT");
+        csv(
+            ",transaction_id,direction",
+            "a,A,b,X,50,1,DBIT",
+            "a,B,a,A,5,1,CRDT",
+            "a,C,a,A,7,2,CRDT",
+            "a,A,a,C,7,2,DBIT");
     assertCounts("owned 3 repeated 1", bank.post(rows));
     assertCounts("repeated 4", bank.post(rows));
   }
@@ -133,14 +138,19 @@ class GuardsTest {
     bank.postFile("f", csv(columns, "b,p,a,early,1,6,1,"), "Profile", BY_ACCOUNT);
     bank.mayGuard = true;
     String rows = csv(columns, "b,p,a,early,1,6,1,", "b,p,a,wrong,5,7,1,", "b,p,a,right,5,7,2,");
-    assertCounts("mirrored 1 repeated 1 corrected 1", bank.postFile("f", rows, "Profile", BY_ACCOUNT));
+    assertCounts(
+        "mirrored 1 repeated 1 corrected 1", bank.postFile("f", rows, "Profile", BY_ACCOUNT));
   }
 
   @Test
   void aCorrectionOfANonMembersAccountReplacesTheReceiptInAnyOrder() throws IOException {
     bank.post(changes("ZZ,wrong,a,q,3,@0,1,1,insert", "ZZ,right,a,r,4,@0,2,2,insert"), OUTSIDERS);
     bank.restart();
-    String others = changes("ZZ,right,a,q,3,@0,1,2,insert", "ZZ,wrong,a,r,4,@0,2,1,insert", "YY,third,a,s,5,@0,1,3,insert");
+    String others =
+        changes(
+            "ZZ,right,a,q,3,@0,1,2,insert",
+            "ZZ,wrong,a,r,4,@0,2,1,insert",
+            "YY,third,a,s,5,@0,1,3,insert");
     assertCounts("corrected 1 skipped 1 outside 1", bank.post(others, OUTSIDERS));
     assertEquals("q<3 r<4 s<5", bank.outsideTotals());
   }
@@ -169,7 +179,9 @@ class GuardsTest {
     bank.post(ids("a,x,a,y,1,@-1,T1", "b,p,a,q,1,@0,M1", "b,p,a,q,1,@0,M2"));
     bank.passDays(6, 0);
     bank.restart();
-    assertCounts("owned 1 repeated 1 skipped 1", bank.post(ids("a,x,a,y,1,@-1,T1", "a,x,a,y,1,@0,T2", "b,p,a,q,1,@0,M1")));
+    assertCounts(
+        "owned 1 repeated 1 skipped 1",
+        bank.post(ids("a,x,a,y,1,@-1,T1", "a,x,a,y,1,@0,T2", "b,p,a,q,1,@0,M1")));
   }
 
   @Test
@@ -236,7 +248,8 @@ class GuardsTest {
   void aRowFromBeforeTheChangeoverCorrectsAndNeverAdds() {
     bank.post(changes("a,x,a,y,1,@0,T1,1,insert", "a,x,a,z,1,@0,T2,1,insert"));
     bank.intake.declare("core", "{\"changeover\": \"" + DayCount.text(20_001) + "\"}");
-    String rows = changes("a,x,a,y,7,@0,T1,2,update", "a,x,a,z,9,@0,T2,1,insert", "a,x,a,y,5,@0,T3,2,update");
+    String rows =
+        changes("a,x,a,y,7,@0,T1,2,update", "a,x,a,z,9,@0,T2,1,insert", "a,x,a,y,5,@0,T3,2,update");
     assertCounts("corrected 1 skipped 2", bank.post(rows, "Source", "core"));
     assertEquals(Map.of("x>a:y", 7f, "x>a:z", 1f), bank.graph());
   }
@@ -254,11 +267,27 @@ class GuardsTest {
   }
 
   @Test
+  void anOldVersionDoesNotBringAPaymentBackFromANonMember() {
+    String first = changes("a,x,b,y,5,@0,T1,1,insert");
+    bank.post(first);
+    bank.post(changes("a,x,ZZ,y,5,@0,T1,2,insert"), OUTSIDERS);
+    bank.post(first);
+    assertEquals("x>5", bank.outsideTotals());
+  }
+
+  @Test
+  void aReceiptFromANonMemberNeedsItsId() {
+    assertThrows(BadBatch.class, () -> bank.post(ids("ZZ,p,a,q,3,@0,"), OUTSIDERS));
+    assertCounts("skipped 1", bank.post(ids("b,p,a,q,3,@0,"), OUTSIDERS));
+  }
+
+  @Test
   void aTimeDoesNotOutrankANumber() {
     bank.post(changes("a,x,a,y,5,@0,T1,1,insert"));
     bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert"));
     assertCounts("corrected 1", bank.post(changes("a,x,a,y,6,@0,T1,2,insert")));
-    assertRefused("conflict", () -> bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert")));
+    assertRefused(
+        "conflict", () -> bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert")));
   }
 
   @Test
@@ -302,7 +331,8 @@ class GuardsTest {
     assertRefused("conflict", () -> bank.post(ids("a,z,ZZ,y,9,@1,1"), OUTSIDERS));
     assertRefused("level", () -> bank.post(ids("a,x,b,y,5,@0,1"), CORRECT));
     assertEquals(List.of(4, 4), bank.entries.stream().map(Envelope::version).toList());
-    assertEquals(7, Envelope.version(Files.readAllBytes(bank.checkpoint().resolve("ledger.manifest"))));
+    assertEquals(
+        7, Envelope.version(Files.readAllBytes(bank.checkpoint().resolve("ledger.manifest"))));
 
     var _ = bank.append(bank.ledger.guardsEntry().orElseThrow());
     bank.restart();

@@ -1,12 +1,7 @@
 package org.crosscut.ledger;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-
-import java.util.function.Consumer;
-
-import java.util.Set;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,9 +11,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -40,11 +40,16 @@ class RolesModelTest {
     STREAM
   }
 
-  private record Payment(int id, int version, boolean pays, int own, String bank, int other, int amount, int day) {
+  private record Payment(
+      int id, int version, boolean pays, int own, String bank, int other, int amount, int day) {
     String csv() {
       String here = "a,own" + own;
       String there = bank + "," + bank + other;
-      return "%s,%d,%s".formatted(pays ? here + "," + there : there + "," + here, Math.max(1, amount), DayCount.text(day));
+      return "%s,%d,%s"
+          .formatted(
+              pays ? here + "," + there : there + "," + here,
+              Math.max(1, amount),
+              DayCount.text(day));
     }
 
     String withId() {
@@ -130,7 +135,8 @@ class RolesModelTest {
       return new Payment(old.id, at, old.pays, old.own, old.bank, other, amount, old.day);
     }
     String other = ALL.get(random.nextInt(1, ALL.size()));
-    return new Payment(at, at, random.nextBoolean(), random.nextInt(2), other, 0, random.nextInt(1, 3), today());
+    return new Payment(
+        at, at, random.nextBoolean(), random.nextInt(2), other, 0, random.nextInt(1, 3), today());
   }
 
   /** Sends a night's rows. Files come from two sources that are disjoint. */
@@ -140,14 +146,22 @@ class RolesModelTest {
     switch (habit) {
       case IDS -> {
         String csv = csv(",transaction_id,version,status", rows.stream().map(Payment::withId));
-        save(rows, () -> {
-          var _ = random.nextBoolean() ? bank.post(csv, headers(rows)) : bank.postFile("f" + night, csv, headers(rows));
-        });
+        save(
+            rows,
+            () -> {
+              var _ =
+                  random.nextBoolean()
+                      ? bank.post(csv, headers(rows))
+                      : bank.postFile("f" + night, csv, headers(rows));
+            });
       }
       case STREAM -> {
         List<Payment> some = versions.subList(Math.max(0, first - random.nextInt(9)), first + 24);
         String place = "s %d %d".formatted(some.getFirst().id, some.getLast().id);
-        save(some, () -> bank.post(csv("", some.stream().map(Payment::csv)), headers(some, "Load", place)));
+        save(
+            some,
+            () ->
+                bank.post(csv("", some.stream().map(Payment::csv)), headers(some, "Load", place)));
       }
       case FILES, NAMED_LOADS -> {
         sendFile(rows.subList(0, 12), habit == Habit.NAMED_LOADS, "core", "cards");
@@ -159,8 +173,14 @@ class RolesModelTest {
   private void sendFile(List<Payment> rows, boolean again, String source, String other) {
     Map<String, Integer> copies = new HashMap<>();
     String csv =
-        csv(",copy,again", rows.stream().map(Payment::csv).map(row -> row + "," + copies.merge(row, 1, Integer::sum) + (again ? ",true" : ",")));
-    String[] headers = headers(rows, "Source", source, "Profile", "{\"disjoint_from\": [\"" + other + "\"]}");
+        csv(
+            ",copy,again",
+            rows.stream()
+                .map(Payment::csv)
+                .map(row ->
+                    row + "," + copies.merge(row, 1, Integer::sum) + (again ? ",true" : ",")));
+    String[] headers =
+        headers(rows, "Source", source, "Profile", "{\"disjoint_from\": [\"" + other + "\"]}");
     // Before the guards no copy has a source, so only one source can be told from the other.
     if (bank.mayGuard || source.equals("core")) {
       save(rows, () -> bank.postFile("f" + rows.getFirst().id, csv, headers));
@@ -191,7 +211,9 @@ class RolesModelTest {
     }
     for (Payment row : rows) {
       Payment known = acknowledged.get(row.id);
-      if (known != null && known.version > row.version && (known.other != row.other || known.amount != row.amount)) continue;
+      if (known != null
+          && known.version > row.version
+          && (known.other != row.other || known.amount != row.amount)) continue;
       if (known == null || known.version < row.version) acknowledged.put(row.id, row);
       if (isMember(row.bank) && withMembers.add(row.id) && known != null) moved++;
     }
@@ -201,7 +223,11 @@ class RolesModelTest {
     Map<String, Integer> expected = new TreeMap<>();
     for (Payment each : acknowledged.values()) {
       if (each.amount == 0 || !isInWindow(each)) continue;
-      add(expected, each.account(), withMembers.contains(each.id) ? each.bank : "never", each.amount);
+      add(
+          expected,
+          each.account(),
+          withMembers.contains(each.id) ? each.bank : "never",
+          each.amount);
     }
     long round = bank.position;
     assertEquals(expected, found(bank.cut(round, window)));
@@ -213,10 +239,18 @@ class RolesModelTest {
     Accounts accounts = cut.accounts();
     for (int shard = 0; shard < Math.min(accounts.size(), Snapshot.SHARDS); shard++) {
       for (Shards.Total pair : Shards.paidBy(cut.shard(shard), Wanted.ALL)) {
-        add(found, Replica.name(accounts, pair.account()) + " paid", ALL.get(accounts.bank(pair.other())), pair.sum().amount().intValue());
+        add(
+            found,
+            Replica.name(accounts, pair.account()) + " paid",
+            ALL.get(accounts.bank(pair.other())),
+            pair.sum().amount().intValue());
       }
       for (Shards.Received income : Shards.mirroredTo(cut.mirrors(shard), Wanted.ALL)) {
-        add(found, Replica.name(accounts, income.account()) + " got", ALL.get(income.bank()), income.sum().amount().intValue());
+        add(
+            found,
+            Replica.name(accounts, income.account()) + " got",
+            ALL.get(income.bank()),
+            income.sum().amount().intValue());
       }
       for (Shards.Outside total : Shards.outside(cut.outside(shard), Wanted.ALL)) {
         String name = Replica.name(accounts, total.account());
@@ -228,6 +262,7 @@ class RolesModelTest {
   }
 
   private void add(Map<String, Integer> sums, String account, String other, int amount) {
-    if (amount != 0) sums.merge(account + " " + (isMember(other) ? other : "outside"), amount, Integer::sum);
+    if (amount != 0)
+      sums.merge(account + " " + (isMember(other) ? other : "outside"), amount, Integer::sum);
   }
 }

@@ -131,8 +131,8 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
       for (int pair = 0; pair < sums.pairs(); pair++) {
         // A bank that has left counts as any other non-member does.
         if (directory.placeOf(sums.payerBank(pair)) < 0) {
- additions[pair] = Habits.atPayee(habits.of(days.before(pair), 0));
-}
+          additions[pair] = Habits.atPayee(habits.of(days.before(pair), 0));
+        }
       }
       addAtPayees();
       for (int link = 0; link < found; link++) {

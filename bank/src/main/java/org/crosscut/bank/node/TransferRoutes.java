@@ -1,7 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.ledger.HeapShare;
-
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -11,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.crosscut.ledger.BadBatch;
+import org.crosscut.ledger.HeapShare;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Receipt;
 import org.crosscut.ledger.Refusal;
@@ -42,7 +41,8 @@ final class TransferRoutes {
     refused =
         api.metrics()
             .counter("batches_refused_total", "Batches that did not fit the ledger.", "cause");
-    Stream.of(Refusal.KEY_REUSED, Refusal.CONFLICT, Refusal.HORIZON, Refusal.OTHER_WAY, Refusal.LEVEL)
+    Stream.of(
+            Refusal.KEY_REUSED, Refusal.CONFLICT, Refusal.HORIZON, Refusal.OTHER_WAY, Refusal.LEVEL)
         .forEach(refused::initLabelValues);
     count(new Receipt(0, 0, 0, false));
   }

@@ -58,8 +58,7 @@ class HouseholdsTest {
 
   @BeforeEach
   void towns(@TempDir Path folder) {
-    BANKS.forEach(
-        bank -> ledgers.add(new LocalLedger(folder.resolve(bank), EVER, ledgers.size())));
+    BANKS.forEach(bank -> ledgers.add(new LocalLedger(folder.resolve(bank), EVER, ledgers.size())));
     for (int row = 0; row < 10 * TOWNS * TOWN; row++) {
       int town = random.nextInt(20) == 0 ? random.nextInt(TOWNS) : row / 10 / TOWN;
       pay(row / 10, town * TOWN + random.nextInt(TOWN), random.nextInt(20, 80));

@@ -282,7 +282,9 @@ public final class Meaning {
   }
 
   private boolean mayCorrectEarlierRow(Row row, boolean corrects) {
-    return keepsCorrections && !lacksId(row) && (corrects || allCorrect || version(row) != Facts.NO_VERSION);
+    return keepsCorrections
+        && !lacksId(row)
+        && (corrects || allCorrect || version(row) != Facts.NO_VERSION);
   }
 
   /** Why {@link #read} last gave null. */

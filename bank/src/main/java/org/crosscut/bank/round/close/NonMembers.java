@@ -1,15 +1,12 @@
 package org.crosscut.bank.round.close;
 
-import java.util.ArrayList;
-
-import java.util.HashMap;
-
-import java.util.Map;
-
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
@@ -46,23 +43,29 @@ final class NonMembers {
     this.voters = voters;
     this.paysStrangers = residue.paysStrangers();
     int[] shards = BuiltShare.shardsOf(post.team());
-    boolean here = Parallel.map(shards.length, i -> read(shards[i])).contains(true) || paysStrangers;
+    boolean here =
+        Parallel.map(shards.length, i -> read(shards[i])).contains(true) || paysStrangers;
     this.hasAny = Collectives.sum(post.team(), here ? 1L : 0L) > 0;
   }
 
   /** Returns whether the shard has any. */
   private boolean read(int shard) {
     boolean[] found = {false};
-    Shards.OutsideVisitor note = (id, received, weight) -> {
+    Shards.OutsideVisitor note =
+        (id, received, weight) -> {
           int checksum = (int) Hashing.mix(received ? ~id : id, Float.floatToRawIntBits(-weight));
           checksums.addAndGet(Residue.keyOf(id) & Residue.BUCKETS - 1, checksum);
           found[0] = true;
         };
     Shards.forEachOutside(voters.outside(shard), post.spec().weights(), note);
-    Shards.forEachMirroredFrom(voters.mirrors(shard), this::hasLeft, post.spec().weights(), (id, received, weight) -> {
-      isPaidByStrangers = true;
-      note.visit(id, received, weight);
-    });
+    Shards.forEachMirroredFrom(
+        voters.mirrors(shard),
+        this::hasLeft,
+        post.spec().weights(),
+        (id, received, weight) -> {
+          isPaidByStrangers = true;
+          note.visit(id, received, weight);
+        });
     return found[0];
   }
 
@@ -81,7 +84,8 @@ final class NonMembers {
       int lastBank = post.spec().numbers().getLast();
       Shards.mirroredTo(voters.mirrors(shard), wanted, lastBank).stream()
           .filter(income -> hasLeft(income.bank()))
-          .forEach(income -> totals.add(new Shards.Outside(income.account(), Sum.ZERO, income.sum())));
+          .forEach(
+              income -> totals.add(new Shards.Outside(income.account(), Sum.ZERO, income.sum())));
     }
     return totals;
   }
