@@ -26,6 +26,9 @@ final class Admission {
   /** By day, the saved rows that a feed cannot change. */
   private final Int2ObjectMap<List<Use>> unnamed = new Int2ObjectOpenHashMap<>();
 
+  /** By day, the saved rows that a stream may have sent under other names, or none. */
+  private final Int2ObjectMap<List<Use>> ofOtherFeeds = new Int2ObjectOpenHashMap<>();
+
   Admission(LedgerState state, Batch batch) {
     this.state = state;
     this.batch = batch;
@@ -48,7 +51,28 @@ final class Admission {
     return true;
   }
 
-  /** The same for a row whose name may have been forgotten. */
+  /** Whether a stream that had sent the row before would have left a name that is still known. */
+  boolean wouldKnow(Transfer row) {
+    if (isBeforeHorizon(row)) return false;
+    List<Use> uses = ofOtherFeeds.computeIfAbsent(row.day, this::ofOtherFeedsOn);
+    int own =
+        uses.isEmpty()
+            ? -1
+            : row.find(row.role.knowsPayer() ? row.payerAt : row.payeeAt, state.books);
+    if (own < 0) return true;
+    long arrival = state.books.accounts().extent().arrival(own);
+    return row.role != Role.MIRROR && uses.stream().noneMatch(use -> use.mayHave(arrival));
+  }
+
+  private List<Use> ofOtherFeedsOn(int day) {
+    return state.ways.all().stream()
+        .filter(use -> day == Bins.UNDATED || use.day() == Bins.UNDATED || use.day() == day)
+        .filter(use -> !isComparable(use) && !use.way().isByContent())
+        .filter(use -> !state.sources.areDisjoint(sender, use.source()))
+        .toList();
+  }
+
+  /** As {@link #admits}, for a row whose name may have been forgotten. */
   boolean admitsForgotten(Transfer row) {
     if (sender.unchecked() != Unchecked.REFUSE) return sender.unchecked() == Unchecked.ADD;
     if (!guards(row) || (!row.payment && !row.corrects)) return false;

@@ -40,7 +40,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
    * @param banks as {@link SavedRow} has it
    * @param erased whether it is a payment that the window has erased
    */
-  record Known(Content content, long version, int banks, boolean erased) {}
+  record Known(Content content, long version, int banks, boolean erased, boolean corrected) {}
 
   final NameSlots slots;
   private final int[] rowAt;
@@ -103,7 +103,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
       standing[slot] = row.index;
       add(row, 1);
     } else {
-      replace(slot, row, new Known(content(row), row.version, banks(), false));
+      replace(slot, row, new Known(content(row), row.version, banks(), false, false));
       skipped++;
     }
     return true;
@@ -158,7 +158,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
       Transfer row = reread(standing[slot]);
       row.day = revision == null ? row.day : revision.day;
       return new Known(
-          content(row), revision == null ? row.version : revision.version, banks(), false);
+          content(row), revision == null ? row.version : revision.version, banks(), false, false);
     }
     if (revision != null && revision.replaced) {
       return known(
@@ -176,7 +176,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   private Known known(SavedRow saved, int day, Transfer asking, boolean erased) {
     Content content = saved.content(day, asking.otherBankEver(), state.books.accounts());
-    return new Known(content, saved.version(), saved.banks(), erased);
+    return new Known(content, saved.version(), saved.banks(), erased, saved.corrected());
   }
 
   final Content content(Transfer row) {
@@ -267,8 +267,18 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
           row.version = revision == null ? row.version : revision.version;
         },
         (row, bin, payer, payee) ->
-            SavedRow.of(row, row.role.isOutside() || row.hasAliases() ? banks() : 0, payer, payee)
+            SavedRow.of(
+                    row,
+                    row.role.isOutside() || row.hasAliases() ? banks() : 0,
+                    hasReplaced(row),
+                    payer,
+                    payee)
                 .write(slots.put(slotOf[row.index], postings.shelf(bin, row.role))));
+  }
+
+  private boolean hasReplaced(Transfer row) {
+    Revision revision = revisionOf(row);
+    return batch.guarded() && revision != null && revision.replaced;
   }
 
   private int banks() {

@@ -113,7 +113,7 @@ final class ByOffset extends Decision {
             postings.remove(
                 Objects.requireNonNull(slots.shelf(slot)).bin, SavedRow.read(slots.value(slot)), 0);
           }
-          SavedRow.of(row, 0, payer, payee)
+          SavedRow.of(row, 0, false, payer, payee)
               .write(slots.put(slot, postings.shelf(bin, Shelf.Kind.OFFSETS)));
         });
   }

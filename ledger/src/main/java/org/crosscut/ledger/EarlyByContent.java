@@ -101,7 +101,8 @@ final class EarlyByContent extends ByContent {
   private void move(Transfer row, int payer, int payee, Postings postings) {
     int slot = formerSlot(row);
     int bin = Objects.requireNonNull(slots.shelf(slot)).bin;
-    SavedRow former = new SavedRow(row.role.outside(), 0, 0, 0, true, payer, payee, row.amount);
+    SavedRow former =
+        new SavedRow(row.role.outside(), 0, false, 0, 0, true, payer, payee, row.amount);
     for (int left = moves[row.index]; left > 0; left--) {
       postings.remove(bin, former, 0);
     }

@@ -257,7 +257,7 @@ final class GuardedByContent extends ByContent {
         changed.computeIfAbsent(slot, _ -> new Changed(copies(slot, role), role)).copies;
     for (Lot lot : copies.take(most, wanted)) {
       Decimal amount = lot.amount() == null ? row.amount : new Decimal().set(lot.amount());
-      SavedRow saved = new SavedRow(role, 0, 0, 0, true, payer, payee, amount);
+      SavedRow saved = new SavedRow(role, 0, false, 0, 0, true, payer, payee, amount);
       for (int left = lot.copies(); left > 0; left--)
         postings.remove(lot.bin(), saved, row.otherBank());
       if (lot.source() != Sources.UNKNOWN && role != Role.MIRROR) {

@@ -101,10 +101,20 @@ final class GuardedById extends ById {
       }
       case CORRECTS -> correct(found, row);
       case CONFLICTS -> {
-        if (row.role != Role.MIRROR) throw conflict(found.slot, row, difference);
+        if (row.role != Role.MIRROR && !isCorrectedSinceItsLoad(known)) {
+          throw conflict(found.slot, row, difference);
+        }
         skipped++;
       }
     }
+  }
+
+  /** A file has no conflict when it begins, so one that it meets when it comes again is newer. */
+  private boolean isCorrectedSinceItsLoad(Known known) {
+    FileLoad file = batch.file();
+    return file != null
+        && state.loads.hasBegun(file)
+        && (known.corrected() || !known.content().payment());
   }
 
   private void decideUnknown(Transfer row) {
@@ -121,12 +131,24 @@ final class GuardedById extends ById {
     }
   }
 
-  /** A row whose offset is saved can only move to the bank that has joined since. */
+  /**
+   * A saved offset settles only what the name cannot, since a feed's counter may start again: a row
+   * that is surely new, has a higher version, or whose bank has joined since, is decided as any is.
+   */
   @Override
   void decideTrimmed(Transfer row) {
-    Found found = hasOutside && !row.role.isOutside() ? searchAsEitherEntry(row) : null;
-    if (found != null && becomesMembers(found.known, row)) {
-      saveAnew(found, row);
+    Found found = searchAsEitherEntry(row);
+    if (found == null && row.has(Alias.REVERSAL)) found = search(row, Alias.REVERSAL);
+    if (found == null) found = searchByBank(row);
+    boolean isNew =
+        found == null
+            ? row.payment
+                && !row.beforeChangeover
+                && formerDays.version(row).isEmpty()
+                && admission.wouldKnow(row)
+            : version(found.known, row) > found.known.version() || becomesMembers(found.known, row);
+    if (isNew) {
+      decide(row);
     } else {
       repeated++;
     }
@@ -278,12 +300,17 @@ final class GuardedById extends ById {
     // Under a member's number the name has no account, so what it says there is final.
     boolean mayHaveOtherPayer =
         found == null || (!stands(found) && isMirror != (found.slot == own));
-    if (row.has(Alias.BY_BANK) && mayHaveOtherPayer && (hasOutside || !isMirror)) {
-      int other = payers.slotOf(row);
-      Known known = other == NONE ? null : known(other, row);
-      if (known != null && areOrdered(known, row)) return new Found(other, own, known);
-    }
-    return found;
+    Found byBank = mayHaveOtherPayer ? searchByBank(row) : null;
+    return byBank == null ? found : byBank;
+  }
+
+  private @Nullable Found searchByBank(Transfer row) {
+    if (!row.has(Alias.BY_BANK) || (row.role == Role.MIRROR && !hasOutside)) return null;
+    int slot = payers.slotOf(row);
+    Known known = slot == NONE ? null : known(slot, row);
+    return known != null && areOrdered(known, row)
+        ? new Found(slot, slotOf[row.index], known)
+        : null;
   }
 
   private @Nullable Found searchAsEitherEntry(Transfer row) {

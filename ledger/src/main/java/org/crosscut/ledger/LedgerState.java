@@ -118,8 +118,8 @@ final class LedgerState implements AutoCloseable {
     Load stream = part == null || part.isOfTopic() ? null : loads.stream(part.id());
     Load hasAll =
         part != null && stream != null && stream.missing(part.rows()).isEmpty() ? stream : null;
-    // Only a payment with a non-member can change by coming again at its offset.
-    if (hasAll != null && !(batch.guarded() && ways.hasOutside())) {
+    // Only an id, or a payment with a non-member, can show that a saved offset has news.
+    if (hasAll != null && !(batch.guarded() && (ways.hasOutside() || batch.way().isById()))) {
       return replay(batch, hasAll.position());
     }
     Decision decision = begin(batch, false);

@@ -14,16 +14,19 @@ import org.crosscut.ledger.store.Tombstone;
  *
  * <pre>
  * Value = flags:u8 [banks:varint] [version:varint] [written:u32] [payer:End payee:End amount:Decimal]
- * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if a payment, 5 if banks
+ * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if a payment, 5 if banks,
+ *         6 if corrected
  * End   = number:varint | tag:u32          a tag where the Role keeps no id
  * </pre>
  *
  * @param banks how many had joined when it was saved, if it may be found by another name than its
  *     own; or 0, as in all that release 0.5 saved
+ * @param corrected whether it took another row's place under the guards
  */
 record SavedRow(
     Role role,
     int banks,
+    boolean corrected,
     long version,
     int written,
     boolean payment,
@@ -34,17 +37,19 @@ record SavedRow(
   private static final int CONVERTED = 8;
   private static final int PAYMENT = 16;
   private static final int BANKS = 32;
+  private static final int CORRECTED = 64;
 
-  static SavedRow of(Transfer row, int banks, int payer, int payee) {
-    return new SavedRow(row.role, banks, row.version, row.written, true, payer, payee, row.amount);
+  static SavedRow of(Transfer row, int banks, boolean corrected, int payer, int payee) {
+    return new SavedRow(
+        row.role, banks, corrected, row.version, row.written, true, payer, payee, row.amount);
   }
 
   static SavedRow noPayment(Role role, int banks, long version) {
-    return new SavedRow(role, banks, version, 0, false, 0, 0, new Decimal());
+    return new SavedRow(role, banks, false, version, 0, false, 0, 0, new Decimal());
   }
 
   SavedRow withVersion(long newVersion) {
-    return new SavedRow(role, banks, newVersion, written, payment, payer, payee, amount);
+    return new SavedRow(role, banks, corrected, newVersion, written, payment, payer, payee, amount);
   }
 
   static SavedRow read(ByteReader in) {
@@ -58,7 +63,8 @@ record SavedRow(
     int payee = role.knowsPayee() ? in.readVarInt() : in.readInt();
     Decimal amount = new Decimal();
     amount.read(in);
-    return new SavedRow(role, banks, version, written, true, payer, payee, amount);
+    return new SavedRow(
+        role, banks, (flags & CORRECTED) != 0, version, written, true, payer, payee, amount);
   }
 
   void write(ByteWriter out) {
@@ -67,7 +73,8 @@ record SavedRow(
             | (version == Facts.NO_VERSION ? 0 : VERSIONED)
             | (written == 0 ? 0 : CONVERTED)
             | (payment ? PAYMENT : 0)
-            | (banks == 0 ? 0 : BANKS));
+            | (banks == 0 ? 0 : BANKS)
+            | (corrected ? CORRECTED : 0));
     if (banks != 0) out.writeVarInt(banks);
     if (version != Facts.NO_VERSION) out.writeVarLong(version);
     if (written != 0) out.writeInt(written);

@@ -282,6 +282,29 @@ class GuardsTest {
   }
 
   @Test
+  void offsetsThatStartAgainHideNoNewIdButStillTrimWhatHasNoName() {
+    String[] offsets = {"Load", "s 0 1"};
+    String first = changes("a,x,a,y,1,@0,T1,,insert", "a,x,a,y,2,@0,T1,,update");
+    bank.post(first, offsets);
+    bank.post(first, offsets);
+    assertCounts(
+        "owned 1 corrected 1",
+        bank.post(changes("a,x,a,y,4,@0,T2,,insert", "a,x,a,y,8,@0,T1,1,insert"), offsets));
+    bank.post(csv("", "a,p,a,q,1"), "Load", "s 2 2");
+    bank.post(ids("a,p,a,q,1,@0,T3"), "Load", "s 2 2");
+    assertEquals(Map.of("x>a:y", 12f, "p>a:q", 1f), bank.graph());
+  }
+
+  @Test
+  void aFileThatComesAgainLeavesLaterCorrectionsAlone() {
+    String file = ids("a,x,a,y,1,@0,T1", "a,x,a,y,2,@0,T2");
+    bank.postFile("f", file);
+    bank.post(changes("a,x,a,y,1,@0,T1,,delete", "a,x,a,y,4,@0,T2,,update"));
+    assertCounts("skipped 2", bank.postFile("f", file));
+    assertRefused("conflict", () -> bank.postFile("another", file));
+  }
+
+  @Test
   void aTimeDoesNotOutrankANumber() {
     bank.post(changes("a,x,a,y,5,@0,T1,1,insert"));
     bank.post(changes("a,x,a,y,5,@0,T1,2027-01-01T08:00:00Z,insert"));

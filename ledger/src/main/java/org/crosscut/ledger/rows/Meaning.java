@@ -210,7 +210,6 @@ public final class Meaning {
       return leave(LeftOut.NAMELESS_MIRROR);
     }
     int day = day(row);
-    LocalDate changeover = profile.changeover();
     if (day == Facts.UNDATED && needsDay()) {
       if (!payment && !corrects) {
         return leave(LeftOut.NO_PAYMENT);
