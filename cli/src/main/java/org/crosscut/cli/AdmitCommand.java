@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.crosscut.client.Failure;
@@ -66,10 +67,10 @@ final class AdmitCommand extends FolderAction {
   private void admitOnHosts(Terminal terminal) throws IOException {
     ClusterFolder made = new ClusterFolder(folder);
     Admissions admissions = new Admissions(made, terminal);
-    Integer number = null;
+    List<String> listed = null;
     if (list != null) {
       Topology topology = layout.read(list);
-      number = topology.banks().indexOf(bank);
+      listed = topology.banks();
       if (admissions.list(bank, topology, certificate)) {
         HostsCommand.printNodes(made, topology.members(bank), terminal);
         terminal.print("Start these nodes, and then give this command again to admit %s.", bank);
@@ -83,7 +84,7 @@ final class AdmitCommand extends FolderAction {
     terminal.print(
         "%s %s",
         bank,
-        admissions.admit(bank, number)
+        admissions.admit(bank, listed)
             ? "is a member."
             : "joins once every member's admin has admitted it, and no round is running.");
   }

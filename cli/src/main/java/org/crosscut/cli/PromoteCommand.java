@@ -1,5 +1,8 @@
 package org.crosscut.cli;
 
+import picocli.CommandLine.Option;
+import java.util.ArrayList;
+import java.util.List;
 import org.crosscut.client.http.ClusterClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,10 +23,17 @@ final class PromoteCommand extends FolderAction {
       description = "hub or standby. Name it in scripts, where a second try must change nothing.")
   private @Nullable String site;
 
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "BANK",
+      description = "Vouches to SITE that these banks are stopped for good, so that the rest can remove them with 'leave'.")
+  private List<String> without = new ArrayList<>();
+
   @Override
   void run(Terminal terminal) {
     try (ClusterClient cluster = client()) {
-      terminal.print("%s publishes.", cluster.hubs().promote(site, terminal));
+      terminal.print("%s publishes.", cluster.hubs().promote(site, without, terminal));
     }
   }
 }

@@ -122,18 +122,45 @@ public final class Admissions {
   /**
    * Gives the word of this folder's banks for one that cluster.json lists.
    *
-   * @param number its place in the list of all banks, if that is known
+   * @param listed all banks in the list of hosts, if that is at hand
    * @return whether it is a member now
    */
-  public boolean admit(String bank, @Nullable Integer number) {
+  public boolean admit(String bank, @Nullable List<String> listed) {
     try (ClusterClient client = ClusterClient.open(folder.path())) {
+      MemberChanges changes = new MemberChanges(client);
+      Integer number = changes.current().knows(bank) ? null : numberOf(bank, listed, changes);
       List<Contact.Address> gateways =
           client.file().site(bank).nodes().stream().map(Admissions::gateway).toList();
       Contact contact = new Contact(KeyFolders.textOfAuthority(folder.certificate(bank)), gateways);
-      return new MemberChanges(client).admit(bank, number, contact, reporter);
+      return changes.admit(bank, number, contact, reporter);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A bank can work only under its place in the list by which its settings were made. */
+  private @Nullable Integer numberOf(String bank, @Nullable List<String> listed, MemberChanges changes) {
+    List<String> own = folder.listedBanks(bank).orElse(listed);
+    if (own == null) return null;
+    List<String> before = before(bank, own);
+    String remedy =
+        "make %s anew: stop its nodes, delete their data, run 'crosscut leave DIR %1$s', and begin its admission again".formatted(bank);
+    if (listed != null && !before.equals(before(bank, listed))) {
+      throw new Failure(
+          "the settings of %s were made by a list that had %s before it. Put that list back, or %s."
+              .formatted(bank, String.join(", ", before), remedy));
+    }
+    List<String> awaited = changes.unadmitted(before);
+    if (!awaited.isEmpty()) {
+      throw new Failure(
+          "banks join in the order of the list, which has %s before %s. Admit %1$s first, or list %2$s first and %s."
+              .formatted(String.join(", ", awaited), bank, remedy));
+    }
+    return before.size();
+  }
+
+  private static List<String> before(String bank, List<String> banks) {
+    return banks.stream().takeWhile(other -> !other.equals(bank)).toList();
   }
 
   private static Contact.Address gateway(ClusterFile.Node voter) {

@@ -42,7 +42,7 @@ record LocalBanks(LocalCluster cluster, ClusterFolder folder, Reporter reporter)
 
   void admit(String bank) {
     start(bank);
-    new Admissions(folder, reporter).admit(bank, cluster.settings().banks().indexOf(bank));
+    new Admissions(folder, reporter).admit(bank, cluster.settings().banks());
     // Its sessions with the other banks follow at once, unless one of those is out.
     Tasks.await(
         MEETING,

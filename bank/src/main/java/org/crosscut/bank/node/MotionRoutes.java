@@ -1,5 +1,8 @@
 package org.crosscut.bank.node;
 
+import java.util.concurrent.locks.LockSupport;
+import org.crosscut.site.http.MembersRoute;
+import java.time.Duration;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.security.cert.CertificateException;
@@ -32,6 +35,8 @@ import tools.jackson.databind.DeserializationFeature;
 final class MotionRoutes {
   private static final int MOST_VOTERS = 7;
   private static final int MOST_CERTIFICATE_CHARS = 2500;
+  private static final Duration DECIDING = Duration.ofSeconds(4);
+  private static final Duration LOOK = Duration.ofMillis(50);
 
   /**
    * The body of either call.
@@ -77,13 +82,48 @@ final class MotionRoutes {
     if (!body.bank.equals(config.site()) && departure().isPresent()) {
       throw new ApiError(409, "this bank has left, and has no say");
     }
+    boolean wasMember = isMember(body.bank);
+    boolean hadSpoken = voter.state().register().motions().stream().anyMatch(own -> own.name().equals(body.bank));
+    BankEvent word = decide.apply(body.bank, body);
+    if (word instanceof BankEvent.Moved) requireSoundLog();
     try {
-      voter.log().appendControl(role.entry(decide.apply(body.bank, body))).join();
+      voter.log().appendControl(role.entry(word)).join();
     } catch (CompletionException e) {
       throw new Unavailable("the bank could not log its word; it may yet take effect");
     }
     voter.log().awaitCurrent();
-    Api.json(request, MemberList.of(voter.state(), config));
+    if (word instanceof BankEvent.Withdrawn(String bank)) {
+      awaitDecision(bank);
+      if (hadSpoken && wasMember != isMember(bank)) {
+        throw new ApiError(409, "it is too late: %s has %s".formatted(bank, wasMember ? "left" : "joined"));
+      }
+    }
+    Api.json(request, MembersRoute.list(voter));
+  }
+
+  /** A word that the bank has just confirmed to the hub may count although it is withdrawn. */
+  private void awaitDecision(String bank) {
+    long deadlineNanos = System.nanoTime() + DECIDING.toNanos();
+    while (MembersRoute.agenda(voter).isDeciding(bank)) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new Unavailable("the word is withdrawn, but all words about %s had been given, and the hub has yet to tell whether that came in time".formatted(bank));
+      }
+      LockSupport.parkNanos(LOOK.toNanos());
+    }
+    voter.log().awaitCurrent();
+  }
+
+  private boolean isMember(String bank) {
+    return voter.members().names().contains(bank);
+  }
+
+  /** A log that learns of its loss drops its motions, and would drop this one with them. */
+  private void requireSoundLog() {
+    try {
+      role.requireKnownMembers();
+    } catch (Unavailable e) {
+      throw new Unavailable("this bank is new or was restored, and has yet to hear from the hub; give the word again shortly");
+    }
   }
 
   private static @Nullable Body read(Context request) {
@@ -125,7 +165,12 @@ final class MotionRoutes {
           "%d banks have joined before %s, and its list has %d. List them all in order, also those that have left"
               .formatted(members.banks().size(), bank, number));
     }
-    return new BankEvent.Moved(new Motion(number, bank, contact(bank, body)));
+    Motion motion = new Motion(number, bank, contact(bank, body));
+    long before = voter.state().register().moving(motion).motions().stream().filter(own -> own.admits() && own.number() < number).count();
+    if (number > voter.members().banks().size() + before) {
+      throw new ApiError(409, "the list of %s has %d banks before it, and not all of them have joined or been admitted here. Banks join in the order of the list".formatted(bank, number));
+    }
+    return new BankEvent.Moved(motion);
   }
 
   private int nextNumber(String bank) {

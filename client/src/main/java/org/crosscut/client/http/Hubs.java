@@ -1,5 +1,7 @@
 package org.crosscut.client.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -72,16 +74,25 @@ public final class Hubs {
    * @return the site that now publishes
    */
   public String promote(@Nullable String named, Reporter reporter) {
+    return promote(named, List.of(), reporter);
+  }
+
+  /** The same, and vouches to that hub, which may publish already, that these banks are lost. */
+  public String promote(@Nullable String named, List<String> without, Reporter reporter) {
     List<String> hubs = cluster.file().hubs();
-    if (hubs.size() == 1) {
+    if (hubs.size() == 1 && without.isEmpty()) {
       throw new Failure(
           "this cluster has no standby. Add one with 'up --standby', or with 'hosts'.");
     }
     if (named != null && !hubs.contains(named)) {
       throw new Failure(named + " is no hub. The hubs are " + String.join(" and ", hubs) + ".");
     }
+    if (named == null && !without.isEmpty()) {
+      throw new Failure("name the hub that is to go on without them: " + String.join(" or ", hubs) + ".");
+    }
     String site = named != null ? named : successor();
-    Request claim = Request.postJson("/v1/promote", Map.of());
+    String query = without.isEmpty() ? "" : "?without=" + URLEncoder.encode(String.join(",", without), UTF_8);
+    Request claim = Request.postJson("/v1/promote" + query, Map.of());
     long epoch =
         cluster.site(site).send(claim, CLAIM_PATIENCE).orFail().json().path("hub_epoch").asLong();
     if (!Tasks.await(TAKEOVER_PATIENCE, () -> hasTakenOver(site, epoch, reporter))) {

@@ -85,7 +85,17 @@ public final class MemberChanges {
         () ->
             everywhere(ownSites(), list -> list.present().contains(bank))
                 && (!cluster.hasToken(bank) || hearsTheHub(bank));
-    return await(joined, own.equals(members), "Admitting " + bank, reporter);
+    return await(joined, own.equals(members), bank, "Admitting " + bank, reporter);
+  }
+
+  /** Those of these banks that have not joined, and that some own member has not admitted. */
+  public List<String> unadmitted(List<String> banks) {
+    MemberList now = current();
+    Collection<MemberList> own = lists(ownAmong(now.present())).values();
+    return banks.stream()
+        .filter(bank -> !now.knows(bank))
+        .filter(bank -> own.stream().anyMatch(list -> list.motions().stream().noneMatch(asked -> asked.bank().equals(bank))))
+        .toList();
   }
 
   /**
@@ -116,8 +126,7 @@ public final class MemberChanges {
     List<String> asked = others.isEmpty() ? List.of(bank) : others;
     if (await(
         () -> everywhere(asked, list -> !list.present().contains(bank)),
-        enough,
-        "Releasing " + bank,
+        enough, bank, "Releasing " + bank,
         reporter)) return true;
     List<String> silent =
         ownAmong(members).stream().filter(member -> !spoken.contains(member)).toList();
@@ -130,10 +139,10 @@ public final class MemberChanges {
   }
 
   /** A change waits for the running round, however long that takes. */
-  private boolean await(BooleanSupplier done, boolean due, String doing, Reporter reporter) {
+  private boolean await(BooleanSupplier done, boolean due, String bank, String doing, Reporter reporter) {
     reporter.progress(doing);
     if (Tasks.await(MOMENT, done::getAsBoolean)) return true;
-    if (!due) return false;
+    if (!due && !isBeingDecided(bank)) return done.getAsBoolean();
     boolean waitedForARound = true;
     while (waitedForARound) {
       waitedForARound =
@@ -143,8 +152,16 @@ public final class MemberChanges {
       if (waitedForARound) reporter.progress(doing + ", once the running round has ended");
       if (Tasks.await(PATIENCE, done::getAsBoolean)) return true;
     }
+    String impasse = current().impasse();
+    if (impasse != null) throw new Failure("the word is logged, but " + impasse + ".");
     throw new Failure(
         "the word is logged, and takes effect once the hub hears the banks. See 'status', and then give this command again.");
+  }
+
+  private boolean isBeingDecided(String bank) {
+    return lists(cluster.ownBanks()).values().stream()
+        .flatMap(list -> list.motions().stream())
+        .anyMatch(asked -> asked.bank().equals(bank) && List.of().equals(asked.waitsFor()));
   }
 
   private boolean everywhere(List<String> sites, Predicate<MemberList> fact) {

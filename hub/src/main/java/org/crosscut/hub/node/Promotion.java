@@ -1,5 +1,10 @@
 package org.crosscut.hub.node;
 
+import org.crosscut.site.http.ApiError;
+import java.util.stream.Stream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.crosscut.base.Levels;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -26,15 +31,38 @@ final class Promotion {
         "/v1/promote",
         Api.ADMIN,
         Action.PROMOTE,
-        request -> Api.json(request.status(202), Map.of("hub_epoch", claim(voter))));
+        request -> Api.json(request.status(202), Map.of("hub_epoch", promote(voter, request.queryParam("without")))));
   }
 
-  /** The hub's epoch. Asking again changes nothing. */
-  private static long claim(Voter<HubState, ?, ?> voter) {
-    NodeConfig config = voter.node().config();
+  /** {@code without} names the banks that the operator vouches to be stopped for good. */
+  private static long promote(Voter<HubState, ?, ?> voter, @Nullable String without) {
     Health health =
         voter.bulletin().filter(_ -> voter.ready()).orElseThrow(CatchingUp::new).health();
     voter.tryToCatchUp();
+    if (without == null) return claim(voter, health);
+    List<Integer> lost = Stream.of(without.split(",", -1)).map(bank -> lost(voter, health, bank.strip())).toList();
+    if (!voter.level().allows(Levels.GUARDS)) {
+      throw new ApiError(409, "this hub gives no bank up until its site has risen to level " + Levels.GUARDS);
+    }
+    long epoch = claim(voter, health);
+    log(voter, new HubEvent.GivenUp(lost));
+    return epoch;
+  }
+
+  private static int lost(Voter<HubState, ?, ?> voter, Health health, String bank) {
+    int number = voter.members().numberOf(bank);
+    if (!voter.members().has(number)) {
+      throw new ApiError(400, "without must name members, which are " + String.join(", ", voter.members().names()));
+    }
+    if (!health.unreachable().contains(number)) {
+      throw new ApiError(409, bank + " is not lost: this hub reaches it");
+    }
+    return number;
+  }
+
+  /** The hub's epoch. Asking again changes nothing. */
+  private static long claim(Voter<HubState, ?, ?> voter, Health health) {
+    NodeConfig config = voter.node().config();
     HubState state = voter.state();
     if (state.office().duty() != Office.Duty.STANDING_BY) {
       return state.epoch();
@@ -45,11 +73,15 @@ final class Promotion {
               .formatted(config.site(), voter.node().keys().whyUnreachable(health.unreachable())));
     }
     var claim = HubEvent.NewEpoch.claim(config.hub().orElseThrow(), state.epoch(), Instant.now());
+    log(voter, claim);
+    return claim.epoch();
+  }
+
+  private static void log(Voter<HubState, ?, ?> voter, HubEvent event) {
     try {
-      voter.log().appendControl(RoundState.encode(claim)).join();
+      voter.log().appendControl(RoundState.encode(event)).join();
     } catch (CompletionException e) {
       throw new Unavailable("the hub could not log the promotion; it may yet take effect");
-    }
-    return claim.epoch();
+}
   }
 }

@@ -76,12 +76,14 @@ final class RoundDesk {
       String state = round.refusal() == null ? "published" : "refused";
       return new Standing(
           round.round(),
-          state,
-          round.refusal(),
-          null,
+          state, round.reason(), null,
           round.requestedAt(),
           Objects.requireNonNullElse(round.requestedBy(), "unknown"),
           round.endedAt());
+    }
+
+    Standing stillPublishing() {
+      return new Standing(id, "running", null, "publishing", requestedAt, requestedBy, null);
     }
   }
 
@@ -210,7 +212,7 @@ final class RoundDesk {
     }
     List<Integer> unreachable = List.copyOf(told.get().health().unreachable());
     if (!unreachable.isEmpty()) {
-      return new Answer(0, 503, voter.node().keys().whyUnreachable(unreachable));
+      return new Answer(0, 503, voter.node().keys().whyUnreachable(unreachable) + MembersRoute.impasse(voter).map(why -> "; " + why).orElse(""));
     }
     if (told.get().health().nextRound() != spec.round()) {
       return new Answer(0, 503, "the hub has yet to catch up with the banks; see their status");
@@ -294,6 +296,7 @@ final class RoundDesk {
     Stream<Ended> known = state.ended().reversed().stream().filter(round -> !round.forgotten());
     return Stream.concat(current, known.map(Standing::of))
         .filter(round -> state.isHeard(round.id))
+        .map(round -> state.awaitsFigures(round.id) ? round.stillPublishing() : round)
         .toList();
   }
 

@@ -33,11 +33,12 @@ public sealed interface BankEvent {
    * @param requestedAt the round's, by the hub's clock, which checks the cut's date. Older logs
    *     lack it.
    * @param epoch that of the hub which asked
+   * @param key by which a repeated request finds the round, from level 3 on
    */
-  record Joined(AttemptId attempt, long tenure, @Nullable Instant requestedAt, long epoch)
+  record Joined(AttemptId attempt, long tenure, @Nullable Instant requestedAt, long epoch, @Nullable String key)
       implements BankEvent {
     public Joined(AttemptId attempt, long tenure) {
-      this(attempt, tenure, null, 0);
+      this(attempt, tenure, null, 0, null);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param publishedBy each site's attempt that went into the newest clustering
  * @param doubted the last round whose labels were prepared here while the members changed. A bank
  *     that has left may be the only one that served it.
+ * @param keys by round, the last few by which repeated requests find theirs, for a hub that takes
+ *     over or has lost its data
  */
 public record BankState(
     long version,
@@ -50,7 +54,7 @@ public record BankState(
     Fence fence,
     Attempts publishedBy,
     Register register,
-    long doubted)
+    long doubted, @Nullable Map<Long, String> keys)
     implements SiteState {
   public static final BankState EMPTY =
       new BankState(
@@ -64,8 +68,9 @@ public record BankState(
           Reserved.NONE,
           Fence.NONE,
           Attempts.together(0),
-          Register.EMPTY,
-          0);
+          Register.EMPTY, 0, null);
+
+  private static final int KEPT_KEYS = 3;
 
   /** Older checkpoints have reserved nothing, and know of one hub. */
   public BankState {
@@ -183,7 +188,7 @@ public record BankState(
               fence,
               publishedBy,
               register,
-              doubted);
+              doubted, keysWith(e));
       case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
           new BankState(
               version + 1,
@@ -197,7 +202,7 @@ public record BankState(
               fence,
               publishedBy,
               register,
-              doubted);
+              doubted, keys);
       case BankEvent.Served e when e.epoch() == epoch() -> served(e, bank);
       case BankEvent.Fenced(Fence next) when isRaisedBy(next) ->
           new BankState(
@@ -212,7 +217,7 @@ public record BankState(
               next.taking(fence.taken()),
               publishedBy,
               register,
-              doubted);
+              doubted, keys);
       case BankEvent.Spending e when e.round() == attempt.round() ->
           new BankState(
               version,
@@ -226,7 +231,7 @@ public record BankState(
               fence,
               publishedBy,
               register,
-              doubted);
+              doubted, keys);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings, publishedBy);
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
@@ -278,7 +283,7 @@ public record BankState(
             fence,
             publishedBy,
             register,
-            doubted);
+            doubted, keys);
       }
     }
     return this;
@@ -297,7 +302,15 @@ public record BankState(
         fence,
         by,
         register,
-        doubted);
+        doubted, keys);
+  }
+
+  private @Nullable Map<Long, String> keysWith(BankEvent.Joined e) {
+    if (e.key() == null) return keys;
+    TreeMap<Long, String> more = new TreeMap<>(keys == null ? Map.of() : keys);
+    more.put(e.attempt().round(), e.key());
+    if (more.size() > KEPT_KEYS) more.pollFirstEntry();
+    return more;
   }
 
   private long lostRound() {
@@ -327,7 +340,7 @@ public record BankState(
         fence,
         publishedBy,
         next,
-        doubts ? attempt.round() : doubted);
+        doubts ? attempt.round() : doubted, keys);
   }
 
   private BankState with(Loss found) {
@@ -343,6 +356,6 @@ public record BankState(
         fence,
         publishedBy,
         register,
-        doubted);
+        doubted, keys);
   }
 }

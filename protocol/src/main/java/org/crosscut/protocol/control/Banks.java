@@ -57,7 +57,9 @@ final class Banks {
       newest.put(bank, report);
     }
     boolean unprepared = report.standing().phase() != Standing.Phase.CLOSED && report.cut() == null;
-    unpreparedFrom = Math.min(unpreparedFrom, report.attempt().round() + (unprepared ? 0 : 1));
+    if (isWitness(bank, report)) {
+      unpreparedFrom = Math.min(unpreparedFrom, report.attempt().round() + (unprepared ? 0 : 1));
+    }
     firstHeardMillis = Math.min(firstHeardMillis, nowMillis);
     lastHeardMillis = nowMillis;
   }
@@ -163,6 +165,16 @@ final class Banks {
         .isPresent();
   }
 
+  /** Whether the bank neither serves the clustering nor holds labels, as after a restore. */
+  boolean cannotServe(int bank, Clustering clustering) {
+    return report(bank).filter(r -> r.latest() < clustering.manifest().id() && r.cut() == null).isPresent();
+  }
+
+  /** Whether no bank's heartbeat is overdue, either way. */
+  boolean areInTouch(long nowMillis) {
+    return circle.banks().stream().allMatch(bank -> Hearing.unusual(hearing.silentMillis(bank, nowMillis), true) == 0);
+  }
+
   /** The newest clustering in the log of each bank that is in reach. */
   SortedMap<Integer, Held> held(long nowMillis) {
     SortedMap<Integer, Held> held = new TreeMap<>();
@@ -174,6 +186,12 @@ final class Banks {
   /** The round of the newest clustering in any bank's log. */
   long newestLogged() {
     return newest.values().stream().mapToLong(Report::latest).max().orElse(0);
+  }
+
+  /** Whether some bank serves a clustering that the hub lacks, or one that is unheard may. */
+  boolean mayServeMoreThan(HubState state) {
+    return state.current() == null
+        && (newestLogged() > state.latestAttempt().round() || !(allHeard() || state.sawLastEnding()));
   }
 
   /** The highest number of a round in any bank's log. */
@@ -194,10 +212,9 @@ final class Banks {
         .anyMatch(fact);
   }
 
-  /** Whether no other hub can ever give a round this number: see {@link Fence}. */
+  /** Whether no later hub can ever give a round this number: see {@link Fence}. */
   boolean reserve(long round) {
-    return !haveStandby()
-        || newest.values().stream().allMatch(report -> report.fence().taken() >= round - 1);
+    return newest.values().stream().allMatch(report -> report.fence().taken() >= round - 1);
   }
 
   /** Whether they know more than the hub's log does. */
@@ -258,7 +275,14 @@ final class Banks {
             .anyMatch(report ->
                 report.doubted() == round
                     || (report.attempt().round() == round && report.cut() != null));
-    return allHeard() && !open ? false : null;
+    boolean witnessed = newest.entrySet().stream().anyMatch(bank -> isWitness(bank.getKey(), bank.getValue()));
+    return allHeard() && witnessed && !open ? false : null;
+  }
+
+  /** A hub's settings may list a newcomer as if it were a founder. */
+  private boolean isWitness(int bank, Report report) {
+    long joined = report.attempt().round();
+    return circle.isWitness(bank, joined) && (joined > 0 || report.stance().edition().equals(circle.edition()));
   }
 
   private static boolean isAhead(Report report, HubState state) {

@@ -50,6 +50,11 @@ final class Circle {
     return members.has(site);
   }
 
+  /** Whether a bank that has joined no round after this one can tell how later ones ended. */
+  boolean isWitness(int bank, long joined) {
+    return joined > 0 || (has(bank) && members.banks().get(bank).contact() == null);
+  }
+
   boolean isCrowd() {
     return Membership.isCrowd(size());
   }

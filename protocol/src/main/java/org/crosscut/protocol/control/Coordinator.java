@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.protocol.members.Agenda;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,7 @@ public final class Coordinator implements Decider<HubState> {
       HubState state,
       Effects<HubEvent, Result> effects,
       Errands errands,
-      Adoption adoption,
+      Adoption adoption, Registrar registrar,
       InstantSource clock,
       long nowMillis) {
     Circle circle = new Circle(charter.configured());
@@ -83,10 +84,10 @@ public final class Coordinator implements Decider<HubState> {
     this.errands = errands;
     this.banks = new Banks(circle, effects::millisSinceData, nowMillis);
     this.budget = new Budget(circle, effects.tally());
-    this.recovery = new Recovery(charter, circle, banks, adoption, errands, clock);
+    this.recovery = new Recovery(charter, circle, banks, adoption, errands, clock, new Spell());
     this.treasury = new Treasury(charter, tenure, banks, budget, effects, clock);
     this.steering = new Steering(charter, tenure, banks, budget, treasury, effects, errands, clock);
-    this.directives = new Directives(circle, banks, effects);
+    this.directives = new Directives(circle, banks, registrar, effects);
   }
 
   @Override
@@ -200,8 +201,7 @@ public final class Coordinator implements Decider<HubState> {
         stage(state),
         banks.sayOfStandby(Report.Standby::lost, nowMillis),
         mayOpen ? state.nextRound() : 0,
-        false,
-        List.of());
+        false, List.of(), Agenda.NONE);
   }
 
   @Override

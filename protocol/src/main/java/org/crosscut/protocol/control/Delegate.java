@@ -1,17 +1,31 @@
 package org.crosscut.protocol.control;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
 /** A bank leader's part in changes of the members: it answers a hub's {@link Registrar}. */
 final class Delegate {
+  /** Names no poll, and tells the hub that this bank would name one. */
+  private static final long ABSTAINS = 0;
+
   private final Charter charter;
   private final Circle circle;
   private final Effects<BankEvent, ?> effects;
-  private final Map<Integer, Membership> letters = new TreeMap<>();
+  private final Map<Integer, Signal.Members> letters = new TreeMap<>();
+  private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Spell discord = new Spell();
+  private Membership.@Nullable Edition hubsEdition;
+  private Agenda agenda = Agenda.NONE;
+
+  /** What it has proposed to its log, which may yet take effect. */
+  private Signal.@Nullable Members unlogged;
 
   Delegate(Charter charter, Circle circle, Effects<BankEvent, ?> effects) {
     this.charter = charter;
@@ -19,30 +33,62 @@ final class Delegate {
     this.effects = effects;
   }
 
-  void hear(int hub, Membership members) {
-    letters.put(hub, members);
+  void hear(int hub, Signal.Members letter) {
+    letters.put(hub, letter);
+  }
+
+  /** Takes what the hub that it obeys says of the members. A new one has yet to say anything. */
+  void obey(Membership.@Nullable Edition edition, @Nullable Agenda told) {
+    hubsEdition = edition;
+    agenda = Objects.requireNonNullElse(told, Agenda.NONE);
   }
 
   /** Logs what is news in each letter, and tells its sender what that lacked. */
-  void step() {
+  void step(Fence fence, long nowMillis) {
     Membership own = circle.members();
-    letters.forEach((hub, theirs) -> {
+    if (unlogged != null && own.merged(unlogged.members()).equals(own)) unlogged = null;
+    letters.forEach((hub, letter) -> {
+      if (letter.poll() != null && !(agrees() && letter.poll().equals(agenda.poll()))) return;
+      Membership theirs = letter.members();
       boolean fits =
           charter.configured().agreesWith(theirs) && charter.site() < theirs.banks().size();
-      if (fits && !own.merged(theirs).equals(own)) effects.propose(new BankEvent.Seated(theirs));
-      if (!theirs.merged(own).equals(theirs)) effects.signal(hub, new Signal.Members(own));
+      if (fits && unlogged == null && !own.merged(theirs).equals(own)) unlogged = letter;
+      if (!theirs.merged(own).equals(theirs)) effects.signal(hub, new Signal.Members(own, null, fence.taken()));
     });
     letters.clear();
+    if (unlogged == null) return;
+    BankEvent next = fence.taken() < unlogged.taken() ? new BankEvent.Fenced(fence.taking(unlogged.taken())) : new BankEvent.Seated(unlogged.members());
+    if (proposals.due(next, nowMillis)) effects.propose(next);
+  }
+
+  /** Whether the log may be about to have other members than the bank would tell a hub. */
+  boolean isLogging() {
+    return unlogged != null;
+  }
+
+  Stance stance(List<Motion> motions, boolean seconded) {
+    Long confirms = agenda.poll();
+    if (confirms != null && isLogging()) confirms = ABSTAINS;
+    return new Stance(
+        circle.edition(),
+        motions,
+        effects.level(),
+        confirms,
+        seconded && !motions.isEmpty() ? true : null, effects.isUnrivalled() ? null : true);
+  }
+
+  /** The last that the hub told, however long ago, unless the members have changed since. */
+  Agenda agenda() {
+    return agrees() ? agenda : Agenda.NONE;
   }
 
   /** Whether the hub goes by this bank's members. */
-  boolean agrees(Directive directive) {
-    return directive.members().equals(circle.edition());
+  boolean agrees() {
+    return circle.edition().equals(hubsEdition);
   }
 
-  /** Whether it has not for longer than a change takes. */
-  boolean disagrees(@Nullable Directive directive, long nowMillis) {
-    return discord.lasted(
-        directive != null && !agrees(directive), Timing.DISCORD_MILLIS, nowMillis);
+  /** Whether a hub that directs it has not for longer than a change takes. */
+  boolean disagrees(boolean directed, long nowMillis) {
+    return discord.lasted(directed && !agrees(), Timing.DISCORD_MILLIS, nowMillis);
   }
 }

@@ -19,6 +19,7 @@ final class Directives {
 
   private final Circle circle;
   private final Banks banks;
+  private final Registrar registrar;
   private final Effects<HubEvent, ?> effects;
   private final Map<Integer, Line> lines = new HashMap<>();
 
@@ -29,9 +30,10 @@ final class Directives {
     int echoed;
   }
 
-  Directives(Circle circle, Banks banks, Effects<HubEvent, ?> effects) {
+  Directives(Circle circle, Banks banks, Registrar registrar, Effects<HubEvent, ?> effects) {
     this.circle = circle;
     this.banks = banks;
+ this.registrar = registrar;
     this.effects = effects;
   }
 
@@ -47,12 +49,14 @@ final class Directives {
     Silence silence = banks.silence(nowMillis);
     long lastCut = Math.max(state.latestAttempt().round(), banks.newestServed());
     List<Integer> silent = banks.silent(nowMillis);
+    boolean unsure = banks.mayServeMoreThan(state);
     for (int place = 0; place < circle.size(); place++) {
       int bank = circle.banks().get(place);
       Line line = lines.computeIfAbsent(bank, _ -> new Line());
       Optional<Report> report = banks.report(bank);
       long deafMillis = Hearing.unusual(silence.millisBySite().getOrDefault(bank, 0L), sparing);
       boolean deaf = deafMillis > 0;
+      boolean keepsLabels = unsure && report.map(has -> has.cut() != null).orElse(true);
       // That the mark is due is news. For which sites is not, or B banks would cost B² signals.
       Object gist =
           List.of(
@@ -61,8 +65,7 @@ final class Directives {
               allowance.applyAsLong(place),
               deaf,
               silent,
-              pace,
-              report.map(Report::tenure));
+              pace, keepsLabels, registrar.agenda(), report.map(Report::tenure));
       int echo = report.map(Report::stamp).orElse(0);
       // A directive dates itself by its echo, so a rare one follows a report at once.
       long restMillis = sparing && !deaf && echo == line.echoed ? UNASKED_MILLIS : 0;
@@ -77,11 +80,10 @@ final class Directives {
             new Directive(
                 new Fence(state.epoch(), state.nextRound() - 1),
                 state.version(),
-                circle.edition(),
-                state.attemptAt(place),
+                circle.edition(), registrar.agenda().unlessEmpty(), keepsLabels ? AttemptId.NONE : state.attemptAt(place),
                 state.attempts().since(),
                 state.open().map(HubState.Current::spec).orElse(null),
-                state.open().map(HubState.Current::requestedAt).orElse(null),
+                state.open().map(HubState.Current::requestedAt).orElse(null), state.open().map(HubState.Current::key).orElse(null),
                 count,
                 allowance.applyAsLong(place),
                 former < 0 ? AttemptId.NONE : state.publishedAt(former),
@@ -95,8 +97,7 @@ final class Directives {
                 health.unreachable(),
                 deafMillis,
                 silent.isEmpty() ? null : silent,
-                pace,
-                echo));
+                pace, echo, Echoes.stamp(nowMillis)));
       }
     }
   }

@@ -63,6 +63,17 @@ public record Ended(
     return new Ended(round, manifest.requestedAt(), requestedBy, end, null, key, false);
   }
 
+  Ended withKey(String known) {
+    return new Ended(round, requestedAt, requestedBy, endedAt, refusal, known, unconfirmed);
+  }
+
+  /** The refusal as clients are told it. A hub that did not run the round knows no cause. */
+  public @Nullable String reason() {
+    return requestedBy == null && TAKEN_OVER.equals(refusal)
+        ? "no bank serves this round. Since it began the hub was replaced, and only the one that ran it can tell why it ended"
+        : refusal;
+  }
+
   /** Whether nobody knows how it ended. It may have been published. */
   public boolean forgotten() {
     return unconfirmed || FORGOTTEN.equals(refusal);

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.Map;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,16 @@ final class Endings {
   /** With this one, unless its round is there. */
   static List<Ended> withUnknown(List<Ended> all, Ended one) {
     return find(all, one.round()).isPresent() ? all : with(all, one);
+  }
+
+  /** With these keys, which are by round, where it has none. */
+  static List<Ended> keyed(List<Ended> all, Map<Long, String> keys) {
+    return all.stream()
+        .map(each -> {
+          String key = keys.get(each.round());
+          return key == null || each.key() != null ? each : each.withKey(key);
+        })
+        .toList();
   }
 
   /** With what the banks know of these rounds. */

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.Objects;
+import org.crosscut.protocol.members.Agenda;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +26,29 @@ public record Health(
     boolean standbyLost,
     long nextRound,
     boolean promotable,
-    List<Integer> disagreeing) {
+    List<Integer> disagreeing,
+ Agenda agenda) {
   /** That of a bank that has left. */
   static final Health DEPARTED =
-      new Health(true, false, null, List.of(), "", false, 0, false, List.of());
+      new Health(true, false, null, List.of(), "", false, 0, false, List.of(), Agenda.NONE);
+
+  /** A leader of release 0.5 tells of no agenda. */
+  public Health {
+    agenda = Objects.requireNonNullElse(agenda, Agenda.NONE);
+  }
 
   /** That of a hub whose log lacks the banks' epoch. */
   Health overtaken() {
     return new Health(
-        true, refused, refusal, unreachable, stage, standbyLost, 0, false, disagreeing);
+        true, refused, refusal, unreachable, stage, standbyLost, 0, false, disagreeing, Agenda.NONE);
+  }
+
+  Health staleUnless(boolean fresh) {
+    return new Health(stale || !fresh, refused, refusal, unreachable, stage, standbyLost, nextRound, promotable, disagreeing, agenda);
   }
 
   /** With what a hub knows of the members. No round opens while they are changing. */
-  Health among(boolean settled, List<Integer> banks) {
+  Health among(boolean settled, List<Integer> banks, Agenda told) {
     return new Health(
         stale || !banks.isEmpty(),
         refused,
@@ -45,7 +57,6 @@ public record Health(
         stage,
         standbyLost,
         settled ? nextRound : 0,
-        promotable,
-        banks);
+        promotable, banks, told);
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Instant;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Dropped", value = HubEvent.Dropped.class),
   @JsonSubTypes.Type(name = "Adopted", value = HubEvent.Adopted.class),
   @JsonSubTypes.Type(name = "Seated", value = HubEvent.Seated.class),
+  @JsonSubTypes.Type(name = "Mustered", value = HubEvent.Mustered.class),
+  @JsonSubTypes.Type(name = "GivenUp", value = HubEvent.GivenUp.class),
+  @JsonSubTypes.Type(name = "Keyed", value = HubEvent.Keyed.class),
   @JsonSubTypes.Type(name = "Finished", value = HubEvent.Finished.class),
   @JsonSubTypes.Type(name = "Refused", value = HubEvent.Refused.class),
   @JsonSubTypes.Type(name = "CaughtUp", value = HubEvent.CaughtUp.class)
@@ -112,6 +116,15 @@ public sealed interface HubEvent {
 
   /** Takes the members that banks have logged. */
   record Seated(Membership members) implements HubEvent {}
+
+  /** Takes a muster of the present epoch and members, or its heir. From level 3 on. */
+  record Mustered(Muster muster) implements HubEvent {}
+
+  /** The operator vouches that just these banks are stopped for good. From level 3 on. */
+  record GivenUp(List<Integer> banks) implements HubEvent {}
+
+  /** Takes from the banks the keys of rounds that it has only heard of. From level 3 on. */
+  record Keyed(Map<Long, String> keys) implements HubEvent {}
 
   /** Appends times and bytes, once the banks serve the clustering. */
   record Finished(Manifest manifest) implements HubEvent {}

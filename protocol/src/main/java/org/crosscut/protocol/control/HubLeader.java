@@ -1,5 +1,9 @@
 package org.crosscut.protocol.control;
 
+import java.util.TreeMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.crosscut.base.Levels;
 import java.time.InstantSource;
 import java.util.function.IntToLongFunction;
 import org.crosscut.protocol.members.Membership;
@@ -21,6 +25,9 @@ public final class HubLeader implements Decider<HubState> {
   private final CurrencyUmpire umpire;
   private final Adoption adoption;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private final Pacer keyings = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private final Echoes echoes = new Echoes();
+  private final Map<Long, String> keys = new TreeMap<>();
   private Office office;
   private Decider<HubState> acting;
   private long banksEpoch;
@@ -41,7 +48,7 @@ public final class HubLeader implements Decider<HubState> {
     this.errands = errands;
     this.book = book;
     this.clock = clock;
-    this.registrar = new Registrar(charter.configured(), effects);
+    this.registrar = new Registrar(charter, tenure, effects, errands, clock);
     registrar.follow(state);
     this.umpire = new CurrencyUmpire(registrar.circle(), nowMillis);
     this.adoption = new Adoption(charter, registrar.circle(), effects, errands);
@@ -51,14 +58,15 @@ public final class HubLeader implements Decider<HubState> {
 
   private Decider<HubState> deciderFor(HubState state, long nowMillis) {
     return state.office().publishes()
-        ? new Coordinator(charter, tenure, state, effects, errands, adoption, clock, nowMillis)
-        : new Understudy(charter, state, effects, adoption, clock, nowMillis);
+        ? new Coordinator(charter, tenure, state, effects, errands, adoption, registrar, clock, nowMillis)
+        : new Understudy(charter, state, effects, adoption, registrar, clock, nowMillis);
   }
 
   private Decider<HubState> in(HubState state, long nowMillis) {
     registrar.follow(state);
     Office now = state.office();
-    if (!now.equals(office) && (now.publishes() || office.publishes())) {
+    boolean changed = now.epoch() != office.epoch() || now.duty() != office.duty();
+    if (changed && (now.publishes() || office.publishes())) {
       acting = deciderFor(state, nowMillis);
     }
     office = now;
@@ -69,7 +77,7 @@ public final class HubLeader implements Decider<HubState> {
   public void hear(int bank, Signal message, long nowMillis) {
     if (!registrar.circle().has(bank)) return;
     switch (message) {
-      case Signal.Members(Membership logged) -> registrar.learn(logged);
+      case Signal.Members logged -> registrar.learn(logged.members());
       case Signal.Mark mark ->
           book.answer(bank, mark).ifPresent(kept -> effects.signal(bank, kept));
       case Signal.Claim claim ->
@@ -77,19 +85,31 @@ public final class HubLeader implements Decider<HubState> {
       case Signal.Copy _, Signal.Piece _, Signal.Lacking _ ->
           adoption.hear(bank, message, nowMillis);
       case Signal.Answer answer -> {
-        registrar.hear(bank, answer.stance(), answer.fence(), nowMillis);
+        registrar.hear(bank, new Stances.Heard(answer.stance(), answer.fence(), answer.held().round(), true, nowMillis));
         banksEpoch = Math.max(banksEpoch, answer.fence().epoch());
-        if (answer.mark() != null) book.keep(bank, answer.mark());
+        note(bank, answer.echo(), answer.keys(), nowMillis);
+ if (answer.mark() != null) book.keep(bank, answer.mark());
         if (answer.currency() != null) book.keepCurrency(answer.currency());
         acting.hear(bank, answer, nowMillis);
       }
       case Report report -> {
-        registrar.hear(bank, report.stance(), report.fence(), nowMillis);
+        if (report.unrivalled()) {
+registrar.hear(bank, new Stances.Heard(report.stance(), report.fence(), report.latest(), report.standby() != null, nowMillis));}
         banksEpoch = Math.max(banksEpoch, report.fence().epoch());
-        if (report.fence().epoch() == office.epoch()) acting.hear(bank, report, nowMillis);
+        note(bank, report.echo(), report.keys(), nowMillis);
+ if (report.fence().epoch() == office.epoch()) acting.hear(bank, report, nowMillis);
       }
       default -> acting.hear(bank, message, nowMillis);
     }
+  }
+
+  private void note(int bank, @Nullable Long echo, @Nullable Map<Long, String> logged, long nowMillis) {
+    echoes.hear(bank, echo, nowMillis);
+    if (logged != null && effects.level() >= Levels.GUARDS) keys.putAll(logged);
+  }
+
+  private boolean lacksKeys(HubState state) {
+    return !keys.isEmpty() && state.ended().stream().anyMatch(each -> each.key() == null && keys.containsKey(each.round()));
   }
 
   @Override
@@ -103,8 +123,12 @@ public final class HubLeader implements Decider<HubState> {
               ? HubEvent.NewEpoch.claim(charter.hub(), banksEpoch, clock.instant())
               : new HubEvent.NewEpoch(banksEpoch, false, clock.instant(), followed));
     }
-    in(state, nowMillis).step(state, nowMillis);
+    if (lacksKeys(state) && keyings.due(state.version(), nowMillis)) {
+      effects.propose(new HubEvent.Keyed(new TreeMap<>(keys)));
+    }
+    Decider<HubState> decider = in(state, nowMillis);
     registrar.step(state, nowMillis);
+    decider.step(state, nowMillis);
   }
 
   @Override
@@ -112,7 +136,8 @@ public final class HubLeader implements Decider<HubState> {
     Health health =
         in(state, nowMillis)
             .health(state, nowMillis)
-            .among(registrar.isSettled(nowMillis), registrar.disagreeing(nowMillis));
+            .among(registrar.isSettled() && !lacksKeys(state), registrar.disagreeing(nowMillis), registrar.agenda())
+.staleUnless(echoes.areFresh(registrar.circle().banks(), nowMillis));
     return banksEpoch > state.epoch() ? health.overtaken() : health;
   }
 

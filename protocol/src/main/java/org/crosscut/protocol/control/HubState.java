@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  * offered   → committed  Confirmed
  * open      → none       Refused
  * committed → none       Finished
- * any       → the same   Spending, Heard
+ * any       → the same   Spending, Heard, Mustered, GivenUp
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * any       → none       NewEpoch, for a later epoch
  * none      → none       Adopted, for a newer clustering; TookOver, in the epoch that it claims
- * none      → none       Dropped, for the newest clustering
+ * none      → none       Dropped, for the newest clustering; Keyed
  * none      → none       Seated, with more changes; so a round has the members throughout
  * </pre>
  *
@@ -78,7 +78,7 @@ public record HubState(
 
   /** That of a hub with an empty log. */
   public static HubState empty(HubSite hub) {
-    Office office = hub == HubSite.HUB ? Office.FIRST : new Office(0, Duty.STANDING_BY);
+    Office office = hub == HubSite.HUB ? Office.FIRST : Office.FIRST.in(0, Duty.STANDING_BY);
     return new HubState(
         0,
         EMPTY.attempt,
@@ -194,6 +194,20 @@ public record HubState(
     return current == null && !ended.isEmpty() && ended.getLast().forgotten();
   }
 
+  /** Whether the other hub may still be waiting for banks to serve this round. */
+  public boolean awaitsFigures(long round) {
+    return !office.publishes() && Held.by(this).equals(new Held(round, false));
+  }
+
+  /** Whether it ran its newest round itself, and has all that came of it. */
+  boolean sawLastEnding() {
+    if (ended.isEmpty()) return true;
+    Ended last = ended.getLast();
+    return last.requestedBy() != null
+        && !last.forgotten()
+        && (last.refusal() != null || last.round() == latestAttempt().round());
+  }
+
   /** The newest round, if it has been refused and awaits the banks' word. */
   public Optional<Ended> unconfirmed() {
     return awaitsEnding()
@@ -236,6 +250,8 @@ public record HubState(
     Current round = current;
     return switch (event) {
       case HubEvent.Heard e -> heard(e.round());
+      case HubEvent.Mustered(Muster muster) -> isNews(muster) ? in(office.with(muster)) : this;
+      case HubEvent.GivenUp e -> in(office.givingUp(e.banks()));
       case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
       case HubEvent.NewEpoch e -> e.epoch() > epoch() ? newEpoch(e) : this;
       default -> round == null ? betweenRounds(event) : during(round, event);
@@ -264,6 +280,7 @@ public record HubState(
       case HubEvent.Adopted e
           when Held.of(e.clustering().manifest()).compareTo(Held.by(this)) > 0 ->
           adopted(e).heard(e.clustering().manifest().id());
+      case HubEvent.Keyed e -> idle(version, attempt, Endings.keyed(ended, e.keys()), office);
       case HubEvent.Dropped e when e.round() == latestAttempt().round() -> dropped();
       case HubEvent.TookOver e when e.epoch() == epoch() && office.duty() == Duty.TAKING_OVER ->
           tookOver(e).heard(e.skipped());
@@ -325,7 +342,22 @@ public record HubState(
     return isHeard(round) ? this : withUnheardFrom(round >= attempt.round() ? 0 : round + 1);
   }
 
+  private boolean isNews(Muster muster) {
+    return muster.epoch() == epoch()
+        && muster.changes() == (members == null ? 0 : members.changes())
+        && (muster.heir() != null || !muster.isLike(office.muster()));
+  }
+
+  private HubState in(Office held) {
+    return noting(held, unheardFrom);
+  }
+
   private HubState withUnheardFrom(long round) {
+    return noting(office, round);
+  }
+
+  /** No bank goes by these, so the version stays. */
+  private HubState noting(Office held, long round) {
     return new HubState(
         version,
         attempt,
@@ -335,9 +367,7 @@ public record HubState(
         clusterings,
         publishedBy,
         reserved,
-        office,
-        members,
-        round);
+        held, members, round);
   }
 
   private HubState retried(Current round, HubEvent.Retried e) {
@@ -381,14 +411,15 @@ public record HubState(
         newest.round() == attempt.round()
             ? Endings.told(known, round -> round == e.attempt().round(), e.published())
             : Endings.with(known, Ended.heardOf(newest.round(), ending));
-    return idle(Math.max(version, e.version()), newest, history, office);
+    boolean wasOld = e.version() > version || newest.isAfter(attempt);
+    return idle(Math.max(version, e.version()), newest, history, wasOld ? office.with(null) : office);
   }
 
   /** Only the banks can tell whether one of them took up an offer. */
   private HubState newEpoch(HubEvent.NewEpoch e) {
     List<Ended> known = brokenOff(e.at(), Ended.TAKEN_OVER, !e.followed() || offered().isPresent());
     Duty duty = e.own() ? Duty.TAKING_OVER : Duty.STANDING_BY;
-    return idle(version, attempt, known, new Office(e.epoch(), duty));
+    return idle(version, attempt, known, office.in(e.epoch(), duty));
   }
 
   /** All banks are fenced, so no round after the newest clustering's can be published any more. */
@@ -403,7 +434,7 @@ public record HubState(
     }
     known = Endings.withUnknown(known, Ended.heardOf(e.skipped(), Ended.SKIPPED));
     return idle(
-        version, new AttemptId(e.skipped(), 0), known, new Office(epoch(), Duty.PUBLISHING));
+        version, new AttemptId(e.skipped(), 0), known, office.in(epoch(), Duty.PUBLISHING));
   }
 
   private HubState adopted(HubEvent.Adopted e) {

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.protocol.members.Membership;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -41,6 +42,10 @@ final class Hubs {
     /** By then it has marked its reads stale, however late the bank's last word reached it. */
     boolean isLost(long nowMillis) {
       return nowMillis - heardMillis > Timing.OUTAGE_MILLIS;
+    }
+
+    Signal.Call lastCall() {
+      return Objects.requireNonNullElse(call, Signal.Call.NONE);
     }
 
     boolean calls(long nowMillis) {
@@ -103,10 +108,17 @@ final class Hubs {
   /** What the publishing hub should know of the other, if there is one. */
   Report.@Nullable Standby sighting(long nowMillis) {
     Line line = otherLine();
-    Signal.Call call = Objects.requireNonNullElse(line.call, new Signal.Call(0, 0, 0));
+    Signal.Call call = line.lastCall();
     return charter.standby()
         ? new Report.Standby(line.isLost(nowMillis), call.latest(), call.level())
         : null;
+  }
+
+  /** Whether the other hub is heard to stand by with these members, on a log that is whole. */
+  boolean seconds(Membership.Edition members, long nowMillis) {
+    Line line = otherLine();
+    Signal.Call call = line.lastCall();
+    return line.calls(nowMillis) && call.whole() && call.epoch() == epoch && members.equals(call.members());
   }
 
   /** Gives either hub what it has asked for of the newest clustering, and nothing else. */
@@ -154,14 +166,12 @@ final class Hubs {
               aside,
               state.prepared() != null,
               state.doubted(),
-              stance,
-              currency,
-              null);
-      if (line.answers.due(List.of(answer, sealed), nowMillis)) {
+              stance, state.keys(), null, currency, null);
+      if (line.answers.due(List.of(answer, sealed, line.calls(nowMillis)), nowMillis)) {
         long restMillis = state.open() ? Witness.IN_A_ROUND_MILLIS : 0;
         boolean marked = sealed && line.marks.due("mark", restMillis, nowMillis);
         effects.signal(
-            line.site, marked && witness != null ? answer.with(witness.seal(state)) : answer);
+            line.site, answer.with(line.lastCall().stamp(), marked && witness != null ? witness.seal(state) : null));
       }
     }
   }

@@ -1,12 +1,17 @@
 package org.crosscut.protocol.control;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a hub has logged of who publishes.
  *
  * @param epoch the newest that it knows of
+ * @param muster the last on this log, unless that has since proved to be an old copy
+ * @param givenUp the banks that its operator has declared lost for good, if any
  */
-public record Office(long epoch, Duty duty) {
-  static final Office FIRST = new Office(0, Duty.PUBLISHING);
+public record Office(long epoch, Duty duty, @Nullable Muster muster, @Nullable List<Integer> givenUp) {
+  static final Office FIRST = new Office(0, Duty.PUBLISHING, null, null);
 
   /** What this hub does in the epoch. */
   public enum Duty {
@@ -15,6 +20,22 @@ public record Office(long epoch, Duty duty) {
     /** It waits for every bank to log its epoch, and learns how the last round ended. */
     TAKING_OVER,
     PUBLISHING
+  }
+
+  Office in(long later, Duty held) {
+    return new Office(later, held, muster, held == Duty.STANDING_BY ? null : givenUp);
+  }
+
+  Office with(@Nullable Muster newer) {
+    return new Office(epoch, duty, newer, givenUp);
+  }
+
+  Office givingUp(List<Integer> banks) {
+    return new Office(epoch, duty, muster, banks);
+  }
+
+  boolean hasGivenUp(int bank) {
+    return givenUp != null && givenUp.contains(bank);
   }
 
   public boolean publishes() {

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.base.Levels;
+import org.crosscut.protocol.members.Motion;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -65,6 +67,7 @@ public final class Participant implements Decider<BankState> {
   private @Nullable Currency currency;
   private @Nullable Witness witness;
   private long loggedMillis;
+  private long obeyedEpoch;
 
   /** {@code accountsAtCut} gives the number of accounts known at an open round's cut. */
   public Participant(
@@ -116,7 +119,7 @@ public final class Participant implements Decider<BankState> {
       return;
     }
     hubs.hear(site, message, nowMillis);
-    if (message instanceof Signal.Members(Membership members)) delegate.hear(site, members);
+    if (message instanceof Signal.Members letter) delegate.hear(site, letter);
     dropFencedDirective();
     if (site == hubs.publisher()) hearPublisher(message, nowMillis);
   }
@@ -126,7 +129,8 @@ public final class Participant implements Decider<BankState> {
       witness.hear(message);
     }
     if (message instanceof Signal.Call call) {
-      if (call.epoch() == hubs.epoch() && directive == null) hearing.heard(HUB, 0, nowMillis);
+      if (call.epoch() == hubs.epoch() && directive == null) {hearing.heard(HUB, 0, nowMillis);
+ delegate.obey(call.members(), call.agenda());}
     } else if (message instanceof Signal.Claim answer) {
       if (currency != null && answer.kept() != null) {
         currency.granted(answer.kept());
@@ -140,6 +144,7 @@ public final class Participant implements Decider<BankState> {
         hearing.heard(HUB, heard.deafMillis(), nowMillis);
         if (directive == null || !directive.published().equals(heard.published())) commit = null;
         directive = heard;
+ delegate.obey(heard.members(), heard.agenda());
         effects.tally().learn(heard.count(), nowMillis);
       }
       // In a crowd few directives have it, so one that was overtaken counts too.
@@ -155,6 +160,10 @@ public final class Participant implements Decider<BankState> {
   }
 
   private void dropFencedDirective() {
+    if (obeyedEpoch < hubs.epoch()) {
+      obeyedEpoch = hubs.epoch();
+      delegate.obey(null, null);
+    }
     if (directive != null && directive.fence().epoch() < hubs.epoch()) {
       directive = null;
       effects.stop();
@@ -168,12 +177,13 @@ public final class Participant implements Decider<BankState> {
       withdraw(state, nowMillis);
       return;
     }
-    delegate.step();
+    delegate.step(state.fence(), nowMillis);
     purse.count(state);
     purse.spend(state, directive == null ? 0 : directive.allowance(), nowMillis);
     if (hubs.epoch() > state.epoch()) {
       BankEvent fenced = new BankEvent.Fenced(new Fence(hubs.epoch(), 0));
-      if (proposals.due(fenced, nowMillis)) effects.propose(fenced);
+      // A hub that hears of the fence must hear of all that the other hub has changed.
+      if (!delegate.isLogging() && proposals.due(fenced, nowMillis)) effects.propose(fenced);
     } else if (directive != null) {
       compute(state, directive, nowMillis);
       Optional<BankEvent> event = nextEvent(state, directive);
@@ -183,13 +193,16 @@ public final class Participant implements Decider<BankState> {
       if (event.filter(BankEvent.Prepared.class::isInstance).isEmpty()) {
         loggedMillis = nowMillis;
       }
+    } else {
+      // A takeover may be waiting for this bank's word.
+      reckoning(state).filter(event -> proposals.due(event, nowMillis)).ifPresent(effects::propose);
     }
     if (witness != null) {
       witness.step(state, nowMillis);
     }
     String code = currency == null ? null : currency.own();
     pings.step(directive, code, nowMillis);
-    Stance stance = new Stance(circle.edition(), state.register().motions(), effects.level());
+    Stance stance = delegate.stance(isInDoubt(state) ? List.of() : state.register().motions(), hubs.seconds(circle.edition(), nowMillis));
     reports.send(state, standing(state, nowMillis), stance, directive, nowMillis);
     hubs.supply(state);
     hubs.answer(state, stance, () -> health(state, nowMillis), code, witness, nowMillis);
@@ -269,7 +282,7 @@ public final class Participant implements Decider<BankState> {
     behind |= pings.inDoubt() || (witness != null && !witness.hasSealed());
     Report.Standby standby = hubs.sighting(nowMillis);
     boolean disagrees =
-        delegate.disagrees(hearing.unreachable(HUB, nowMillis) ? null : directive, nowMillis);
+        delegate.disagrees(directive != null && !hearing.unreachable(HUB, nowMillis), nowMillis);
     return new Health(
         behind || disagrees || !unreachable.isEmpty(),
         refused,
@@ -279,7 +292,7 @@ public final class Participant implements Decider<BankState> {
         standby != null && standby.lost(),
         0,
         false,
-        disagrees ? List.of(hubs.publisher()) : List.of());
+        disagrees ? List.of(hubs.publisher()) : List.of(), delegate.agenda());
   }
 
   @Override
@@ -345,7 +358,7 @@ public final class Participant implements Decider<BankState> {
           .map(c -> served(c, wanted));
     }
     if (state.missed(wanted.lastCut())) {
-      return Optional.of(new BankEvent.Missed(wanted.lastCut()));
+      return Optional.of(afterWithdrawals(state, new BankEvent.Missed(wanted.lastCut())));
     }
     long round = state.attempt().round();
     long newest = wanted.attempt().round();
@@ -355,19 +368,14 @@ public final class Participant implements Decider<BankState> {
     if (wanted.running() == null && state.isRaisedBy(wanted.fence())) {
       return Optional.of(new BankEvent.Fenced(wanted.fence()));
     }
-    if (!state.register().introduced() && delegate.agrees(wanted)) {
-      return Optional.of(new BankEvent.Introduced());
-    }
-    if (witness != null && !witness.isSettled(state)) {
-      // So a log that knows of its loss has also learnt of the members that it had missed.
-      return witness.loss(state).filter(_ -> delegate.agrees(wanted));
-    }
+    Optional<BankEvent> reckoning = reckoning(state);
+    if (reckoning.isPresent() || isInDoubt(state)) return reckoning;
     if (wanted.running() != null
-        && delegate.agrees(wanted)
+        && delegate.agrees()
         && wanted.attempt().isAfter(state.attempt())) {
       return Optional.of(
           new BankEvent.Joined(
-              wanted.attempt(), tenure, wanted.requestedAt(), wanted.fence().epoch()));
+              wanted.attempt(), tenure, wanted.requestedAt(), wanted.fence().epoch(), effects.level() >= Levels.GUARDS ? wanted.key() : null));
     }
     if (state.open()
         && state.prepared() == null
@@ -378,6 +386,27 @@ public final class Participant implements Decider<BankState> {
             c.manifest().finishedAt() != null && c.manifest().id() == state.latestAttempt().round())
         .filter(_ -> !state.clusterings().getLast().finished())
         .map(c -> served(c, wanted));
+  }
+
+  /** Whether the log may be an old copy, and has yet to say so. */
+  private boolean isInDoubt(BankState state) {
+    return (witness != null && !witness.isSettled(state))
+        || (directive != null && state.missed(directive.lastCut()));
+  }
+
+  /** What the log must learn of its own past. It first learns of the members that it had missed. */
+  private Optional<BankEvent> reckoning(BankState state) {
+    if (!delegate.agrees()) return Optional.empty();
+    if (!state.register().introduced()) return Optional.of(new BankEvent.Introduced());
+    return witness == null || witness.isSettled(state)
+        ? Optional.empty()
+        : witness.loss(state).map(loss -> afterWithdrawals(state, loss));
+  }
+
+  /** The admin may have withdrawn any motion in the entries that were lost. */
+  private static BankEvent afterWithdrawals(BankState state, BankEvent loss) {
+    List<Motion> motions = state.register().motions();
+    return motions.isEmpty() ? loss : new BankEvent.Withdrawn(motions.getFirst().name());
   }
 
   private BankEvent served(Directive.Commit commit, Directive wanted) {

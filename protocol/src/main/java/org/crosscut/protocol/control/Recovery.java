@@ -10,7 +10,8 @@ record Recovery(
     Banks banks,
     Adoption adoption,
     Coordinator.Errands errands,
-    InstantSource clock) {
+    InstantSource clock,
+ Spell unfinished) {
   /**
    * What the log must learn from the banks, because its data was lost or another hub's turn ended.
    */
@@ -23,15 +24,18 @@ record Recovery(
         .aheadOf(state, clock.instant())
         .or(() -> forgotten(state))
         .or(() -> adoption.step(state, banks.held(nowMillis), nowMillis))
-        .or(() -> leftUnfinished(state));
+        .or(() -> leftUnfinished(state, nowMillis));
   }
 
-  /** A round that was committed by a hub that is gone ends once all banks serve it. */
-  private Optional<HubEvent> leftUnfinished(HubState state) {
-    return state
-        .latest()
-        .filter(last -> state.current() == null && !last.finished())
-        .filter(this::allAwaitFigures)
+  /**
+   * A round that was committed by a hub that is gone ends once all banks serve it that can. One that
+   * has left may not know of that, and needs time to mark its reads stale.
+   */
+  private Optional<HubEvent> leftUnfinished(HubState state, long nowMillis) {
+    Optional<Clustering> latest = state.latest().filter(last -> state.current() == null && !last.finished());
+    boolean marked = unfinished.lasted(latest.isPresent(), Timing.MARKED_MILLIS, nowMillis);
+    return latest
+        .filter(last -> allAwaitFigures(last, marked))
         .map(last ->
             new Clustering(
                 last.finishedWith(last.manifest().bytes(), clock.instant()), last.files()))
@@ -47,9 +51,9 @@ record Recovery(
             _ -> new HubEvent.CaughtUp(state.version(), 0, state.attempt(), clock.instant(), null));
   }
 
-  private boolean allAwaitFigures(Clustering last) {
-    return circle.banks().stream()
-        .filter(bank -> last.manifest().cuts().containsKey(circle.members().nameOf(bank)))
-        .allMatch(bank -> banks.awaitsFigures(bank, last));
+  private boolean allAwaitFigures(Clustering last, boolean marked) {
+    return last.manifest().banks().stream()
+        .map(circle.members()::numberOf)
+        .allMatch(bank -> banks.awaitsFigures(bank, last) || (marked && (!circle.has(bank) || banks.cannotServe(bank, last))));
   }
 }

@@ -1,20 +1,24 @@
 package org.crosscut.protocol.control;
 
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.crosscut.base.Levels;
+import org.crosscut.protocol.control.Ballot.Change;
+import org.crosscut.protocol.control.Stances.Heard;
+import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
-import org.crosscut.protocol.members.Motion;
-import org.crosscut.protocol.members.Stance;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hub leader's part in changes of the members. It counts the banks' motions, and brings every
  * site's membership up to the others'.
+ *
+ * <p>Once a change seems carried, each of its movers must confirm it in a new <em>poll</em>. So all
+ * their words stood at one moment, when that poll began.
  *
  * <p>A change takes effect in the log of one bank, the <em>clerk</em>, and a hub logs only what
  * some bank has. So a hub that is lost, restored or replaced takes no decision with it. All
@@ -24,41 +28,80 @@ final class Registrar {
   /** A membership may have 256 certificates, so it is not sent with each heartbeat. */
   private static final long AGAIN_MILLIS = 3000;
 
-  private record Heard(Stance stance, long taken, long atMillis) {}
-
-  private record Change(int clerk, Membership next) {}
+  /** {@code changes} are those that it may still decide. */
+  private record Poll(long id, List<Change> changes, long beganMillis, long endsMillis) {
+    /** A bank of release 0.5 names no poll, so all that can be had is a later heartbeat. */
+    boolean isAnswered(Heard heard) {
+      Long named = heard.stance().confirms();
+      return named != null
+          ? named == id
+          : heard.stance().level() < Levels.GUARDS
+              && heard.atMillis() - beganMillis >= Timing.HEARTBEAT_MILLIS;
+    }
+  }
 
   private final Circle circle;
+  private final Stances stances;
+  private final Mandate mandate;
   private final Effects<HubEvent, ?> effects;
-  private final SortedMap<Integer, Heard> heard = new TreeMap<>();
   private final Map<Integer, Pacer> letters = new HashMap<>();
-  private final Pacer changes = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Spell discord = new Spell();
-  private Membership known;
 
-  Registrar(Membership configured, Effects<HubEvent, ?> effects) {
-    this.circle = new Circle(configured);
+  /** By clerk, what it was sent and may have logged. */
+  private final Map<Integer, Change> entrusted = new HashMap<>();
+
+  private Membership known;
+  private long taken;
+  private long lastPoll;
+  private long decided;
+  private @Nullable Poll poll;
+  private Agenda agenda = Agenda.NONE;
+
+  Registrar(
+      Charter charter,
+      long tenure,
+      Effects<HubEvent, ?> effects,
+      Coordinator.Errands errands,
+      InstantSource clock) {
+    this.circle = new Circle(charter.configured());
+    this.stances = new Stances(circle);
+    this.mandate = new Mandate(charter, circle, stances, effects, errands, clock);
     this.effects = effects;
-    this.known = configured;
+    this.known = charter.configured();
+    this.lastPoll = tenure * 1_000_003;
   }
 
   void follow(HubState state) {
+    Membership.Edition before = circle.edition();
     circle.follow(state);
-    heard.keySet().removeIf(bank -> !circle.has(bank));
+    if (!before.equals(circle.edition())) {
+      entrusted.clear();
+      poll = null;
+      agenda = Agenda.NONE;
+    }
   }
 
   Circle circle() {
     return circle;
   }
 
-  void hear(int bank, Stance stance, Fence fence, long nowMillis) {
-    heard.put(bank, new Heard(stance, fence.taken(), nowMillis));
+  void hear(int bank, Heard heard) {
+    taken = Math.max(taken, heard.fence().taken());
+    if (heard.stance().rivalled() == null) stances.hear(bank, heard);
   }
 
   /** Takes what a bank has logged. */
   void learn(Membership logged) {
     known = circle.members().merged(known).merged(logged);
+  }
+
+  Agenda agenda() {
+ return agenda;
+  }
+
+  boolean isWhole(HubState state) {
+    return mandate.isWhole(state);
   }
 
   void step(HubState state, long nowMillis) {
@@ -73,86 +116,122 @@ final class Registrar {
     }
     known = Membership.configured(List.of());
     for (int bank : differing()) {
-      Object gist = List.of(circle.edition(), stanceOf(bank).edition());
+      Object gist = List.of(circle.edition(), stances.of(bank).orElseThrow().stance().edition());
       Pacer pacer = letters.computeIfAbsent(bank, _ -> new Pacer(AGAIN_MILLIS));
       if (pacer.due(gist, nowMillis)) tell(bank, own);
     }
+    mandate.step(state, nowMillis);
     if (state.current() == null && state.office().duty() != Office.Duty.STANDING_BY) {
-      change(nowMillis)
-          .filter(change -> changes.due(change, nowMillis))
-          .ifPresent(change -> tell(change.clerk, change.next));
+      count(state, nowMillis);
+    } else {
+      poll = null;
+      agenda = Agenda.NONE;
     }
   }
 
-  /** Whether a round that opens now would be one of the right banks. */
-  boolean isSettled(long nowMillis) {
-    return differing().isEmpty() && change(nowMillis).isEmpty();
+  private void count(HubState state, long nowMillis) {
+    Ballot ballot = ballot(stances.inReach(nowMillis, _ -> true));
+    List<Integer> present = stances.inReach(nowMillis, heard -> mandate.follows(heard, state));
+    List<Change> due = permitted(ballot, state, present);
+    if (due.isEmpty() && entrusted.isEmpty()) {
+      poll = null;
+    } else if (poll == null
+        || nowMillis >= poll.endsMillis
+        || (entrusted.isEmpty() && !poll.changes.containsAll(due))) {
+      poll = new Poll(++lastPoll, due, nowMillis, nowMillis + Timing.UNREACHABLE_MILLIS);
+    } else {
+      decide(poll, state, nowMillis);
+    }
+    Map<String, List<String>> awaited = ballot.awaited();
+    Stream.concat(due.stream(), entrusted.values().stream())
+        .flatMap(change -> change.motions().stream())
+        .forEach(motion -> awaited.put(motion.name(), List.of()));
+    Optional<String> impasse =
+        ballot.carried().stream()
+            .flatMap(change -> mandate.objection(change, state, present).stream())
+            .findFirst()
+            .or(ballot::impasse);
+    agenda = new Agenda(poll == null ? null : poll.id, awaited, impasse.orElse(null));
   }
 
-  /** The banks that have listed other members for longer than a change takes. */
-  List<Integer> disagreeing(long nowMillis) {
-    List<Integer> now = differing().stream().filter(bank -> isInReach(bank, nowMillis)).toList();
-    return discord.lasted(!now.isEmpty(), Timing.DISCORD_MILLIS, nowMillis) ? now : List.of();
+  /** A poll decides one change. The next shows whether its clerk has logged that. */
+  private void decide(Poll open, HubState state, long nowMillis) {
+    if (open.id == decided || !effects.isUnrivalled()) return;
+    List<Integer> answered =
+        stances.where(heard -> open.isAnswered(heard) && heard.fence().epoch() == state.epoch());
+    List<Integer> present =
+        stances.where(heard -> open.isAnswered(heard) && mandate.follows(heard, state));
+    present.forEach(entrusted::remove);
+    if (isBehind(state, nowMillis)) return;
+    for (Change change : permitted(ballot(answered), state, present)) {
+      Optional<Integer> clerk = clerk(change, present, state);
+      if (clerk.isEmpty() || !open.changes.contains(change)) continue;
+      if (mandate.prepares(change, state, nowMillis)) {
+        effects.signal(clerk.get(), new Signal.Members(change.next(), open.id, taken));
+        entrusted.put(clerk.get(), change);
+        decided = open.id;
+        poll = new Poll(open.id, List.of(), open.beganMillis, nowMillis + Timing.HEARTBEAT_MILLIS);
+      }
+      return;
+    }
   }
 
-  private List<Integer> differing() {
-    return heard.keySet().stream()
-        .filter(bank -> !stanceOf(bank).edition().equals(circle.edition()))
+  private Ballot ballot(List<Integer> banks) {
+    return Ballot.among(banks, circle.members(), stances);
+  }
+
+  private List<Change> permitted(Ballot ballot, HubState state, List<Integer> present) {
+    return ballot.carried().stream()
+        .filter(change -> mandate.objection(change, state, present).isEmpty())
         .toList();
   }
 
-  /** The first motion that is carried, unless a bank knows of a change that this hub does not. */
-  private Optional<Change> change(long nowMillis) {
-    int own = circle.edition().changes();
-    if (differing().stream().anyMatch(bank -> stanceOf(bank).edition().changes() > own)) {
-      return Optional.empty();
-    }
-    return heard.values().stream()
-        .flatMap(bank -> bank.stance.motions().stream())
-        .distinct()
-        .filter(motion -> circle.members().allows(motion) && isCarried(motion))
-        .flatMap(motion ->
-            clerk(motion, nowMillis)
-                .map(bank -> new Change(bank, circle.members().after(motion)))
-                .stream())
-        .findFirst();
+  /** Whether a bank in reach has something to teach this hub, which a leaver would take along. */
+  private boolean isBehind(HubState state, long nowMillis) {
+    return !stances
+        .inReach(
+            nowMillis,
+            heard ->
+                heard.stance().edition().changes() > circle.edition().changes()
+                    || heard.fence().epoch() > state.epoch()
+                    || heard.latest() > state.latestAttempt().round()
+                    || (state.office().publishes() && heard.fence().taken() >= state.nextRound()))
+        .isEmpty();
   }
 
-  private boolean isCarried(Motion motion) {
-    IntPredicate moves =
-        bank -> heard.containsKey(bank) && stanceOf(bank).motions().contains(motion);
-    return moves.test(motion.number())
-        || circle.banks().stream().allMatch(bank -> bank == motion.number() || moves.test(bank));
-  }
-
-  /** Departures commute, so any bank will do that knows of as many rounds as the leaver. */
-  private Optional<Integer> clerk(Motion motion, long nowMillis) {
-    if (motion.admits()) return Optional.of(circle.banks().getFirst());
-    return circle
-        .where(bank ->
-            bank != motion.number()
-                && isInReach(bank, nowMillis)
-                && stanceOf(bank).edition().equals(circle.edition())
-                && takenAt(bank) >= takenAt(motion.number()))
-        .stream()
+  /**
+   * Departures commute, so any bank will do that knows of as many rounds as any site.
+   * A hub that takes over has only its letter to tell it of them.
+   */
+  private Optional<Integer> clerk(Change change, List<Integer> present, HubState state) {
+    if (change.admits()) return Optional.of(circle.banks().getFirst()).filter(present::contains);
+    long last = Math.max(taken, state.nextRound() - 1);
+    return present.stream()
+        .filter(change.next()::has)
+        .filter(bank -> !state.office().publishes() || takenAt(bank) >= last)
         .findFirst();
   }
 
   private long takenAt(int bank) {
-    Heard last = heard.get(bank);
-    return last == null ? 0 : last.taken;
+    return stances.of(bank).map(heard -> heard.fence().taken()).orElse(0L);
   }
 
-  private boolean isInReach(int bank, long nowMillis) {
-    Heard last = heard.get(bank);
-    return last != null && nowMillis - last.atMillis <= Timing.UNREACHABLE_MILLIS;
+  /** Whether a round that opens now would be one of the right banks. */
+  boolean isSettled() {
+    return differing().isEmpty() && poll == null;
   }
 
-  private Stance stanceOf(int bank) {
-    return Objects.requireNonNull(heard.get(bank)).stance;
+  /** The banks that have listed other members for longer than a change takes. */
+  List<Integer> disagreeing(long nowMillis) {
+    List<Integer> now = stances.inReach(nowMillis, heard -> !stances.agrees(heard));
+    return discord.lasted(!now.isEmpty(), Timing.DISCORD_MILLIS, nowMillis) ? now : List.of();
+  }
+
+  private List<Integer> differing() {
+    return stances.where(heard -> !stances.agrees(heard));
   }
 
   private void tell(int bank, Membership members) {
-    effects.signal(bank, new Signal.Members(members));
+    effects.signal(bank, new Signal.Members(members, null, taken));
   }
 }

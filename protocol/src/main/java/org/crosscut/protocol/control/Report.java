@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param allowance the one that it goes by
  * @param count of the round's bytes; between steps of the round, only the bank's own total
  * @param doubted as {@link BankState#doubted}
+ * @param keys as {@link BankState#keys}
+ * @param echo the stamp of the newest directive
  * @param standby absent if the bank knows of only one hub
  */
 public record Report(
@@ -47,7 +49,7 @@ public record Report(
     long allowance,
     Tally.@Nullable Count count,
     long doubted,
-    Stance stance,
+    Stance stance, @Nullable Map<Long, String> keys, @Nullable Long echo,
     @Nullable Standby standby)
     implements Signal {
   /**

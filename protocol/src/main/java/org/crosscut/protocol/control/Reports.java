@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ final class Reports {
   private final LongUnaryOperator accountsAtCut;
   private final Pacer pacer = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Map<Integer, Long> sentMillisByStamp = new HashMap<>();
+  private final Pacer polls = new Pacer(Timing.HEARTBEAT_MILLIS / 2);
+  private @Nullable Long answeredPoll;
   private long sequence;
   private long toldAllowance;
   private List<Long> reportedStep = List.of();
@@ -77,13 +80,17 @@ final class Reports {
     // The hub is about to close its count, so a new leader's handshakes cannot wait.
     long lateBytes = state.open() ? 0 : traffic.total();
     Report.Standby standby = hubs.sighting(nowMillis);
+    // Each report may prompt a directive, so the polls of two leaders must not be news in turn.
+    if (!Objects.equals(stance.confirms(), answeredPoll) && polls.due("any", nowMillis)) {
+      answeredPoll = stance.confirms();
+    }
     Object gist =
         List.of(
             Optional.ofNullable(standby),
             heard == null && hubs.epoch() > 0,
             state.version(),
             shared.version(),
-            standing.gist(),
+            standing.gist(), Optional.ofNullable(answeredPoll),
             silent.keySet(),
             deafMillis > 0,
             held ? unsentBytes : 0,
@@ -117,8 +124,7 @@ final class Reports {
             allowance,
             count == null ? null : toTell(count, List.of(state.version(), hubVersion)),
             state.doubted(),
-            stance,
-            standby);
+            stance, state.keys(), heard == null ? 0 : heard.stamp(), standby);
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
     hubs.tell(report);

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.Map;
+import org.crosscut.protocol.members.Agenda;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -74,8 +76,17 @@ public sealed interface Signal
    *
    * @param epoch the newest that it has logged, which is its own if it is taking over
    * @param latest the round of the clustering that it holds
+   * @param members absent from a hub of release 0.5
+   * @param whole whether its log is known to have lost no change of them
+   * @param stamp for its {@link Echoes}
    */
-  record Call(long epoch, long latest, int level) implements Signal {}
+  record Call(long epoch, long latest, int level, Membership.@Nullable Edition members, boolean whole, @Nullable Agenda agenda, long stamp) implements Signal {
+    static final Call NONE = new Call(0, 0, 0, null, false, null, 0);
+
+    Call at(long nowMillis) {
+      return new Call(epoch, latest, level, members, whole, agenda, Echoes.stamp(nowMillis));
+    }
+  }
 
   /**
    * A bank's heartbeat to such a hub, from its log and its {@link Health}.
@@ -85,6 +96,8 @@ public sealed interface Signal
    *     silent
    * @param prepared whether it holds labels for the joined round which it does not serve
    * @param doubted as {@link BankState#doubted}
+   * @param keys as {@link BankState#keys}
+   * @param echo the stamp of the last call
    * @param mark its sealed watermark, now and then
    */
   record Answer(
@@ -97,11 +110,11 @@ public sealed interface Signal
       boolean otherAside,
       boolean prepared,
       long doubted,
-      Stance stance,
+      Stance stance, @Nullable Map<Long, String> keys, @Nullable Long echo,
       @Nullable String currency,
       @Nullable String mark)
       implements Signal {
-    Answer with(String sealed) {
+    Answer with(long stamp, @Nullable String sealed) {
       return new Answer(
           fence,
           joined,
@@ -112,8 +125,7 @@ public sealed interface Signal
           otherAside,
           prepared,
           doubted,
-          stance,
-          currency,
+          stance, keys, stamp, currency,
           sealed);
     }
   }
@@ -124,8 +136,13 @@ public sealed interface Signal
   /** The bank's answer, with its own amount rounded as at the hub that published it. */
   record Copy(Directive.Commit commit) implements Signal {}
 
-  /** From a hub to a bank that lists others, or should; and back, if the bank knows more. */
-  record Members(Membership members) implements Signal {}
+  /**
+   * From a hub to a bank that lists others, or should; and back, if the bank knows more.
+   *
+   * @param poll present if no log has this change yet. It is void once another poll has begun.
+   * @param taken as in {@link Fence}. A bank logs it first, so that no number leaves with another.
+   */
+  record Members(Membership members, @Nullable Long poll, long taken) implements Signal {}
 
   /** The sender's nodes whose certificates no longer speak for it. */
   record Retired(List<String> nodes) implements Signal {}

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import org.crosscut.protocol.members.Agenda;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ final class Understudy implements Decider<HubState> {
   private final Charter charter;
   private final Effects<HubEvent, ?> effects;
   private final Adoption adoption;
+  private final Registrar registrar;
   private final InstantSource clock;
   private final Circle circle;
   private final Hearing hearing;
@@ -36,12 +38,13 @@ final class Understudy implements Decider<HubState> {
       Charter charter,
       HubState state,
       Effects<HubEvent, ?> effects,
-      Adoption adoption,
+      Adoption adoption, Registrar registrar,
       InstantSource clock,
       long nowMillis) {
     this.charter = charter;
     this.effects = effects;
     this.adoption = adoption;
+ this.registrar = registrar;
     this.clock = clock;
     this.circle = new Circle(charter.configured());
     circle.follow(state);
@@ -79,9 +82,9 @@ final class Understudy implements Decider<HubState> {
     }
     // The other hub ends its round on this word, and all of this hub's voters must know by then.
     if (effects.sharedVersion() >= state.version()) sharedLatest = state.latestAttempt().round();
-    Signal.Call call = new Signal.Call(state.epoch(), sharedLatest, effects.level());
-    if (calls.due(List.of(call, circle.edition()), nowMillis)) {
-      circle.banks().forEach(bank -> effects.signal(bank, call));
+    Signal.Call call = new Signal.Call(state.epoch(), sharedLatest, effects.level(), circle.edition(), registrar.isWhole(state), registrar.agenda().unlessEmpty(), 0);
+    if (calls.due(call, nowMillis)) {
+      circle.banks().forEach(bank -> effects.signal(bank, call.at(nowMillis)));
     }
   }
 
@@ -128,6 +131,9 @@ final class Understudy implements Decider<HubState> {
     long joined = all.stream().mapToLong(Signal.Answer::joined).max().orElseThrow();
     long taken = all.stream().mapToLong(answer -> answer.fence().taken()).max().orElseThrow();
     long doubted = all.stream().mapToLong(Signal.Answer::doubted).max().orElseThrow();
+    if (answers.entrySet().stream().noneMatch(bank -> circle.isWitness(bank.getKey(), bank.getValue().joined()))) {
+      doubted = state.attempt().round();
+    }
     return Optional.of(new HubEvent.TookOver(state.epoch(), joined, taken + 1, doubted));
   }
 
@@ -145,6 +151,11 @@ final class Understudy implements Decider<HubState> {
     return answers.values().stream().anyMatch(answer -> answer.held().round() > own);
   }
 
+  /** Banks that have all joined since the last publication cannot tell of it. */
+  private boolean mayLackWhatLeaversHad(HubState state) {
+    return answers.values().stream().allMatch(answer -> answer.held().equals(Held.NONE) && answer.fence().taken() > state.latestAttempt().round() && circle.edition().changes() > 0);
+  }
+
   private SortedMap<Integer, Signal.Answer> heard(long nowMillis) {
     SortedMap<Integer, Signal.Answer> heard = new TreeMap<>(answers);
     heard.keySet().removeIf(bank -> hearing.unreachable(bank, nowMillis));
@@ -158,17 +169,17 @@ final class Understudy implements Decider<HubState> {
     TreeSet<Integer> unreachable = new TreeSet<>();
     heard.values().forEach(answer -> unreachable.addAll(answer.unreachable()));
     // A promotion must not stop rounds that the other hub could run.
-    boolean promotable = heard.size() == circle.size() || !unreachable.isEmpty();
-    unreachable.addAll(circle.where(bank -> !heard.containsKey(bank)));
+    List<Integer> unheard = circle.where(bank -> !heard.containsKey(bank));
+    boolean promotable = unreachable.containsAll(unheard) || unreachable.contains(charter.hub().other().site());
+    unreachable.addAll(unheard);
     unreachable.remove(charter.site());
     boolean stale =
         !unreachable.isEmpty()
             || state.office().duty() == Office.Duty.TAKING_OVER
-            || isBehind(state)
-            || heard.values().stream().anyMatch(Signal.Answer::stale);
+            || isBehind(state) || mayLackWhatLeaversHad(state) || heard.values().stream().anyMatch(Signal.Answer::stale);
     boolean refused = heard.values().stream().anyMatch(Signal.Answer::refused);
     return new Health(
-        stale, refused, null, List.copyOf(unreachable), "", false, 0, promotable, List.of());
+        stale, refused, null, List.copyOf(unreachable), "", false, 0, promotable, List.of(), Agenda.NONE);
   }
 
   @Override

@@ -103,6 +103,13 @@ public record Membership(List<Bank> banks) {
         : has(motion.number()) && numbers().size() > 1;
   }
 
+  /** Whether the motion has been neither carried nor overtaken. */
+  public boolean isOpen(Motion motion) {
+    return motion.admits()
+        ? motion.number() >= banks.size() && numberOf(motion.name()) < 0
+        : has(motion.number());
+  }
+
   /** With a motion that it {@link #allows}. */
   public Membership after(Motion motion) {
     List<Bank> next = new ArrayList<>(banks);

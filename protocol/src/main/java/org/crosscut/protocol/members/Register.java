@@ -37,13 +37,9 @@ public record Register(@Nullable Membership members, List<Motion> motions, boole
   private Register of(@Nullable Membership members, Stream<Motion> motions) {
     return new Register(
         members,
-        motions.filter(motion -> members == null || isOpen(motion, members)).toList(),
+        motions.filter(motion -> members == null || members.isOpen(motion)).toList(),
         introduced);
   }
 
-  private static boolean isOpen(Motion motion, Membership members) {
-    return motion.admits()
-        ? motion.number() >= members.banks().size() && members.numberOf(motion.name()) < 0
-        : members.has(motion.number());
-  }
+  
 }

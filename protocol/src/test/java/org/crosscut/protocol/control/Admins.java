@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * also holds every log to the promise "Members".
  */
 final class Admins {
-  private record Word(int bank, Motion motion) {}
+  
 
   private final Simulation world;
-  private final Set<Word> given = new HashSet<>();
-  private final Map<Integer, Long> admittedMillis = new HashMap<>();
+  private final Words words = new Words();
+  private final Set<Membership> seen = new HashSet<>();
   private @Nullable Membership all;
 
   Admins(Simulation world) {
@@ -47,20 +47,67 @@ final class Admins {
     Scheduler time = world.time;
     List<Integer> members = all().numbers();
     int next = all().banks().size();
-    int one = members.get(time.between(0, members.size() - 1));
-    // A hub on empty disks must find some member among the banks that it lists.
-    switch (time.between(0, one == world.founders - 1 ? 2 : 5)) {
+    int one = anyOf(members);
+    List<Integer> others = members.stream().filter(bank -> bank != one).toList();
+    switch (time.between(0, 8)) {
       case 0, 1, 2 -> {
-        if (next < world.names.size()) members.forEach(bank -> soon(bank, admit(next)));
+        int applicants = Math.min(time.between(1, 2), world.names.size() - next);
+        for (int newcomer = next; newcomer < next + applicants; newcomer++) {
+          for (int bank : members) soon(bank, admit(newcomer));
+        }
       }
       case 3 -> soon(one, remove(one));
       case 4 -> {
-        members.stream().filter(bank -> bank != one).forEach(bank -> soon(bank, remove(one)));
+        others.forEach(bank -> soon(bank, remove(one)));
         if (time.chance(0.5)) world.cut(one, time.between(5000, 30_000));
       }
+      case 5 -> part(members);
+      case 6 -> withdraw(one, "bank" + time.between(0, next));
       default ->
-          world.banks.get(one).commit(new BankEvent.Withdrawn("bank" + time.between(0, next)));
+          thinkAgain(
+              one,
+              next < world.names.size() && time.chance(0.5) ? admit(next) : remove(anyOf(members)),
+              others);
     }
+  }
+
+  private int anyOf(List<Integer> banks) {
+    return banks.get(world.time.between(0, banks.size() - 1));
+  }
+
+  /** The others speak once one has withdrawn its word: unheard, or after its last backup. */
+  private void thinkAgain(int one, Motion motion, List<Integer> others) {
+    SimulatedBank bank = world.banks.get(one);
+    move(one, motion);
+    world.time.after(
+        world.time.between(0, 3000),
+        () -> {
+          BankState backup = bank.state;
+          if (world.time.chance(0.5)) world.cut(one, world.time.between(1000, 20_000));
+          withdraw(one, motion.name());
+          if (world.time.chance(0.5)) bank.restoreAndAccept(backup);
+          others.stream().filter(b -> b != motion.number()).forEach(b -> soon(b, motion));
+        });
+  }
+
+  /** Each side has a hub, if there are two, and takes the other side for lost. */
+  private void part(List<Integer> members) {
+    Scheduler time = world.time;
+    Set<Integer> far = new HashSet<>(Set.of(world.hub.site + 1));
+    world.banks.stream().filter(_ -> time.chance(0.5)).forEach(bank -> far.add(bank.site));
+    int millis = time.between(10_000, 28_000);
+    for (int near = 0; near < world.sites(); near++) {
+      if (far.contains(near)) continue;
+      for (int other : far) {
+        Set<Integer> link = Set.of(near, other);
+        if (world.broken.add(link)) time.after(millis, () -> world.broken.remove(link));
+        if (members.containsAll(link)) {
+          soon(near, remove(other));
+          soon(other, remove(near));
+        }
+      }
+    }
+    time.after(time.between(0, 9000), () -> world.hubs.forEach(SimulatedHub::promote));
   }
 
   private void soon(int bank, Motion motion) {
@@ -69,37 +116,50 @@ final class Admins {
   }
 
   void move(int bank, Motion motion) {
-    given.add(new Word(bank, motion));
+    words.give(bank, motion);
     world.banks.get(bank).commit(new BankEvent.Moved(motion));
   }
 
+  void withdraw(int bank, String name) {
+    words.withdraw(bank, name);
+    world.banks.get(bank).commit(new BankEvent.Withdrawn(name));
+  }
+
   /** Each change that any log is the first to have must have had its words. */
-  void logged(int bank, BankState state) {
-    if (world.founders < world.names.size() && !hasLeft(bank))
-      assertNull(state.loss(), "ANewcomerHasLostNothing");
+  void logged(Membership told) {
     Membership before = all();
-    Membership own = state.register().members();
-    if (own == null || hasLeft(bank)) return;
-    assertTrue(before.agreesWith(own), "ANumberMeansOneBank");
-    for (int number = 0; number < own.banks().size(); number++) {
+    assertTrue(before.agreesWith(told), "ANumberMeansOneBank");
+    for (int number = 0; number < told.banks().size(); number++) {
+      int subject = number;
+      List<Integer> others = told.numbers().stream().filter(bank -> bank != subject).toList();
       if (number >= before.banks().size()) {
-        assertTrue(allOthersMoved(own, admit(number)), "AllAdmitANewcomer");
-        admittedMillis.put(number, world.time.now());
-      } else if (before.has(number) && !own.has(number)) {
+        assertTrue(words.stoodTogether(others, admit(number)), "AllAdmitANewcomer");
+      } else if (before.has(number) && !told.has(number)) {
         assertTrue(
-            given.contains(new Word(number, remove(number))) || allOthersMoved(own, remove(number)),
+            words.stoodTogether(List.of(number), remove(number))
+                || words.stoodTogether(others, remove(number)),
             "AnOutageIsNoDeparture");
       }
     }
-    all = before.merged(own);
+    all = before.merged(told);
+    if (!all.equals(told.merged(before))) {
+      // A departure that only one hub heard of goes with its clerk, if the rest remove that.
+      assertTrue(world.hubs.size() > 1, "OneConsortium");
+      if (seen.add(told)) all = told;
+    }
+    seen.add(told);
   }
 
-  /** A change may have been on its way while a newcomer was admitted. */
-  private boolean allOthersMoved(Membership members, Motion motion) {
-    return members.numbers().stream()
-        .filter(bank ->
-            motion.admits() || world.time.now() - admittedMillis.getOrDefault(bank, -5000L) >= 5000)
-        .allMatch(bank -> bank == motion.number() || given.contains(new Word(bank, motion)));
+  /** As the runbook says, a hub that lists no bank which is still a member is made again. */
+  void remakeStrandedHubs() {
+    assertTrue(world.hubs.stream().filter(hub -> hub.health().nextRound() > 0).count() < 2, "OnePublisher");
+    for (SimulatedHub hub : world.hubs) {
+      if (hub.members().numbers().stream().allMatch(this::hasLeft)) {
+        hub.listed = all().banks().size();
+        world.banks.stream().filter(bank -> hasLeft(bank.site)).forEach(bank -> bank.leaders.clear());
+        world.time.after(1000, hub::wipe);
+      }
+    }
   }
 
   /** By any bank's log. */

@@ -186,8 +186,7 @@ final class Invariants {
     world.banks.forEach(this::neverPartial);
     if (world.losesHubs) {
       world.banks.forEach(bank -> bank.state.latest().ifPresent(oneHub::serves));
-      // An only hub fences nobody, so a bank may log its offer after others have given that up.
-      if (world.hubs.size() > 1) oneHub.noBankIsLeftOut();
+      oneHub.noBankIsLeftOut();
     }
     List<Ended> ended = world.publisher().state.ended();
     assertTrue(

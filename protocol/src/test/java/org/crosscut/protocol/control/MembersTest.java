@@ -153,7 +153,9 @@ class MembersTest {
   }
 
   private static Simulation run(long seed) {
-    return run(seed, new Simulation(seed, seed % 3 > 0, seed % 2 == 0 ? 5_000 : NEVER, 0, 3));
+    Simulation world = new Simulation(seed, seed % 3 > 0, seed % 2 == 0 ? 5_000 : NEVER, 0, 3);
+    world.losesHubs |= seed % 2 == 1;
+    return run(seed, world);
   }
 
   static Simulation run(long seed, Simulation world) {

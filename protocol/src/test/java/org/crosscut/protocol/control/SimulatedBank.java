@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.crosscut.protocol.members.Membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -34,6 +36,17 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     return "labels of " + merged;
   }
 
+  /** It is restored and overruled, and its operator accepts the loss once that shows. */
+  void restoreAndAccept(BankState backup) {
+    if (doubt.overrule() == null) {
+      time.every(
+          2000,
+          () -> state.unacceptedLoss().ifPresent(l -> commit(new BankEvent.LossAccepted(l.round()))));
+    }
+    doubt = new BankEvent.Doubted("overrule at " + time.now(), null);
+    restore(backup);
+  }
+
   void ingest() {
     if (leader() != null) {
       acknowledged = ++position;
@@ -49,7 +62,10 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     if (state.open() && !before.open()) {
       cuts.put(state.attempt().round(), position);
     }
-    world.admins.logged(site, state);
+    if (event instanceof BankEvent.Seated(Membership members)) world.admins.logged(members);
+    if (world.founders < world.names.size() && !world.admins.hasLeft(site)) {
+      assertTrue(state.loss() == null || state.loss().round() == 0, "ANewcomerHasLostNothing");
+    }
     world.invariants.afterCommit();
   }
 

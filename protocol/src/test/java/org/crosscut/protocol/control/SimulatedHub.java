@@ -30,12 +30,16 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   int offersWithdrawn;
 
   final HubSite identity;
+  /** How many banks its settings list. */
+  int listed;
+
   private long restartedAfter;
   private long givenUp;
 
   SimulatedHub(Simulation world, HubSite identity) {
     super(world, world.siteOf(identity.site()), HubState.empty(identity));
     this.identity = identity;
+    listed = world.founders;
   }
 
   /** Claims the next epoch, as the HTTP call does. Returns whether it may. */
@@ -77,6 +81,10 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   /** Asks for a round, as the HTTP call does: only if none is running and all are reachable. */
   void request() {
+    request(null);
+  }
+
+  void request(@Nullable String key) {
     Leader leader = leader();
     long round = state.nextRound();
     if (leader != null && leader.decider().health(state, time.now()).nextRound() == round) {
@@ -84,7 +92,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       world.invariants.requested(round);
       leader.propose(
           new HubEvent.Requested(
-              spec, Instant.ofEpochMilli(time.now()), "test", leader.tenure, null, overrule));
+              spec, Instant.ofEpochMilli(time.now()), "test", leader.tenure, key, overrule));
     }
   }
 

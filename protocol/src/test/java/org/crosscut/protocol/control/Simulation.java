@@ -128,7 +128,7 @@ final class Simulation {
 
   Charter charter(int site, int keptClusterings) {
     List<String> listed =
-        names.subList(0, site < names.size() ? Math.max(founders, site + 1) : founders);
+        names.subList(0, site < names.size() ? Math.max(founders, site + 1) : hubs.get(site - names.size()).listed);
     return new Charter(
         Membership.configured(listed),
         onLinks(site),
@@ -174,14 +174,20 @@ final class Simulation {
 
   /** A minute of faults, then calm, in which a round must publish everywhere. */
   void run() {
+    boolean changing = founders < names.size();
+    if (changing) banks.forEach(bank -> bank.history = List.of("saved"));
     start();
     time.every(time.between(500, 6000), this::fault);
     time.every(1300, () -> whileStormy(() -> hubs.forEach(SimulatedHub::request)));
     if (losesHubs) new HubFaults(this).start();
-    if (founders < names.size()) admins.start();
+    if (changing) admins.start();
     time.runFor(60_000);
     stormy = false;
     time.runFor(45_000);
+    if (changing) {
+      admins.remakeStrandedHubs();
+      time.runFor(25_000);
+    }
     long next = publisher().state.nextRound();
     publisher().request();
     time.runFor(10_000);

@@ -1,5 +1,7 @@
 package org.crosscut.site.http;
 
+import org.jspecify.annotations.Nullable;
+import org.crosscut.protocol.members.Agenda;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.control.BankState;
@@ -14,18 +16,20 @@ import org.crosscut.site.NodeConfig;
  * @param banks all that ever were members, by number
  * @param changes how many have been admitted, and how many have left
  * @param motions what this bank's admin has asked for, and has yet to happen
+ * @param impasse why some change waits for an operator, if one does
  */
-public record MemberList(List<Bank> banks, int changes, List<Asked> motions) {
+public record MemberList(List<Bank> banks, int changes, List<Asked> motions, @Nullable String impasse) {
   /** One bank. */
   public record Bank(String name, int number, boolean left) {}
 
   /**
    * @param change {@code admit} or {@code leave}
+   * @param waitsFor the members whose word the hub lacks, when it has told
    */
-  public record Asked(String bank, String change) {}
+  public record Asked(String bank, String change, @Nullable List<String> waitsFor) {}
 
   /** By the log of a site that has that configuration. */
-  public static MemberList of(SiteState state, NodeConfig config) {
+  public static MemberList of(SiteState state, NodeConfig config, Agenda agenda) {
     Membership members = state.membersOr(Membership.configured(config.banks()));
     List<Motion> motions = state instanceof BankState bank ? bank.register().motions() : List.of();
     return new MemberList(
@@ -34,8 +38,8 @@ public record MemberList(List<Bank> banks, int changes, List<Asked> motions) {
             .toList(),
         members.changes(),
         motions.stream()
-            .map(motion -> new Asked(motion.name(), motion.admits() ? "admit" : "leave"))
-            .toList());
+            .map(motion -> new Asked(motion.name(), motion.admits() ? "admit" : "leave", agenda.awaited().get(motion.name())))
+            .toList(), agenda.impasse());
   }
 
   /** The names of the present members. */

@@ -1,5 +1,6 @@
 package org.crosscut.site.node;
 
+import org.crosscut.protocol.members.Agenda;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -94,7 +95,7 @@ class LeaseSimulationTest {
                       known,
                       0,
                       0,
-                      new Health(false, false, null, List.of(), "", false, 0, false, List.of()),
+                      new Health(false, false, null, List.of(), "", false, 0, false, List.of(), Agenda.NONE),
                       List.of())
                   .answer(
                       Optional.of(follower.served).filter(_ -> follower.serving),

@@ -1,0 +1,17 @@
+# Two parted banks removed each other, and both hubs published (M3)
+
+**Found by** a tester of members and takeovers.
+
+**How it showed.** North had the hub and south the standby. Each removed the other, and both hubs published a round 3.
+
+**Cause.** With two banks one word is that of all the others, and a hub that was taking over then fenced only the rest.
+
+**Fix.** A lone word removes an unheard bank only if the hub has a *muster*: it has heard both go by its epoch and members. The other hub's standing by, with the same members, also does.
+Otherwise it waits for `promote --without`, and says so. A hub logs whom it is about to leave alone, so that it does not go on with the other bank if the answer is lost.
+
+Asking only that a hub which takes over have a majority is too little: of three banks, one may confirm a removal, never hear of it, and then form a majority with the removed one.
+That can still happen, and the first removal is then lost with its clerk. But the clerk's side has no muster, and does not publish.
+
+**Cost.** If one of two banks is lost with the hub, an operator must act. Below level 3 a muster lasts only as long as its leader.
+
+**Test.** `LostSitesTest`, and `OnePublisher` in the simulation.

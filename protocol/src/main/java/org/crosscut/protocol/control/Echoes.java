@@ -1,0 +1,46 @@
+package org.crosscut.protocol.control;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Dates what the banks tell a hub, by the stamp of the hub's that each had last heard. Its arrival
+ * proves nothing: it may have lain in a paused process's socket.
+ */
+final class Echoes {
+  /** A coarse stamp costs fewer bytes. */
+  private static final long TICK_MILLIS = 250;
+
+  /** The other hub publishes nothing sooner without this one's knowledge. */
+  private static final long FRESH_TICKS =
+      (Timing.MARKED_MILLIS - Timing.HEARTBEAT_MILLIS / 2) / TICK_MILLIS;
+
+  private final Map<Integer, Long> byBank = new HashMap<>();
+
+  static long stamp(long nowMillis) {
+    return nowMillis / TICK_MILLIS;
+  }
+
+  /** A bank of release 0.5 has no echo. */
+  void hear(int bank, @Nullable Long echo, long nowMillis) {
+    if (echo == null) {
+      byBank.remove(bank);
+    } else {
+      byBank.merge(
+          bank, echo, (known, _) -> age(known, nowMillis) < age(echo, nowMillis) ? known : echo);
+    }
+  }
+
+  boolean areFresh(List<Integer> banks, long nowMillis) {
+    return banks.stream()
+        .map(byBank::get)
+        .allMatch(echo -> echo == null || age(echo, nowMillis) < FRESH_TICKS);
+  }
+
+  /** One from the future is by another leader's clock. */
+  private static long age(long echo, long nowMillis) {
+    return echo > stamp(nowMillis) ? Long.MAX_VALUE : stamp(nowMillis) - echo;
+  }
+}

@@ -1,0 +1,153 @@
+package org.crosscut.protocol.control;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.crosscut.base.Levels;
+import org.crosscut.protocol.control.Ballot.Change;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a hub may remove banks that it cannot hear. Such a bank may have removed the others
+ * already, or be going on with the other hub.
+ *
+ * <p>A majority's word will do. That of one bank of two needs a {@link Muster} as well, and failing
+ * that the hub's operator, who alone can tell a lost site from a parted one. So does the removal of
+ * several banks at once.
+ */
+final class Mandate {
+  private final Charter charter;
+  private final Circle circle;
+  private final Stances stances;
+  private final Effects<HubEvent, ?> effects;
+  private final Coordinator.Errands errands;
+  private final InstantSource clock;
+  private final Pacer records = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private final Pacer preparations = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+
+  /** Stands in for the log's, until the site's level lets that have one. */
+  private @Nullable Muster remembered;
+
+  /** By the count of changes, the bank that this leader was about to tell that it is the last. */
+  private final Map<Integer, Integer> heirs = new HashMap<>();
+
+  Mandate(
+      Charter charter,
+      Circle circle,
+      Stances stances,
+      Effects<HubEvent, ?> effects,
+      Coordinator.Errands errands,
+      InstantSource clock) {
+    this.charter = charter;
+    this.circle = circle;
+    this.stances = stances;
+    this.effects = effects;
+    this.errands = errands;
+    this.clock = clock;
+  }
+
+  /** Logs that all members have been heard, or that one which was given up is back. */
+  void step(HubState state, long nowMillis) {
+    Muster now = present(state);
+    boolean allHeard = stances.where(heard -> follows(heard, state)).size() == circle.size();
+    if (allHeard && !now.isLike(remembered)) remembered = now.withHeir(heirs.get(now.changes()));
+    if (stances.inReach(nowMillis, _ -> true).stream().anyMatch(state.office()::hasGivenUp)) {
+      propose(new HubEvent.GivenUp(List.of()), records, nowMillis);
+    } else if (logs()
+        && remembered != null
+        && now.isLike(remembered)
+        && !now.isLike(state.office().muster())) {
+      propose(new HubEvent.Mustered(remembered), records, nowMillis);
+    }
+  }
+
+  /**
+   * Why the change must wait for an operator, if it must.
+   *
+   * @param present the banks that follow this hub now
+   */
+  Optional<String> objection(Change change, HubState state, List<Integer> present) {
+    List<Integer> absent = change.expelled().stream().filter(b -> !present.contains(b)).toList();
+    if (absent.stream().allMatch(state.office()::hasGivenUp)
+        || (absent.size() == 1 && (change.movers().size() > 1 || isBacked(change, state)))) {
+      return Optional.empty();
+    }
+    List<String> names = absent.stream().map(circle.members()::nameOf).toList();
+    return Optional.of(
+        "%s cannot tell whether the consortium goes on elsewhere with %s, so the removal waits for its operator. Make sure that all their nodes are stopped for good, and then run 'crosscut promote DIR %1$s --without %s'"
+            .formatted(
+                charter.hub().siteName(), String.join(" and ", names), String.join(",", names)));
+  }
+
+  /** Either the leaver or the other hub must know that the two of them are not enough. */
+  private boolean isBacked(Change change, HubState state) {
+    int mover = change.movers().getFirst();
+    Muster muster = muster(state);
+    boolean current = present(state).isLike(muster);
+    boolean rivalled =
+        stances.of(change.leavers().getFirst()).filter(stances::knowsMore).isPresent()
+            || (muster != null && muster.heir() != null && muster.heir() != mover);
+    Stances.Heard word = stances.of(mover).orElseThrow();
+    return isWhole(state)
+        && !rivalled
+        && (current || !word.twoHubs() || word.stance().seconded() != null);
+  }
+
+  /** Whether the log has all that must come before the change. If not, this proposes it. */
+  boolean prepares(Change change, HubState state, long nowMillis) {
+    if (state.office().publishes()
+        && !isWhole(state)
+        && change.leavers().stream().anyMatch(bank -> stances.of(bank).isEmpty())) {
+      // The leaver alone may have logged the last round's number, which a takeover skips.
+      if (preparations.due(state.epoch(), nowMillis)) {
+        effects.propose(HubEvent.NewEpoch.claim(charter.hub(), state.epoch(), clock.instant()));
+      }
+      return false;
+    }
+    List<Integer> rest = change.next().numbers();
+    if (rest.size() > 1) return true;
+    Muster due = present(state).withHeir(rest.getFirst());
+    heirs.put(due.changes(), rest.getFirst());
+    if (due.equals(muster(state)) || !(due.isLike(muster(state)) || due.isLike(remembered))) {
+      return true;
+    }
+    remembered = due;
+    if (logs()) propose(new HubEvent.Mustered(remembered), preparations, nowMillis);
+    return false;
+  }
+
+  /** Whether the log is known to have lost no change of the members. */
+  boolean isWhole(HubState state) {
+    String overrule = errands.lastOverrule().orElse(null);
+    Muster muster = muster(state);
+    if (muster != null) return Objects.equals(muster.overrule(), overrule);
+    // A hub opens a round only once it has heard all members.
+    return overrule == null
+        && !state.ended().isEmpty()
+        && state.ended().getLast().requestedBy() != null;
+  }
+
+  boolean follows(Stances.Heard heard, HubState state) {
+    return stances.agrees(heard) && heard.fence().epoch() == state.epoch();
+  }
+
+  private Muster present(HubState state) {
+    return new Muster(
+        state.epoch(), circle.edition().changes(), errands.lastOverrule().orElse(null), null);
+  }
+
+  private @Nullable Muster muster(HubState state) {
+    return logs() ? state.office().muster() : remembered;
+  }
+
+  private boolean logs() {
+    return effects.level() >= Levels.GUARDS;
+  }
+
+  private void propose(HubEvent event, Pacer pacer, long nowMillis) {
+    if (pacer.due(event, nowMillis)) effects.propose(event);
+  }
+}

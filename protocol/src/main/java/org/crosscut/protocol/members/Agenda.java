@@ -1,0 +1,28 @@
+package org.crosscut.protocol.members;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the changes of the members stand at the hub, which tells the banks between rounds.
+ *
+ * @param poll present while banks are to confirm their words. No two are alike.
+ * @param awaited by the bank that is to join or leave, those whose word is lacking. It is empty
+ *     while the change is being made.
+ * @param impasse why some change cannot happen until an operator acts
+ */
+public record Agenda(
+    @Nullable Long poll, Map<String, List<String>> awaited, @Nullable String impasse) {
+  public static final Agenda NONE = new Agenda(null, Map.of(), null);
+
+  /** For a heartbeat: absent if there is nothing on it. */
+  public @Nullable Agenda unlessEmpty() {
+    return equals(NONE) ? null : this;
+  }
+
+  /** Whether it may be too late to withdraw a word about that bank. */
+  public boolean isDeciding(String bank) {
+    return List.of().equals(awaited.get(bank));
+  }
+}
