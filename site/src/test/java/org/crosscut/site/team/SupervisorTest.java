@@ -72,8 +72,8 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   private Optional<Ending> loseWhileTight(String node) {
-    Supervisor next = new Supervisor(List.of(node), this, distrust, 0);
-    next.hear(tight(0), 0);
+    Supervisor next = new Supervisor(List.of("sound", node), this, distrust, 0);
+    next.hear(tight(1), 0);
     pulse(node).refused();
     return next.step(0);
   }
