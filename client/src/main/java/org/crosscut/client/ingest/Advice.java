@@ -52,6 +52,11 @@ final class Advice {
 
   /** For an overlap that refuses a day. */
   static String of(Overlap overlap, CheckedFile file, DayCount day) {
+    if (overlap == Overlap.UNFINISHED) {
+      return file.input.path()
+          + ": an earlier run saved only part of it. A bank has forgotten old names, so --resume would"
+          + " leave out the rest. Give --as-new instead, which adds it.";
+    }
     String resume = " If they are those same transfers, add --resume, which adds only the rest.";
     return common(file, "", day)
         + switch (overlap) {
@@ -70,7 +75,10 @@ final class Advice {
           default ->
               resume
                   + " If they are further transfers, add --as-new. A transaction_id in every export"
-                  + " would settle this for good.";
+                  + " would settle this for good."
+                  + (isDated(day.day())
+                      ? ""
+                      : " If a column has each row's booking day, name it in every load: --columns booking_date=NAME.");
         };
   }
 

@@ -33,6 +33,9 @@ enum Overlap {
   /** The load id is that of another file. */
   TAKEN_NAME(REFUSE, REST, ALL),
 
+  /** An undated file's load was killed, and {@code --resume} would leave out its rest unchecked. */
+  UNFINISHED(REFUSE, REFUSE, REST),
+
   /** Release 0.5 may have been killed with this file saved at only some banks. */
   INTERRUPTED(REFUSE, REST, REFUSE);
 

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
@@ -180,9 +181,9 @@ final class Share {
     return days.getOrDefault(text, new DayCount(text, 0, 0, 0, 0, false));
   }
 
-  /** Whether the dry runs found any row saved, be it a mirror. */
-  boolean hasRepeats() {
-    return Stream.of(previews).anyMatch(preview -> preview != null && preview.repeated() > 0);
+  /** Unlike the {@linkplain #count counts}, the dry runs' receipts also cover mirrors. */
+  boolean anyPreview(Predicate<Receipt> test) {
+    return Stream.of(previews).anyMatch(preview -> preview != null && test.test(preview));
   }
 
   /** Returns whether another load has come between. */

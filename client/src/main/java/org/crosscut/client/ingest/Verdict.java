@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.crosscut.client.Failure;
 import org.crosscut.client.ingest.LoadNote.Word;
+import org.crosscut.client.ingest.Spool.Kind;
 import org.crosscut.ledger.DayCount;
 import org.crosscut.ledger.rows.Facts;
 
@@ -66,6 +67,12 @@ final class Verdict {
   private Overlap overlap(int day) {
     DayCount sum = sum(day);
     boolean undated = day == Facts.UNDATED;
+    if (undated
+        && past.isRepeat()
+        && !past.wasResumed()
+        && shares.stream().anyMatch(this::skipsTheRest)) {
+      return Overlap.UNFINISHED;
+    }
     if (sum.again() || past.daysAgain().contains(day)) {
       return shares.stream().anyMatch(share -> mayBeFinished(share, day))
           ? Overlap.DOUBT
@@ -88,7 +95,9 @@ final class Verdict {
     if (sum.common() > 0) {
       return doubt();
     }
-    return shares.stream().anyMatch(Share::hasRepeats) ? Overlap.MIRRORS : Overlap.SAME;
+    return shares.stream().anyMatch(share -> share.anyPreview(receipt -> receipt.repeated() > 0))
+        ? Overlap.MIRRORS
+        : Overlap.SAME;
   }
 
   private Overlap doubt() {
@@ -106,6 +115,17 @@ final class Verdict {
       return undated ? Overlap.RENAMED : Overlap.NEW_NAME;
     }
     return !undated && past.hasNamedLoads() ? Overlap.NIGHTLY_NAME : Overlap.NEW_NAME;
+  }
+
+  /** Whether a bank that has forgotten other names still has all that this load has saved. */
+  private boolean skipsTheRest(Share share) {
+    DayCount count = share.count(Facts.UNDATED);
+    long rows = share.content.rows(Kind.OWNED) + share.content.rows(Kind.OUTSIDE);
+    return doubts == Doubts.SAVED
+        && share.anyPreview(receipt -> receipt.skipped() > 0)
+        && !past.isFormer(share)
+        && count.own() < rows
+        && count.own() <= count.common();
   }
 
   private boolean mayBeFinished(Share share, int day) {

@@ -106,6 +106,20 @@ class WithoutIdsTest extends Loading {
   }
 
   @Test
+  void forgottenNamesDoNotCostAKilledLoadItsRest() {
+    load(file("", "a,old,a,2,1"));
+    banks.forgetNames(0);
+    Path file = file("", rows(0, 10));
+    banks.ignoreBatchesAt(0);
+    load(file, "--as-new");
+    banks.ignoreBatchesAt(-1);
+    assertRefused(file, "--resume", "Give --as-new");
+    load(file, "--as-new");
+    load(file, "--resume");
+    assertSaved(11, "11");
+  }
+
+  @Test
   void aLoadIdOfAnotherFileHidesNoRows() {
     load(file("", rows(0, 10)), "--load-id job");
     Path other = file("", rows(5, 15));
