@@ -1,5 +1,7 @@
 package org.crosscut.bank.flows;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
@@ -37,6 +39,28 @@ public record FlowCase(List<Node> nodes, List<Arrow> arrows) {
   /** This bank's. */
   public List<String> accounts() {
     return nodes.stream().flatMap(node -> Stream.ofNullable(node.account)).toList();
+  }
+
+  /** What one of this bank's nodes has paid in the flow. */
+  public BigDecimal paidBy(int node) {
+    return sum(arrow -> arrow.from == node);
+  }
+
+  public BigDecimal receivedBy(int node) {
+    return sum(arrow -> arrow.to == node);
+  }
+
+  private BigDecimal sum(Predicate<Arrow> counts) {
+    return arrows.stream()
+        .filter(counts)
+        .flatMap(arrow -> arrow.payments.stream())
+        .map(Payment::amount)
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+
+  /** The places of this bank's nodes. */
+  public IntStream ownNodes() {
+    return IntStream.range(0, nodes.size()).filter(node -> nodes.get(node).account != null);
   }
 
   byte[] encode() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param otherBanks the numbers of the other banks that hold members
  * @param earlier its members here when it was last listed, if that is known
- * @param merged those of the rings that have merged into it, as far as they are known
+ * @param merged those of the rings that have just merged into it, as far as they are known, each with its ring's id
  */
 record CaseFile(
     String bank,
@@ -30,7 +30,10 @@ record CaseFile(
     Set<Integer> otherBanks,
     Ring ring,
     @Nullable Set<String> earlier,
-    Set<String> merged) {
+    Map<String, String> merged) {
+  /** An account that was in a ring that has merged into this one, and did not come along. */
+  record LeftBehind(String account, String ring) {}
+
   /** A side with no account stands for all accounts at that bank. Null sums are unknown. */
   record Payment(
       String fromBank,
@@ -77,14 +80,16 @@ record CaseFile(
 
   @Nullable List<String> left() {
     Set<String> now = Set.copyOf(accounts());
-    return earlier == null && merged.isEmpty()
-        ? null
-        : Stream.concat(
-                Objects.requireNonNullElse(earlier, Set.<String>of()).stream(), merged.stream())
-            .filter(id -> !now.contains(id))
-            .distinct()
-            .sorted()
-            .toList();
+    return earlier == null ? null : earlier.stream().filter(id -> !now.contains(id)).sorted().toList();
+  }
+
+  List<LeftBehind> leftBehind() {
+    Set<String> now = Set.copyOf(accounts());
+    return merged.entrySet().stream()
+        .filter(member -> !now.contains(member.getKey()))
+        .map(member -> new LeftBehind(member.getKey(), member.getValue()))
+        .sorted(Comparator.comparing(LeftBehind::account))
+        .toList();
   }
 
   /** The largest first, and the unknown last. */

@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.bank.flows.FlowCase;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -8,10 +9,10 @@ import org.crosscut.protocol.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The files of pinned cases. Flows and rings share them; a ring has no nodes and no dates. */
+/** The files of pinned cases. Flows and rings share them; a ring has no nodes and no dates, and each kind has its own totals. */
 enum CaseTable {
   CASES("cases.csv", "id,clustering,rank,shape,accounts,banks,score,reason,note,by,at"),
-  MEMBERS("case-members.csv", "account,node"),
+  MEMBERS("case-members.csv", "account,node,paid,received,paid_here,received_here,paid_abroad,received_abroad"),
   PAYMENTS(
       "case-payments.csv",
       "from_bank,from_account,from_node,to_bank,to_account,to_node,date,amount,transfers");
@@ -49,15 +50,20 @@ enum CaseTable {
   }
 
   private static Stream<JsonNode> members(JsonNode evidence) {
-    JsonNode nodes = evidence.path("nodes");
-    return Stream.concat(
-        evidence
-            .path("accounts")
-            .valueStream()
-            .map(account -> Json.MAPPER.createObjectNode().set("account", account)),
-        IntStream.range(0, nodes.size())
-            .filter(node -> nodes.path(node).has("account"))
-            .mapToObj(node -> copyOf(nodes.path(node)).put("node", node)));
+    if (evidence.has("totals")) return evidence.path("totals").valueStream();
+    if (evidence.has("accounts")) {
+      return evidence
+          .path("accounts")
+          .valueStream()
+          .map(account -> Json.MAPPER.createObjectNode().set("account", account));
+    }
+    FlowCase flow = Json.MAPPER.treeToValue(evidence, FlowCase.class);
+    return flow.ownNodes()
+        .mapToObj(node ->
+            copyOf(evidence.path("nodes").path(node))
+                .put("node", node)
+                .put("paid", flow.paidBy(node))
+                .put("received", flow.receivedBy(node)));
   }
 
   private static Stream<JsonNode> payments(JsonNode evidence) {

@@ -89,17 +89,26 @@ final class FlowEvidenceRoutes {
   }
 
   private void members(Context request) {
-    csv(request, "account", flow -> flow.accounts().stream().map(id -> List.of(Cells.inert(id))));
+    csv(
+        request,
+        "account,candidate,rank,paid,received",
+        (flow, source) ->
+            flow.ownNodes()
+                .mapToObj(node ->
+                    Stream.of(
+                        List.of(MemberRoutes.cell(flow.nodes().get(node).account())),
+                        source,
+                        List.of(flow.paidBy(node).toPlainString(), flow.receivedBy(node).toPlainString()))));
   }
 
   private void payments(Context request) {
     csv(
         request,
-        "from_bank,from_account,from_node,to_bank,to_account,to_node,date,amount,transfers",
-        flow ->
+        "from_bank,from_account,from_node,to_bank,to_account,to_node,date,amount,transfers,candidate,rank",
+        (flow, source) ->
             flow.arrows().stream()
                 .flatMap(arrow ->
-                    arrow.payments().stream().map(payment -> cells(flow, arrow, payment))));
+                    arrow.payments().stream().map(payment -> Stream.of(cells(flow, arrow, payment), source))));
   }
 
   private static List<String> cells(FlowCase flow, FlowCase.Arrow arrow, FlowCase.Payment payment) {
@@ -117,22 +126,27 @@ final class FlowEvidenceRoutes {
     return cells;
   }
 
-  /** Each row begins with this bank, and ends with its flow's id and rank. */
-  private void csv(Context request, String columns, Function<FlowCase, Stream<List<String>>> rows) {
+  private interface Rows {
+    /** Each in parts. {@code source} is the flow's id and rank. */
+    Stream<Stream<List<String>>> of(FlowCase flow, List<String> source);
+  }
+
+  /** Each row begins with this bank. */
+  private void csv(Context request, String columns, Rows rows) {
     Optional<Integer> only = Parameters.optionalNumber(request, "rank");
     Clustering clustering = servedClusterings.pick(request).clustering();
     FlowTable table = servedClusterings.outcome(clustering).flows();
     FlowFile file = fileOf(clustering);
     MemberRoutes.csv(
         request,
-        "bank," + columns + ",candidate,rank",
+        "bank," + columns,
         csv -> {
           for (int rank : file.ranks().filter(r -> r == only.orElse(r)).toArray()) {
             List<String> source = List.of(table.id(rank), Integer.toString(rank));
-            rows.apply(file.get(rank))
+            rows.of(file.get(rank), source)
                 .forEach(row ->
                     csv.writeRecord(
-                        Stream.of(List.of(bank), row, source).flatMap(List::stream).toList()));
+                        Stream.concat(Stream.of(List.of(bank)), row).flatMap(List::stream).toList()));
           }
         });
   }

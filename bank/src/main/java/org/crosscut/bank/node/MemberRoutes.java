@@ -1,5 +1,8 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.protocol.outcome.Listing;
+import java.util.HashMap;
+import java.util.Map;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.javalin.http.Context;
@@ -44,18 +47,33 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
       @Nullable List<CaseFile.Totals> totals,
       @Nullable List<CaseFile.Payment> payments,
       @Nullable List<String> joined,
-      @Nullable List<String> left) {}
+      @Nullable List<String> left,
+      @Nullable List<CaseFile.LeftBehind> leftBehind) {}
 
-  /** The candidate that a request names. Releases before 0.3 kept no trail. */
-  private record Asked(
-      Picked picked, int rank, @Nullable Trail trail, boolean hasAmounts, CaseFile file) {
-    String id() {
-      return trail == null ? "" : trail.id();
+  /**
+   * What a candidate is compared with: itself when it was last listed or, if it was asked for by
+   * the id of a ring that has merged into it, that ring.
+   *
+   * @param id empty before release 0.3
+   * @param members at this bank then; null if it is new, or the clustering that had them is gone
+   * @param joined since then, at all banks, as is {@code left}
+   */
+  private record Before(String id, @Nullable Set<String> members, long joined, long left) {}
+
+  /** The candidate that a request names. */
+  private record Asked(Picked picked, int rank, Before before, boolean hasAmounts, CaseFile file) {
+    /** Whether so many accounts moved, and the clustering that would say which is gone. */
+    boolean cannotName(long moved) {
+      return moved > 0 && before.members == null;
     }
 
-    /** Whether some accounts moved, and the clustering that would say which is gone. */
-    boolean cannotName(ToIntFunction<Trail> moved) {
-      return trail != null && moved.applyAsInt(trail) > 0 && file.earlier() == null;
+    /** Every row says where it is from, since a case's files outlive the clustering. */
+    List<String> row(List<String> cells, String ring) {
+      return Stream.concat(cells.stream(), Stream.of(Long.toString(picked.id()), Integer.toString(rank), ring)).toList();
+    }
+
+    List<String> row(List<String> cells) {
+      return row(cells, before.id);
     }
   }
 
@@ -75,30 +93,53 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
   }
 
   private Asked asked(Context request) {
+    return asked(request, request.pathParam("rank"));
+  }
+
+  private Asked asked(Context request, String named) {
     Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     int rank = CandidateRoutes.rank(request, outcome);
     Candidate candidate = outcome.candidates().get(rank - 1);
-    Optional<Trail> trail = outcome.trail(rank);
-    Set<String> earlier =
-        trail
-            .filter(t -> t.change() != Trail.Change.NEW)
-            .flatMap(t -> membersIn(outcome.earlierRound(t), t.earlierRank()))
-            .orElse(null);
-    String named = request.pathParam("rank");
-    Set<String> merged =
-        trail.map(outcome::mergedInto).orElse(List.of()).stream()
-            .filter(ring ->
-                ring.round() == outcome.lineage().since()
-                    || ring.trail().id().equalsIgnoreCase(named))
-            .flatMap(ring -> membersIn(ring.round(), ring.rank()).orElse(Set.of()).stream())
-            .collect(Collectors.toSet());
+    List<Listing> absorbed = outcome.trail(rank).map(outcome::mergedInto).orElse(List.of());
+    int place = picked.banks().indexOf(bank);
+    Optional<Listing> former =
+        absorbed.stream().filter(ring -> ring.trail().id().equalsIgnoreCase(named)).findAny();
+    Before before =
+        former
+            .map(ring -> before(ring, candidate, place))
+            .orElseGet(() -> before(outcome, rank, place));
+    Map<String, String> merged = new HashMap<>();
+    for (Listing ring : absorbed) {
+      if (former.isPresent() || ring.round() != outcome.lineage().since()) continue;
+      membersIn(ring.round(), ring.rank())
+          .ifPresent(members -> members.forEach(id -> merged.put(id, ring.trail().id())));
+    }
     return tables.read(
         LabelTables.nameIn(picked.clustering()),
         table -> {
-          CaseFile file = caseFile(picked, table, candidate, earlier, merged);
-          return new Asked(picked, rank, trail.orElse(null), table.hasAmounts(), file);
+          CaseFile file = caseFile(picked, table, candidate, before.members, merged);
+          return new Asked(picked, rank, before, table.hasAmounts(), file);
         });
+  }
+
+  private Before before(Outcome outcome, int rank, int place) {
+    Trail trail = outcome.trail(rank).orElse(null);
+    if (trail == null) return new Before("", null, 0, 0);
+    if (trail.change() == Trail.Change.NEW) return new Before(trail.id(), null, 0, 0);
+    Set<String> members =
+        outcome.hadAccountsAt(rank, place).orElse(true)
+            ? membersIn(outcome.earlierRound(trail), trail.earlierRank()).orElse(null)
+            : Set.of();
+    return new Before(trail.id(), members, trail.joined(), trail.left());
+  }
+
+  private Before before(Listing ring, Candidate heir, int place) {
+    return new Before(
+        ring.trail().id(),
+        ring.accountsAt(place) > 0 ? membersIn(ring.round(), ring.rank()).orElse(null) : Set.of(),
+        heir.accounts() - ring.accounts() + ring.lost(),
+        ring.lost());
   }
 
   private CaseFile caseFile(
@@ -106,7 +147,7 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
       LabelTable table,
       Candidate candidate,
       @Nullable Set<String> earlier,
-      Set<String> merged) {
+      Map<String, String> merged) {
     List<String> banks = picked.banks();
     Membership members = servedClusterings.members();
     Set<Integer> others =
@@ -140,7 +181,8 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
   }
 
   private CaseRoutes.Subject subject(Context request) {
-    Asked asked = asked(request);
+    // A case has the candidate's own id and row, whichever id has led to it.
+    Asked asked = asked(request, "");
     Outcome outcome = servedClusterings.outcome(asked.picked.clustering());
     return new CaseRoutes.Subject(
         asked.picked, CandidateRoutes.listing(asked.picked, outcome, asked.rank), evidence(asked));
@@ -162,14 +204,15 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
         asked.hasAmounts ? file.totals() : null,
         asked.hasAmounts ? file.payments() : null,
         file.joined(),
-        file.left());
+        file.left(),
+        file.leftBehind().isEmpty() ? null : file.leftBehind());
   }
 
   private void membersCsv(Context request) {
     Asked asked = asked(request);
     List<String> joined = Objects.requireNonNullElse(asked.file.joined(), List.of());
     List<String> left = Objects.requireNonNullElse(asked.file.left(), List.of());
-    String stayed = asked.cannotName(Trail::joined) ? "member_or_joined" : "member";
+    String stayed = asked.cannotName(asked.before.joined) ? "member_or_joined" : "member";
     Function<@Nullable BigDecimal, String> money = amount -> asked.hasAmounts ? cell(amount) : "";
     Stream<List<String>> members =
         asked.file.totals().stream()
@@ -184,15 +227,21 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
                     money.apply(member.receivedAbroad())));
     Stream<List<String>> former =
         Stream.concat(
-            left.stream().map(id -> List.of(bank, cell(id), "left", "", "", "", "")),
-            asked.cannotName(Trail::left)
-                ? Stream.of(List.of(bank, "", "left_unknown", "", "", "", ""))
+            left.stream().map(id -> formerMember(id, "left")),
+            asked.cannotName(asked.before.left)
+                ? Stream.of(formerMember(null, "left_unknown"))
                 : Stream.empty());
+    Stream<List<String>> leftBehind =
+        asked.file.leftBehind().stream()
+            .map(one -> asked.row(formerMember(one.account(), "left_behind"), one.ring()));
     send(
         request,
-        asked,
         "bank,account,status,paid_here,received_here,paid_abroad,received_abroad",
-        Stream.concat(members, former));
+        Stream.concat(Stream.concat(members, former).map(asked::row), leftBehind));
+  }
+
+  private List<String> formerMember(@Nullable String account, String status) {
+    return List.of(bank, cell(account), status, "", "", "", "");
   }
 
   private void paymentsCsv(Context request) {
@@ -200,7 +249,7 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     if (!asked.hasAmounts) {
       throw new ApiError(404, "a release before 0.3 stored this clustering, with no amounts");
     }
-    send(request, asked, PAYMENT, asked.file.payments().stream().map(MemberRoutes::cells));
+    send(request, PAYMENT, asked.file.payments().stream().map(MemberRoutes::cells).map(asked::row));
   }
 
   /** A clustering of a release before 0.3 has none. */
@@ -214,7 +263,7 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
             table ->
                 candidates.stream()
                     .filter(_ -> table.hasAmounts())
-                    .map(candidate -> caseFile(picked, table, candidate, null, Set.of()).payments())
+                    .map(candidate -> caseFile(picked, table, candidate, null, Map.of()).payments())
                     .toList());
     csv(
         request,
@@ -249,16 +298,8 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     return account == null ? "" : Cells.inert(account);
   }
 
-  /** Every row says where it is from, since a case's files outlive the clustering. */
-  private static void send(Context request, Asked asked, String header, Stream<List<String>> rows) {
-    List<String> source =
-        List.of(Long.toString(asked.picked.id()), Integer.toString(asked.rank), asked.id());
-    csv(
-        request,
-        header + ",clustering,candidate,ring",
-        csv ->
-            rows.forEach(
-                row -> csv.writeRecord(Stream.of(row, source).flatMap(List::stream).toList())));
+  private static void send(Context request, String header, Stream<List<String>> rows) {
+    csv(request, header + ",clustering,candidate,ring", csv -> rows.forEach(csv::writeRecord));
   }
 
   private void ofAll(Context request) {

@@ -1,5 +1,6 @@
 package org.crosscut.hub.analysis;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,6 +45,10 @@ public final class Succession {
   private static final int NONE = -1;
 
   private final List<? extends Spread> now;
+
+  /** Whether an account may be in several of one round's, as in flows. */
+  private final boolean overlap;
+
   private final long since;
   private final List<Listing> known;
 
@@ -63,8 +68,11 @@ public final class Succession {
   /** By known ring that has merged, its accounts that did not go along. */
   private final int[] lost;
 
-  /** The trails of tonight's candidates, and the rings to remember beside them. */
-  public record Rings(List<Trail> trails, List<Listing> unlisted) {}
+  /** The trails of tonight's candidates, and the rings to remember beside them.
+   *
+   * @param turned as {@link org.crosscut.protocol.outcome.BankChanges#turned}
+   */
+  public record Rings(List<Trail> trails, List<Listing> unlisted, List<List<Integer>> turned) {}
 
   /** A place in each list. */
   private record Pair(int now, int before) {}
@@ -82,12 +90,14 @@ public final class Succession {
       Trail.Night tonight,
       List<? extends Spread> now,
       @Nullable Outcome earlier,
-      Function<Outcome, List<Listing>> knownOf) {
+      Function<Outcome, List<Listing>> knownOf,
+      boolean overlap) {
+    this.overlap = overlap;
     this.now = now;
     this.since = earlier == null ? 0 : earlier.round();
     this.known = earlier == null ? List.of() : knownOf.apply(earlier);
     this.successor = new int[known.size()];
-    this.lost = new int[known.size()];
+    this.lost = known.stream().mapToInt(Listing::lost).toArray();
     Arrays.fill(successor, NONE);
     IntStream.rangeClosed(1, now.size()).forEach(rank -> trails.add(Trail.begin(tonight, rank)));
   }
@@ -103,7 +113,7 @@ public final class Succession {
       @Nullable Outcome earlier,
       List<RingOverlaps> byBank,
       long accounts) {
-    return new Succession(tonight, now, earlier, Outcome::known)
+    return new Succession(tonight, now, earlier, Outcome::known, false)
         .run(tonight, place -> now.get(place).group(), byBank, Shortlist.places(accounts));
   }
 
@@ -116,7 +126,7 @@ public final class Succession {
       @Nullable Outcome earlier,
       List<RingOverlaps> byBank,
       int places) {
-    return new Succession(tonight, now, earlier, last -> last.flows().known(last.round()))
+    return new Succession(tonight, now, earlier, last -> last.flows().known(last.round()), true)
         .run(tonight, place -> place, byBank, places);
   }
 
@@ -124,7 +134,21 @@ public final class Succession {
       Trail.Night tonight, IntUnaryOperator groupAt, List<RingOverlaps> byBank, int places) {
     carryOver(matches(byBank, groupAt));
     noteHeirs();
-    return new Rings(trails, unlisted(tonight.round(), places));
+    return new Rings(trails, unlisted(tonight.round(), places), turned(byBank.size()));
+  }
+
+  private List<List<Integer>> turned(int banks) {
+    List<List<Integer>> turned = new ArrayList<>(Collections.nCopies(now.size(), List.of()));
+    for (int before : continued.stream().toArray()) {
+      List<Long> is = now.get(successor[before]).accountsByBank();
+      turned.set(
+          successor[before],
+          IntStream.range(0, banks)
+              .filter(bank -> (is.get(bank) > 0) != (known.get(before).accountsAt(bank) > 0))
+              .boxed()
+              .toList());
+    }
+    return turned;
   }
 
   /** The most alike first, and of equals those with the ring that was listed last. */
@@ -196,14 +220,22 @@ public final class Succession {
     for (Match match : passedOver) {
       Trail trail = trails.get(match.now);
       Listing was = known.get(match.before);
-      if (successor[match.before] == NONE && !match.isSplinter) {
+      if (successor[match.before] == NONE && !match.isSplinter && hasTakenIn(match)) {
         successor[match.before] = match.now;
         lost[match.before] = (int) was.accounts() - match.kept;
-        if (was.round() == since) trails.set(match.now, trail.losing(lost[match.before]));
       } else if (trail.earlierRank() == 0 && trail.splitFrom() == null) {
         trails.set(match.now, trail.splittingFrom(was.trail()));
       }
     }
+  }
+
+  /** Flows that have shared some accounts all along do not merge when one of them drops out. */
+  private boolean hasTakenIn(Match match) {
+    Trail heir = trails.get(match.now);
+    return !overlap
+        || heir.earlierRank() == 0
+        || heir.joined() >= match.kept
+        || known.get(match.before).accounts() == match.kept;
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.crosscut.hub.round;
 
+import org.crosscut.protocol.outcome.BankChanges;
+import org.crosscut.base.Levels;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,7 +127,10 @@ public final class HubRound {
             lineage,
             past.trails(),
             past.unlisted(),
-            flows.await());
+            flows.await(),
+            spec.level() < Levels.GUARDS
+                ? null
+                : new BankChanges(previous == null ? List.of() : previous.departed(), past.turned()));
     return Optional.of(conclude(courier, solved.uploads(), vertices, solution, outcome, progress));
   }
 

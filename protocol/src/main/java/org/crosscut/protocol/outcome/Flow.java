@@ -34,6 +34,7 @@ public record Flow(
   private static final int ACCOUNTS = BANKS + 2;
   private static final int LINKS = ACCOUNTS + 1;
   private static final int SCORE = LINKS + 3;
+  static final int LAST_CONTEXT = SCORE;
 
   /** The nearest of the usual typologies. Stored outcomes depend on their order. */
   public enum Shape {
@@ -45,7 +46,10 @@ public record Flow(
     SCATTER_GATHER("One account pays several, which pay on into one"),
     BIPARTITE("Several accounts pay the same several others"),
     STACK("Money moves through layers of accounts"),
-    MIXED("Money moves along branching paths");
+    MIXED("Money moves along branching paths"),
+
+    /** Of any flow with two accounts. It is stored as a chain. */
+    PAIR("One account pays another");
 
     private final String words;
 
@@ -58,6 +62,10 @@ public record Flow(
     public String toString() {
       return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
+  }
+
+  public Flow {
+    if (accountsByBank.stream().mapToLong(Long::longValue).sum() == 2) shape = Shape.PAIR;
   }
 
   /** As a ring's, under a letter of its own. */
@@ -81,9 +89,14 @@ public record Flow(
           case BUSY -> " All are busy accounts, for which one such payment says little.";
           case WATCHED -> " It is listed because a bank watches one of them.";
         };
-    return "%s: %d accounts at %s made new or much larger payments, days apart at most, on %s, %d of them between banks."
+    if (shape == Shape.PAIR) {
+      String where = crossing > 0 ? "another bank" : "the same bank";
+      return "%s at %s, for the first time or much more than before.%s".formatted(shape.words, where, why);
+    }
+    String when = list == FlowList.WATCHED ? "in the last weeks" : "days apart at most";
+    return "%s: %d accounts at %s made new or much larger payments, %s, on %s, %d of them between banks."
             .formatted(
-                shape.words, accounts(), some(banks(), "bank"), some(links, "pair"), crossing)
+                shape.words, accounts(), some(banks(), "bank"), when, some(links, "pair"), crossing)
         + (passing == 0 ? "" : " " + some(passing, "account") + " paid on about what came in.")
         + why;
   }
@@ -94,7 +107,7 @@ public record Flow(
 
   void write(SymbolWriter out, int pointsBefore) {
     out.put(KIND, list.ordinal());
-    out.put(KIND + 1, shape.ordinal());
+    out.put(KIND + 1, (shape == Shape.PAIR ? Shape.CHAIN : shape).ordinal());
     out.put(BANKS, banks());
     for (int bank = 0, next = 0; bank < accountsByBank.size(); bank++) {
       if (accountsByBank.get(bank) == 0) continue;

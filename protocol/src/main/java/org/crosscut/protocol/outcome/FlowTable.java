@@ -35,7 +35,7 @@ public record FlowTable(
     return Flow.id(trails.get(rank - 1).ownId());
   }
 
-  void write(SymbolWriter out, int banks) {
+  void write(SymbolWriter out, int banksEver) {
     out.put(0, searched.size());
     searched.forEach(bank -> out.put(0, bank));
     out.put(0, flows.size());
@@ -43,10 +43,10 @@ public record FlowTable(
       flows.get(place).write(out, place == 0 ? 0 : flows.get(place - 1).points());
     }
     Trail.write(trails, out);
-    Listing.write(unlisted, banks, out);
+    Listing.write(unlisted, banksEver, out);
   }
 
-  static FlowTable read(SymbolReader in, int banks, int version) {
+  static FlowTable read(SymbolReader in, int banks, int banksEver, int version) {
     List<Integer> searched =
         Stream.generate(() -> in.getBelow(0, banks)).limit(in.getCount(0)).toList();
     List<Flow> flows = new ArrayList<>();
@@ -57,6 +57,6 @@ public record FlowTable(
         searched,
         List.copyOf(flows),
         Trail.read(in, flows.size(), version),
-        Listing.read(in, banks, version));
+        Listing.read(in, banksEver, version));
   }
 }

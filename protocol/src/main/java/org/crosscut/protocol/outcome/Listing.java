@@ -1,5 +1,7 @@
 package org.crosscut.protocol.outcome;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,7 +15,7 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * Listings = count {@link Trail Trails} (round rank lost accounts{banks}){count}
  * </pre>
  *
- * @param lost if it has merged into a listed ring, its accounts that are not in that; else 0
+ * @param lost if it has merged into another, its accounts that were not in that when it was last listed; else 0
  */
 public record Listing(Trail trail, long round, int rank, List<Long> accountsByBank, int lost)
     implements Spread {
@@ -25,6 +27,21 @@ public record Listing(Trail trail, long round, int rank, List<Long> accountsByBa
 
   public Listing losing(int accounts) {
     return new Listing(trail, round, rank, accountsByBank, accounts);
+  }
+
+  /**
+   * By id, the lead that each has merged into: the one of those with its id that was listed last.
+   *
+   * @param known the last listed first
+   */
+  public static Map<Trail.Id, Listing> heirs(List<Listing> known) {
+    Map<Trail.Id, Listing> heirs = new HashMap<>();
+    for (Listing lead : known.reversed()) {
+      // It has been listed by itself since.
+      heirs.remove(lead.trail.ownId());
+      lead.trail.absorbed().forEach(id -> heirs.put(id, lead));
+    }
+    return heirs;
   }
 
   Listing spread(List<Long> byBank) {

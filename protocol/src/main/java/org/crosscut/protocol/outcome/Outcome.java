@@ -1,5 +1,8 @@
 package org.crosscut.protocol.outcome;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,19 +16,20 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * What a round found, apart from the labels. Every site stores the same bytes.
  *
  * <pre>
- * Outcome = Envelope("outcome", 5, Symbols(round k {@link ClusterTable Table}
+ * Outcome = Envelope("outcome", 6, Symbols(round k {@link ClusterTable Table}
  *                                          count {@link Candidate}{count} {@link Lineage} {@link Trail Trails}
- *                                          {@link Listing Listings} {@link FlowTable Flows}))
+ *                                          {@link BankChanges} {@link Listing Listings} {@link FlowTable Flows}))
  * round   = high low                               the bits from 31 up, and those below
  * </pre>
  *
  * <p>Version 2 has no trails. Version 3 has no candidate's rest, and no trail's kin. Version 4 has
- * no listings or flows, and no trail's return.
+ * no listings or flows, and no trail's return. Version 5 has no changes of banks.
  *
  * @param clusters the k clusters and then the islands, so that a row's place is its id
  * @param candidates the best first, so that a candidate's rank is its place plus one
  * @param trails one for each candidate, or none if a release before 0.3 stored it
  * @param unlisted the rings of earlier rounds whose ids are remembered, the last listed first
+ * @param bankChanges null in a round below {@link org.crosscut.base.Levels#GUARDS}
  */
 public record Outcome(
     long round,
@@ -35,12 +39,13 @@ public record Outcome(
     Lineage lineage,
     List<Trail> trails,
     List<Listing> unlisted,
-    FlowTable flows) {
+    FlowTable flows,
+    @Nullable BankChanges bankChanges) {
   public static final String TOPIC = "outcome";
 
   static final int VERSION_WITH_KIN = 4;
   static final int VERSION_WITH_UNLISTED = 5;
-  private static final int VERSION = VERSION_WITH_UNLISTED;
+  private static final int VERSION = 6;
   private static final int VERSION_WITHOUT_TRAILS = 2;
   private static final int LOW_BITS = Integer.SIZE - 1;
 
@@ -53,16 +58,19 @@ public record Outcome(
       Lineage lineage,
       List<Trail> trails,
       List<Listing> unlisted) {
-    this(round, k, clusters, candidates, lineage, trails, unlisted, FlowTable.NONE);
+    this(round, k, clusters, candidates, lineage, trails, unlisted, FlowTable.NONE, null);
   }
 
   /**
-   * With its clusters, rings and flows {@linkplain Spread#accountsAmong as a later round} compares
-   * them.
+   * With its counts in the order of a later round's banks. After those, rings and flows have the
+   * banks that have {@link #departed} by then, and clusters the sum of those.
    */
   public Outcome among(List<String> banksThen, List<String> banksNow) {
     if (banksThen.equals(banksNow)) return this;
-    Function<Spread, List<Long>> moved = group -> group.accountsAmong(banksThen, banksNow);
+    List<String> allThen = withDeparted(banksThen);
+    List<String> gone = allThen.stream().filter(bank -> !banksNow.contains(bank)).toList();
+    List<String> allNow = Stream.concat(banksNow.stream(), gone.stream()).toList();
+    Function<Spread, List<Long>> moved = group -> group.accountsAmong(allThen, allNow);
     return new Outcome(
         round,
         k,
@@ -75,7 +83,25 @@ public record Outcome(
             flows.searched(),
             flows.flows().stream().map(one -> one.spread(moved.apply(one))).toList(),
             flows.trails(),
-            flows.unlisted().stream().map(one -> one.spread(moved.apply(one))).toList()));
+            flows.unlisted().stream().map(one -> one.spread(moved.apply(one))).toList()),
+        new BankChanges(gone, Collections.nCopies(candidates.size(), List.of())));
+  }
+
+  /** As {@link BankChanges#departed}. */
+  public List<String> departed() {
+    return bankChanges == null ? List.of() : bankChanges.departed();
+  }
+
+  /** The names for a {@link Listing}'s counts, given the round's banks. */
+  public List<String> withDeparted(List<String> banks) {
+    return Stream.concat(banks.stream(), departed().stream()).toList();
+  }
+
+  /** Of a candidate that is not new, when it was last listed. Empty if that was not noted. */
+  public Optional<Boolean> hadAccountsAt(int rank, int bank) {
+    boolean has = candidates.get(rank - 1).accountsByBank().get(bank) > 0;
+    return Optional.ofNullable(bankChanges)
+        .map(changes -> has != changes.turned().get(rank - 1).contains(bank));
   }
 
   /** The rank of a group in a bank's label table; empty if raw edges showed it to be no ring. */
@@ -122,9 +148,10 @@ public record Outcome(
     candidates.forEach(candidate -> candidate.write(out));
     lineage.write(out);
     Trail.write(trails, out);
-    Listing.write(unlisted, clusters.banks(), out);
-    flows.write(out, clusters.banks());
-    return out.seal(TOPIC, VERSION);
+    if (bankChanges != null) bankChanges.write(out);
+    Listing.write(unlisted, clusters.banks() + departed().size(), out);
+    flows.write(out, clusters.banks() + departed().size());
+    return out.seal(TOPIC, bankChanges == null ? VERSION_WITH_UNLISTED : VERSION);
   }
 
   public static Outcome decode(byte[] bytes) {
@@ -140,15 +167,17 @@ public record Outcome(
     Lineage lineage = Lineage.read(in, clusters.size());
     List<Trail> trails =
         version > VERSION_WITHOUT_TRAILS ? Trail.read(in, candidates.size(), version) : List.of();
+    BankChanges changes = version == VERSION ? BankChanges.read(in, candidates.size()) : null;
+    int banksEver = clusters.banks() + (changes == null ? 0 : changes.departed().size());
     List<Listing> unlisted =
-        version >= VERSION_WITH_UNLISTED ? Listing.read(in, clusters.banks(), version) : List.of();
+        version >= VERSION_WITH_UNLISTED ? Listing.read(in, banksEver, version) : List.of();
     FlowTable flows =
         version >= VERSION_WITH_UNLISTED
-            ? FlowTable.read(in, clusters.banks(), version)
+            ? FlowTable.read(in, clusters.banks(), banksEver, version)
             : FlowTable.NONE;
     in.expectEnd();
     return new Outcome(
-        round, k, clusters, List.copyOf(candidates), lineage, trails, unlisted, flows);
+        round, k, clusters, List.copyOf(candidates), lineage, trails, unlisted, flows, changes);
   }
 
   static void putRound(SymbolWriter out, int context, long round) {

@@ -19,13 +19,10 @@ public interface Spread {
     return (int) accountsByBank().stream().filter(count -> count > 0).count();
   }
 
-  /** The counts in the order of a later round's banks, and after those the sum of any that left. */
+  /** The counts in the order of another list of banks. */
   default List<Long> accountsAmong(List<String> banksThen, List<String> banksNow) {
     Map<String, Long> byName = accountsByName(banksThen);
-    List<Long> counts = new ArrayList<>();
-    banksNow.forEach(bank -> counts.add(byName.getOrDefault(bank, 0L)));
-    counts.add(accounts() - counts.stream().mapToLong(Long::longValue).sum());
-    return counts;
+    return banksNow.stream().map(bank -> byName.getOrDefault(bank, 0L)).toList();
   }
 
   /** The counts above zero, under their banks' names. */

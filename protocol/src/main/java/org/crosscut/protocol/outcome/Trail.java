@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param earlierRank when it was last listed, or 0 if it is new
  * @param joined the accounts at all banks that it did not have then
- * @param left those that it had then and has no more, with those of the rings that merged into it
- *     in this round
+ * @param left those that it had then and has no more
  * @param absorbed the ids of the rings that have merged into it, in this round or before
  * @param splitFrom if it is new, the earlier ring that it came from, and whose id went to another
  * @param returnedFrom the round that last listed it, if that is before the one that the {@link
@@ -97,20 +96,6 @@ public record Trail(
         joined,
         left,
         List.copyOf(ended),
-        splitFrom,
-        returnedFrom,
-        revision);
-  }
-
-  /** The same, with so many more accounts that have left. */
-  public Trail losing(int accounts) {
-    return new Trail(
-        first,
-        firstRank,
-        earlierRank,
-        joined,
-        left + accounts,
-        absorbed,
         splitFrom,
         returnedFrom,
         revision);

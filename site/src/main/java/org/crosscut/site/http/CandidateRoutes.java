@@ -104,7 +104,7 @@ public final class CandidateRoutes {
       boolean stale,
       @Nullable Long since,
       @JsonUnwrapped Row candidate,
-      @Nullable List<Dismissals.Note> otherDismissals) {}
+      @Nullable List<Dismissals.Note> otherDismissals, @Nullable List<String> splitInto) {}
 
   private final ServedClusterings servedClusterings;
   private final Dismissals dismissals;
@@ -149,13 +149,23 @@ public final class CandidateRoutes {
 
   static String whyUnlisted(
       String id, long round, List<Listing> unlisted, Function<Trail.Id, String> spelling) {
+    String merge =
+        Listing.heirs(unlisted).entrySet().stream()
+            .filter(entry -> spelling.apply(entry.getKey()).equals(id))
+            .findFirst()
+            .map(Map.Entry::getValue)
+            .map(heir ->
+                ". It merged into %s, which was last listed in clustering %d"
+                    .formatted(spelling.apply(heir.trail().ownId()), heir.round()))
+            .orElse("");
     return "clustering %d does not list %s".formatted(round, id)
         + unlisted.stream()
             .filter(ring -> spelling.apply(ring.trail().ownId()).equals(id))
             .findFirst()
             .map(ring ->
                 ", which last had rank %d in clustering %d".formatted(ring.rank(), ring.round()))
-            .orElse("");
+            .orElse("")
+        + merge;
   }
 
   static String change(Trail trail) {
@@ -190,7 +200,7 @@ public final class CandidateRoutes {
             .filter(place ->
                 bank.isEmpty()
                     || all.get(place).accountsByBank().get(bank.get()) > 0
-                    || (changes.isPresent() && mayHaveLeft(outcome, place + 1, bank.get())))
+                    || (changes.isPresent() && mayHaveLeft(outcome, place + 1, bank.get(), picked.banks())))
             .filter(place ->
                 changes.isEmpty()
                     || outcome
@@ -205,19 +215,26 @@ public final class CandidateRoutes {
   }
 
   /** That a bank's last member has left a ring is news at that bank. In doubt it is shown. */
-  private boolean mayHaveLeft(Outcome outcome, int rank, int bank) {
+  private boolean mayHaveLeft(Outcome outcome, int rank, int bank, List<String> banks) {
     Trail trail = outcome.trail(rank).orElse(null);
-    if (trail == null || trail.left() == 0) return false;
-    return outcome.mergedInto(trail).stream()
-            .anyMatch(
-                ring -> ring.round() == outcome.lineage().since() && ring.accountsAt(bank) > 0)
-        || servedClusterings
-            .kept(outcome.earlierRound(trail))
-            .map(earlier -> servedClusterings.outcome(earlier).candidates())
-            .map(earlier ->
-                trail.earlierRank() > 0
-                    && earlier.get(trail.earlierRank() - 1).accountsByBank().get(bank) > 0)
+    if (trail == null) return false;
+    if (outcome.mergedInto(trail).stream()
+        .anyMatch(ring -> ring.round() == outcome.lineage().since() && ring.accountsAt(bank) > 0)) {
+      return true;
+    }
+    return trail.left() > 0
+        && outcome
+            .hadAccountsAt(rank, bank)
+            .or(() -> banksBefore(outcome, trail).map(then -> then.contains(banks.get(bank))))
             .orElse(true);
+  }
+
+  private Optional<Set<String>> banksBefore(Outcome outcome, Trail trail) {
+    return servedClusterings
+        .kept(outcome.earlierRound(trail))
+        .map(earlier ->
+            servedClusterings.outcome(earlier).candidates().get(trail.earlierRank() - 1)
+                .accountsByName(earlier.manifest().banks()).keySet());
   }
 
   private Dismissals.@Nullable Note noteOn(Outcome outcome, int rank) {
@@ -241,7 +258,15 @@ public final class CandidateRoutes {
             picked.stale(),
             Summary.since(outcome),
             row,
-            standing.map(Dismissals.Standing::others).orElse(null)));
+            standing.map(Dismissals.Standing::others).orElse(null), splitInto(outcome, rank)));
+  }
+
+  /** The ids of the candidates that have split off from it in this round, or null. */
+  private static @Nullable List<String> splitInto(Outcome outcome, int rank) {
+    Trail.Id own = outcome.trail(rank).map(Trail::ownId).orElse(null);
+    List<String> parts =
+        outcome.trails().stream().filter(part -> Objects.equals(part.splitFrom(), own)).map(Trail::id).toList();
+    return parts.isEmpty() ? null : parts;
   }
 
   /** A candidate's row, as every site lists it. */

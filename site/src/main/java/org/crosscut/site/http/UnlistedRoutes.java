@@ -45,14 +45,14 @@ final class UnlistedRoutes {
             .filter(ring -> bank < 0 || ring.accountsAt(bank) > 0)
             .filter(ring -> id == null || ring.trail().id().equalsIgnoreCase(id))
             .toList();
-    Map<Trail.Id, String> heirs = new HashMap<>();
-    outcome.trails().forEach(heir -> heir.absorbed().forEach(own -> heirs.put(own, heir.id())));
-    List<Row> rows = paging.rows(chosen.size(), i -> row(banks, chosen.get(i), heirs));
+    Map<Trail.Id, Listing> heirs = Listing.heirs(outcome.known());
+    List<String> banksEver = outcome.withDeparted(banks);
+    List<Row> rows = paging.rows(chosen.size(), i -> row(banksEver, chosen.get(i), heirs));
     Api.page(request, rows.size(), new Page(picked.id(), picked.stale(), chosen.size(), rows));
   }
 
-  private Row row(List<String> banks, Listing ring, Map<Trail.Id, String> heirs) {
-    String heir = heirs.get(ring.trail().ownId());
+  private Row row(List<String> banks, Listing ring, Map<Trail.Id, Listing> heirs) {
+    Listing heir = heirs.get(ring.trail().ownId());
     return new Row(
         ring.trail().id(),
         ring.round(),
@@ -60,7 +60,7 @@ final class UnlistedRoutes {
         ring.accounts(),
         ring.banks(),
         ring.accountsByName(banks),
-        heir,
+        heir == null ? null : heir.trail().id(),
         heir == null ? null : ring.lost());
   }
 }

@@ -18,9 +18,9 @@ const PALETTE = [
 ];
 const GOLDEN_ANGLE_DEGREES = 137.5;
 
-/** The same on every page and at every site. */
+/** The same on every page, at every site and in every clustering, since a bank keeps its number. */
 export function bankColour(view, bank) {
-  const place = Object.keys(view.manifest.cuts).sort().indexOf(bank);
+  const place = [...new Set([...(view.everyBank ?? []), ...Object.keys(view.manifest.cuts)])].indexOf(bank);
   return PALETTE[place] ?? `hsl(${place * GOLDEN_ANGLE_DEGREES} 45% 55%)`;
 }
 

@@ -7,7 +7,7 @@ import { candidateColumns, clusterLink, clusterName, groupFigures, unitOf } from
 import { decisions, dismissedColumn } from './decisions.js';
 import { el } from './dom.js';
 import { evidence } from './evidence.js';
-import { amount, count, moment, percent, plural } from './format.js';
+import { amount, count, moment, percent, plural, roundedSum } from './format.js';
 import { bankFilter, changeFilter, dismissedFilter, idForm, neighbours } from './leads.js';
 import { card, columns, empty, figures, filter, heading, link, linkIfKept, note, tag } from './parts.js';
 import { pagedTable, pageQuery } from './table.js';
@@ -75,7 +75,8 @@ export async function candidatePage(view) {
     asked && findUnlisted(view, asked),
   ]);
   view.sameInNewer = asked && `candidates/${asked}`;
-  if (unlisted && !unlisted.merged_into) return unlistedRingPage(view, unlisted, clusterings);
+  const leadsOn = unlisted?.merged_into && !(await findUnlisted(view, unlisted.merged_into));
+  if (unlisted && !leadsOn) return unlistedRingPage(view, unlisted, clusterings);
   const candidate = await get(`${view.base}/candidates/${encodeURIComponent(item)}`);
   const lasting = candidate.id && `candidates/${candidate.id}`;
   view.sameInNewer ??= lasting;
@@ -85,7 +86,7 @@ export async function candidatePage(view) {
     decisions(view, 'candidates', candidate),
     evidence(view, candidate, mergedId),
   ]);
-  const nonMembers = ['Non-members', amount(candidate.non_members), 'paid and received'];
+  const nonMembers = ['Non-members', roundedSum(candidate.non_members), 'paid and received'];
   return [
     pager,
     heading(
@@ -116,6 +117,7 @@ function reason(view, candidate, kept) {
     el('p', {}, candidate.reason),
     candidate.id && el('p', {}, past(candidate, kept)),
     candidate.split_from && el('p', {}, 'It split off from ', ring(candidate.split_from), '.'),
+    candidate.split_into && el('p', {}, 'It has split. Other parts are now ', candidate.split_into.map(ring), '.'),
     candidate.absorbed && el('p', {}, 'Merged into it: ', candidate.absorbed.map(ring), '.'),
     candidate.found_as === 'hidden'
       ? note('It is hidden inside ', place, ', so the labels alone would not show it.')

@@ -3,7 +3,7 @@
 import { href, hrefIn } from './address.js';
 import { bankStrip } from './bars.js';
 import { el } from './dom.js';
-import { amount, count, percent, plural, ratio } from './format.js';
+import { amount, count, percent, plural, ratio, roundedSum } from './format.js';
 import { link, tag } from './parts.js';
 import { shapeName } from './picture.js';
 
@@ -104,8 +104,8 @@ export function candidateColumns(view, { since, candidates }) {
 export function groupFigures(group) {
   return [
     ['Accounts', count(group.accounts), `at ${plural(group.banks, 'bank')}`],
-    ['Volume', amount(group.volume), 'weight of its edges'],
-    ['Cut', amount(group.cut), 'weight that leaves it'],
+    ['Volume', roundedSum(group.volume), 'weight of its edges'],
+    ['Cut', roundedSum(group.cut), 'weight that leaves it'],
     ['Conductance', ratio(group.conductance), 'lower is more closed'],
   ];
 }

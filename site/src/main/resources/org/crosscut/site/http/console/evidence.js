@@ -22,8 +22,8 @@ export async function evidence(view, candidate, mergedId) {
     );
   }
   // Reading members is audited, so it is not asked for when the answer is known to be empty.
-  if (!Object.hasOwn(candidate.accounts_by_bank, view.site) && !(candidate.left > 0) && !mergedId) {
-    return noneHere(view, []);
+  if (!Object.hasOwn(candidate.accounts_by_bank, view.site) && !(candidate.left > 0) && !candidate.absorbed) {
+    return noneHere(view, {});
   }
   const path = `${view.base}/candidates/${mergedId ?? candidate.rank}`;
   const part = await getExactly(`${path}/members`);
@@ -35,7 +35,7 @@ export async function evidence(view, candidate, mergedId) {
 
 /** Also that of a pinned case. `save` makes the button for its members or its payments. */
 export function ringEvidence(view, candidate, part, save) {
-  if (part.accounts.length === 0) return noneHere(view, part.left ?? []);
+  if (part.accounts.length === 0) return noneHere(view, part);
   const payments = part.payments ?? weightsAsPayments(view, part.pairs);
   return [
     members(view, candidate, part, save('members')),
@@ -59,22 +59,24 @@ export function ringEvidence(view, candidate, part, save) {
   ];
 }
 
-function noneHere(view, left) {
+function noneHere(view, part) {
   const list = { ...view.address.query, at: null, bank: view.site };
   const ours = link(hrefIn(view, 'candidates', list), 'See those that have one.');
-  return card('Members', null, empty(`It has no account at ${view.site}. `, ours), departed(left));
+  return card('Members', null, empty(`It has no account at ${view.site}. `, ours), departed(part));
 }
 
-function departed(left) {
-  return (
-    left.length > 0 &&
+function departed({ left = [], left_behind: leftBehind = [] }) {
+  const line = (label, ids) =>
+    ids.length > 0 &&
     el(
       'p',
       { class: 'departed' },
-      tag('left'),
-      left.map((id) => [' ', accountId(id)]),
-    )
-  );
+      label,
+      ids.map((id) => [' ', accountId(id)]),
+    );
+  const ofRing = (id) => leftBehind.filter(({ ring }) => ring === id).map(({ account }) => account);
+  const rings = [...new Set(leftBehind.map(({ ring }) => ring))];
+  return [line(tag('left'), left), rings.map((id) => line(`Of ${id}, these did not come along:`, ofRing(id)))];
 }
 
 /** A release before 0.3 kept only the weights between members here. */
@@ -114,10 +116,10 @@ function members(view, candidate, part, download) {
       `${rows.length === 1 ? 'is' : 'are'} at ${view.site}.`,
     ),
     el('div', { class: 'tall', tabindex: 0 }, table([account, ...(part.totals ? amounts : [])], rows)),
-    departed(part.left ?? []),
+    departed(part),
     candidate.joined + candidate.left > 0 &&
       part.joined === undefined &&
-      note(`Clustering ${candidate.earlier_clustering} is no longer kept, so who joined or left is not known.`),
+      note(`${view.site} does not keep the clustering to compare with, so who joined or left is not known.`),
     note(
       part.totals
         ? 'Amounts are exact, up to this clustering’s cut. At its other banks all accounts count, ' +

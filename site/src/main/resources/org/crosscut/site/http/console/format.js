@@ -3,6 +3,7 @@
 const LOCALE = 'en-US';
 const WHOLE = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 0 });
 const THREE_DIGITS = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 3 });
+const TWO_DIGITS = new Intl.NumberFormat(LOCALE, { notation: 'compact', maximumSignificantDigits: 2 });
 const SIX_DIGITS = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 6 });
 const EXACT = new Intl.NumberFormat(LOCALE, { minimumFractionDigits: 2, maximumFractionDigits: 20 });
 const COMPACT = new Intl.NumberFormat(LOCALE, { notation: 'compact', maximumSignificantDigits: 3 });
@@ -29,8 +30,11 @@ export const moment = (instant) => MOMENT.format(new Date(instant));
 export const day = (date) => DAY.format(new Date(date));
 export const shortDay = (date) => SHORT_DAY.format(new Date(date));
 
-/** Sums are rounded before they leave a bank, so further digits would be noise. */
+/** A score or a rate. */
 export const amount = (value) => THREE_DIGITS.format(value);
+
+/** Sums are rounded by up to 0.4% before they leave a bank, so a third digit may be wrong. */
+export const roundedSum = (value) => (value === 0 ? '0' : `≈${TWO_DIGITS.format(value)}`);
 
 /** A bank’s own amounts, with every digit. */
 export const exact = (value) => EXACT.format(value);

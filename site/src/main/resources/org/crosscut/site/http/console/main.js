@@ -75,11 +75,19 @@ async function load(loaded, isCurrent) {
     if (address.page === '' && !address.query.in) remember({ follows: true });
     rewrite(href(address.path, { ...address.query, in: manifest.id }));
   }
+  await learnBanks(loaded.session, manifest);
   loaded.view = { ...loaded.session, address, manifest, base: `clusterings/${manifest?.id}` };
   const content = await pageOf(loaded.view);
   const { sameInNewer } = loaded.view;
   if (isCurrent() && sameInNewer) rewrite(href(sameInNewer, currentAddress().query));
   return content;
+}
+
+/** Notes all that ever were members, by number. A node that is catching up may not say. */
+async function learnBanks(known, manifest) {
+  if (Object.keys(manifest?.cuts ?? {}).every((bank) => known.everyBank?.includes(bank))) return;
+  const members = await get('members').catch(() => null);
+  if (members) known.everyBank = members.banks.map(({ name }) => name);
 }
 
 /** An address that names no clustering shows the newest. So does a visit that follows the rounds. */

@@ -5,18 +5,7 @@ import { get } from './api.js';
 import { bankColour, bankLegend, bankName, bar, bars } from './bars.js';
 import { candidateColumns, clusterName, flowColumns, unitOf } from './columns.js';
 import { el } from './dom.js';
-import {
-  ago,
-  amount,
-  bytes,
-  compact,
-  count,
-  moment,
-  percent,
-  plural,
-  ratio,
-  seconds,
-} from './format.js';
+import { ago, amount, bytes, compact, count, moment, percent, plural, ratio, roundedSum, seconds } from './format.js';
 import { card, columns, empty, figures, heading, link, note } from './parts.js';
 import { scatter } from './scatter.js';
 import { table } from './table.js';
@@ -185,7 +174,7 @@ function cuts(view) {
         { title: 'Bank', cell: (row) => bankName(view, row.bank) },
         numeric('Position', 'Transfers up to here in its log are in the graph', positions),
         numeric('Transfers', 'Those that its own accounts paid', (row) => count(row.transfers)),
-        numeric('Amount', 'Their sum, rounded', (row) => amount(row.amount)),
+        numeric('Amount', 'Their sum, rounded', (row) => roundedSum(row.amount)),
         numeric('Error', `Measured on its sparsifier; at most ${manifest.epsilon}`, (row) =>
           ratio(manifest.errors[row.bank].measured),
         ),

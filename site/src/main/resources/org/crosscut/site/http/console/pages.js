@@ -6,7 +6,7 @@
  */
 
 import { accountsPage } from './accounts.js';
-import { currentAddress, href, pathOfId } from './address.js';
+import { currentAddress, href, hrefWith, pathOfId } from './address.js';
 import { candidatePage, candidatesPage } from './candidates.js';
 import { casePage, casesPage } from './cases.js';
 import { clusteringsPage } from './clusterings.js';
@@ -72,7 +72,18 @@ export function pageOf(view) {
   const page = view.address.item ? section?.one : section?.list;
   if (!page)
     return troublePage({ status: 404, message: 'the console has no such page' }, view.refresh);
-  return view.manifest === null && !section.early ? nothingYetPage(view) : page(view);
+  if (view.manifest === null && !section.early) return nothingYetPage(view);
+  const { bank } = view.address.query;
+  const lacksBank = bank !== undefined && !section.general && !Object.hasOwn(view.manifest.cuts, bank);
+  return lacksBank ? absentBankPage(view, bank) : page(view);
+}
+
+function absentBankPage(view, bank) {
+  return heading(
+    `${bank} is not in clustering ${view.manifest.id}`,
+    'A clustering has only the banks that were members when it was made. ',
+    link(hrefWith(view, { bank: null, at: null }), 'Show this for all banks.'),
+  );
 }
 
 function nothingYetPage(view) {
@@ -84,15 +95,18 @@ function nothingYetPage(view) {
 }
 
 export function troublePage(error, retry) {
-  const { item = '', path, query } = currentAddress();
-  const leadsOn = pathOfId(item) !== null && error.status === 404 && !error.inClustering;
+  const { page, item = '', path, query } = currentAddress();
+  const isGone = error.status === 404 && !error.inClustering && query.in !== undefined;
+  const isList = page !== '' && SECTIONS.some((section) => section.page === page);
+  const filters = { ...query, in: null, offset: null, at: null };
   return [
     heading(TROUBLES[error.status] ?? 'Something went wrong', sentence(error.message)),
     el(
       'p',
       { class: 'filters' },
       el('button', { on: { click: retry } }, 'Try again'),
-      leadsOn && query.in && link(href(path), `Open ${item} in the newest clustering`),
+      isGone && pathOfId(item) !== null && link(href(path), `Open ${item} in the newest clustering`),
+      isGone && isList && link(href(page, filters), 'Open this list in the newest clustering'),
       link(href(''), 'Go to the newest clustering'),
     ),
   ];

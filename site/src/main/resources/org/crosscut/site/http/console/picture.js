@@ -139,6 +139,7 @@ const SIGNS = {
   bipartite: ['10 70 14 74 10'],
   stack: ['00 40 80 44 00', '04 44 84 40 04'],
   mixed: ['02 32 60 90', '32 64'],
+  pair: ['22 72'],
 };
 
 export const SHAPES = Object.keys(SIGNS);

@@ -18,9 +18,10 @@ function duration(round) {
   );
 }
 
-function outcome(view, round) {
+function outcome(view, round, kept) {
   if (round.state === 'published') {
     const name = `Clustering ${round.id}`;
+    if (kept.length > 0 && kept.every(({ id }) => id > round.id)) return `${name}, no longer kept`;
     return view.roles.includes('analysis') ? link(href('', { in: round.id }), name) : name;
   }
   return round.reason && el('span', { class: 'wrap' }, round.reason);
@@ -37,6 +38,7 @@ export async function roundsHaveChanged() {
 
 export async function roundsPage(view) {
   const { total, rounds } = await get('rounds', { limit: LISTED });
+  const { clusterings } = await get('clusterings');
   shown = stateOf(rounds);
   const history = table(
     [
@@ -45,7 +47,7 @@ export async function roundsPage(view) {
       { title: 'Asked for', cell: (round) => round.requested_at && moment(round.requested_at) },
       { title: 'By', cell: (round) => round.requested_by },
       { title: 'Took', numeric: true, cell: duration },
-      { title: 'Result', cell: (round) => outcome(view, round) },
+      { title: 'Result', cell: (round) => outcome(view, round, clusterings) },
     ],
     rounds,
   );

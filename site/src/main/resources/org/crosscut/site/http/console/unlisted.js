@@ -61,6 +61,14 @@ export function unlistedRingPage(view, ring, kept) {
       'Last listed',
       null,
       el('p', {}, 'It had ', lastListing(ring, kept), `, with ${plural(ring.accounts, 'account')}.`),
+      ring.merged_into &&
+        el(
+          'p',
+          {},
+          'It then merged into ',
+          link(hrefIn(view, `candidates/${ring.merged_into}`), ring.merged_into),
+          ', which is not listed either.',
+        ),
       note('If it is listed again, it has the same id, and ', link(href(view.sameInNewer), 'this address'), ' leads to it.'),
     ),
     bankMix(view, ring),
