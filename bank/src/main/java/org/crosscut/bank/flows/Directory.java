@@ -1,5 +1,9 @@
 package org.crosscut.bank.flows;
 
+import java.util.List;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import org.crosscut.base.Levels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -63,7 +67,7 @@ final class Directory {
       count += Integer.bitCount(bits);
     }
     this.own = count;
-    if (!brief.watched().isEmpty()) find(Set.copyOf(brief.watched()));
+    if (spec.level() < Levels.GUARDS) watched.addAll(find(brief.watched()).keySet());
   }
 
   /** Its place in the tables. They go by shard, as the pairs and the links do. */
@@ -82,19 +86,23 @@ final class Directory {
     }
   }
 
-  private void find(Set<String> ids) {
+  /** By ascending number, those of the ids that are this bank's accounts. */
+  SortedMap<Integer, String> find(List<String> ids) {
     IntSet wanted = new IntOpenHashSet();
     ids.stream()
         .map(id -> id.getBytes(UTF_8))
         .forEach(id -> wanted.add(Books.payerTag(id, 0, id.length)));
-    BitSet likely = new BitSet();
-    IntStream.range(0, size)
+    SortedMap<Integer, String> found = new TreeMap<>(ids(ownWithTags(wanted)));
+    found.values().retainAll(ids);
+    return found;
+  }
+
+  BitSet ownWithTags(IntSet wanted) {
+    BitSet accounts = new BitSet();
+    IntStream.range(0, wanted.isEmpty() ? 0 : size)
         .filter(a -> wanted.contains(tag(a)) && slot(a) < own)
-        .forEach(likely::set);
-    ids(likely)
-        .forEach((account, id) -> {
-          if (ids.contains(id)) watched.add((int) account);
-        });
+        .forEach(accounts::set);
+    return accounts;
   }
 
   /** This bank's place in the round. */
@@ -135,6 +143,7 @@ final class Directory {
     return tags[cell(account)];
   }
 
+  /** For the {@link Watch}, and so never from {@link Levels#GUARDS} on. */
   boolean watchesAny() {
     return !watched.isEmpty();
   }

@@ -25,6 +25,7 @@ record Evidence(
     Map<Integer, String> ids = directory.ids(own);
     return new FlowFile(
         memory,
+        WatchedFlows.NONE,
         pictures.stream().mapToInt(FlowPictures.Picture::rank).toArray(),
         Parallel.map(pictures.size(), i -> fill(pictures.get(i), accounts.get(i), ids).encode()));
   }

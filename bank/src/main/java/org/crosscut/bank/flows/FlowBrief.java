@@ -17,16 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param key this round's, from which pseudonyms derive. It never leaves the bank.
  * @param memory a {@link org.crosscut.bank.rings.RingMemory} of the earlier flows; may be empty
  * @param watched the ids on the bank's watchlist
+ * @param watchedBefore the remembered {@link WatchedFlows}; a voter of release 0.5 gives none
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record FlowBrief(
-    int newestDay, int accounts, byte[] key, byte[] memory, List<String> watched) {
-  /** Null if no row has a booking day. */
+    int newestDay, int accounts, byte[] key, byte[] memory, List<String> watched, byte @Nullable [] watchedBefore) {
+  /** Null if no row has a booking day. The past is as {@link FlowFile#remembered}. */
   public static @Nullable FlowBrief of(
-      RoundSpec spec, Snapshot cut, byte[] secret, byte[] memory, List<String> watched) {
+      RoundSpec spec, Snapshot cut, byte[] secret, FlowFile past, List<String> watched) {
     if (cut.newestDay() == Bins.UNDATED) return null;
     byte[] key = Greeting.keyFor("flows", secret, spec.round());
-    return new FlowBrief(cut.newestDay(), cut.accounts().size(), key, memory, watched);
+    return new FlowBrief(cut.newestDay(), cut.accounts().size(), key, past.memory(), watched, past.watched().encode());
   }
 
   /** A number that looks random to whoever lacks the key. */

@@ -1,5 +1,8 @@
 package org.crosscut.bank.flows;
 
+import org.crosscut.protocol.outcome.FlowTable;
+import java.util.stream.Stream;
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,18 +19,19 @@ import org.jspecify.annotations.Nullable;
  * What a bank stores of a round's flows, beside its label table.
  *
  * <pre>
- * File = Envelope("crosscut.flows", 1, memory:bytes ranks:ints {@link FlowCase case}:bytes*)
+ * File = Envelope("crosscut.flows", 2, memory:bytes {@link WatchedFlows}:bytes ranks:ints {@link FlowCase case}:bytes*)
  * </pre>
  *
- * <p>The memory is the {@link RingMemory} of earlier flows that the round was given.
+ * <p>The memory is the {@link RingMemory} of earlier flows that the round was given. A file that knows of no watched flow has version 1, which lacks that field.
  */
 public final class FlowFile {
   /** Of a bank that did not search. */
-  public static final FlowFile NONE = new FlowFile(new byte[0], new int[0], List.of());
+  public static final FlowFile NONE = new FlowFile(new byte[0], WatchedFlows.NONE, new int[0], List.of());
 
   private static final String FORMAT = "crosscut.flows";
 
   private final byte[] memory;
+  private final WatchedFlows watched;
   private final int[] ranks;
   private final List<byte[]> cases;
 
@@ -35,22 +39,35 @@ public final class FlowFile {
   private long @Nullable [] members;
 
   /** {@code ranks} ascend, and each has an encoded case. */
-  FlowFile(byte[] memory, int[] ranks, List<byte[]> cases) {
+  FlowFile(byte[] memory, WatchedFlows watched, int[] ranks, List<byte[]> cases) {
+    this.watched = watched;
     this.memory = memory;
     this.ranks = ranks;
     this.cases = cases;
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter().writeBytes(memory).writeInts(ranks);
-    return Envelope.seal(FORMAT, 1, Segments.write(out, cases).toArray());
+  /** With the bank's watched flows after the hub's. */
+  FlowFile followedBy(WatchedFlows own, List<FlowCase> evidence) {
+    IntStream more = IntStream.rangeClosed(1, evidence.size()).map(i -> own.ranksBefore() + i);
+    return new FlowFile(
+        memory,
+        own,
+        IntStream.concat(ranks(), more).toArray(),
+        Stream.concat(cases.stream(), evidence.stream().map(FlowCase::encode)).toList());
+  }
+
+  public byte[] encode() {
+    byte[] own = watched.encode();
+    ByteWriter out = new ByteWriter().writeBytes(memory);
+    if (own.length > 0) out.writeBytes(own);
+    return Envelope.seal(FORMAT, own.length > 0 ? 2 : 1, Segments.write(out.writeInts(ranks), cases).toArray());
   }
 
   public static FlowFile decode(byte[] bytes) {
-
-    ByteReader in = Envelope.read(FORMAT, 1, bytes);
+    int version = Envelope.version(FORMAT, 1, 2, bytes);
+    ByteReader in = Envelope.read(FORMAT, version, bytes);
     return new FlowFile(
-        in.readBytes(), in.readInts(), Room.make(2L * bytes.length, () -> Segments.read(in)));
+        in.readBytes(), WatchedFlows.decode(version == 1 ? null : in.readBytes()), in.readInts(), Room.make(2L * bytes.length, () -> Segments.read(in)));
   }
 
   /** Of the flows that have an account here, ascending. */
@@ -94,10 +111,43 @@ public final class FlowFile {
     return members;
   }
 
-  /** For the next round's {@link FlowBrief}. The outcome is of this file's round. */
-  public byte[] memoryAfter(Outcome outcome, int bank) {
-    return RingMemory.of(
-            outcome.round(), outcome.flows().known(outcome.round()), memory, this::accounts, bank)
-        .encode();
+  /** Those that rank after the outcome's. */
+  public FlowTable watchedFlows() {
+    return watched.table();
+  }
+
+  /** What the flow around a watched account leaves out, and why. */
+  public Optional<String> omittedAround(String account) {
+    return listed().filter(entry -> entry.account() == RingMemory.hash(account)).findAny().flatMap(entry -> entry.omitted().inWords());
+  }
+
+  /** The same for a flow, if it is a watched one. */
+  public Optional<String> omittedFrom(int rank) {
+    int place = rank - watched.ranksBefore() - 1;
+    return place < 0 ? Optional.empty() : listed().skip(place).findFirst().flatMap(entry -> entry.omitted().inWords());
+  }
+
+  private Stream<WatchedFlows.Entry> listed() {
+    return watched.entries().stream().limit(watched.table().flows().size());
+  }
+
+  /**
+   * One with no flows, which remembers all that this one knows. The next round's {@link FlowBrief}
+   * is made from it or, if that does not search, it is that round's file.
+   *
+   * @param outcome of this file's round
+   */
+  public FlowFile remembered(Outcome outcome, int bank) {
+    long round = outcome.round();
+    RingMemory shared = RingMemory.of(round, outcome.flows().known(round), memory, this::accounts, bank);
+    return new FlowFile(shared.encode(), watched.remembered(round), new int[0], List.of());
+  }
+
+  byte[] memory() {
+    return memory;
+  }
+
+  WatchedFlows watched() {
+    return watched;
   }
 }

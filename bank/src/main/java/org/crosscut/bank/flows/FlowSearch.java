@@ -1,5 +1,6 @@
 package org.crosscut.bank.flows;
 
+import org.crosscut.base.Levels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -61,37 +62,62 @@ public final class FlowSearch implements AutoCloseable {
     work.close();
   }
 
+  /** {@code submitted} is as {@link Submission#links}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Searched(int[] submitted, List<WatchedFlows.Found> watched) {}
+
   private record Steps(RoundSpec spec, int bank, FlowBrief brief, Courier courier, Voters voters) {
     String run() {
       Directory directory = new Directory(spec, bank, brief, voters);
       PairDays days = new PairDays(brief.newestDay());
       try (Pool pool = new Pool(bank, directory.own(), days.firstDay())) {
-        int[] submitted = submit(directory, pool);
-        byte[] reply =
-            Parcels.receive(courier, new int[] {spec.hub()}, FlowPictures.TOPIC).getFirst();
+        Searched searched = search(directory, pool);
+        FlowPictures reply =
+            FlowPictures.decode(
+                Parcels.receive(courier, new int[] {spec.hub()}, FlowPictures.TOPIC).getFirst());
         FlowFile file =
-            new Evidence(spec.banks(), directory, pool, days, submitted)
-                .of(FlowPictures.decode(reply).pictures(), brief.memory());
-        Parcels.send(courier, spec.hub(), FlowPictures.OVERLAPS_TOPIC, overlaps(file).encode());
+            new Evidence(spec.banks(), directory, pool, days, searched.submitted)
+                .of(reply.pictures(), brief.memory());
+        RingOverlaps overlaps = overlaps(file);
+        Parcels.send(courier, spec.hub(), FlowPictures.OVERLAPS_TOPIC, overlaps.encode());
+        if (reply.listed() instanceof Integer ranks) {
+          WatchedFlows own =
+              WatchedFlows.decode(brief.watchedBefore())
+                  .next(overlaps.since(), spec.round(), spec.numberOf(bank), ranks, searched.watched);
+          file = file.followedBy(own, searched.watched.stream().map(WatchedFlows.Found::evidence).toList());
+        }
         return voters.store(0, file.encode());
       }
     }
 
-    private int[] submit(Directory directory, Pool pool) {
+    private Searched search(Directory directory, Pool pool) {
       int banks = spec.banks().size();
-      Halves halves = new Scan(brief, voters, directory, pool).run();
+      Scan scan = new Scan(brief, voters, directory, pool);
+      Halves halves = scan.run();
       Quotas quotas = Quotas.of(spec, halves.active());
       BitSet seeds = Watch.seeds(pool, directory, quotas.watched());
       List<BitSet> picked =
           Parallel.map(Scoring.LISTS.size(), list -> Picks.of(list, pool, halves, quotas));
       picked.getFirst().or(seeds);
       Swap swap = new Swap(banks, pool, directory, halves, picked);
-      Peers peers = Peers.meet(courier, spec.hub(), swap.wanted(quotas.peers(), seeds));
-      picked.getFirst().or(Watch.sequels(pool, swap.withSeedsOf(peers, seeds), quotas.sequels()));
+      BitSet wanted = swap.wanted(quotas.peers(), seeds);
+      Peers peers;
+      List<WatchedFlows.Found> found = List.of();
+      if (spec.level() < Levels.GUARDS) {
+        peers = Peers.meet(courier, spec.hub(), wanted);
+        picked.getFirst().or(Watch.sequels(pool, swap.withSeedsOf(peers, seeds), quotas.sequels()));
+      } else {
+        Dealings dealings = new Dealings(scan, directory, brief.newestDay());
+        WatchedAccounts watched = new WatchedAccounts(spec, dealings, brief.watched());
+        peers = Peers.meet(courier, spec.hub(), watched.withPeers(wanted, quotas));
+        found = watched.follow(new Tracing(banks, dealings, peers, brief.scrambler()), quotas);
+        // A peer that only a watch has brought in must not change the lists.
+        if (banks - 1 > Quotas.FEWEST_PEERS) peers = peers.narrowed(wanted);
+      }
       List<Relay> relays = Relay.run(swap.run(peers), seeds, directory, peers);
       Submission submission = new Submission(banks, directory, relays, brief.scrambler());
       Parcels.send(courier, spec.hub(), FlowLinks.TOPIC, submission.agree(quotas, peers));
-      return submission.links();
+      return new Searched(submission.links(), found);
     }
 
     /** An account may be in several flows, tonight's and earlier ones. */

@@ -52,7 +52,12 @@ final class LinkNames {
     int payee = directory.tag(isIncoming ? pool.account(link) : pool.other(link));
     // Ids are unique only within a bank.
     int way = isIncoming == (pool.peer(link) < directory.bank()) ? 1 : 0;
-    return Hashing.mix(2L * pool.date(link) + way, payer, payee);
+    return identity(pool.date(link), way, payer, payee);
+  }
+
+  /** {@code way} is 1 if the payer's bank comes first in the round. Accounts are their tags. */
+  static long identity(int date, int way, int payer, int payee) {
+    return Hashing.mix(2L * date + way, payer, payee);
   }
 
   void add(int link) {

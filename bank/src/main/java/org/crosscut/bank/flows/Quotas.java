@@ -16,6 +16,8 @@ record Quotas(int accounts) {
   /** So many live links are no matter for any heap. */
   private static final int AFFORDABLE_LINKS = 1 << 19;
 
+  static final int FEWEST_PEERS = 8;
+
   static Quotas of(RoundSpec spec, int active) {
     long all = Math.max(1, (long) active * spec.banks().size());
     double bytes = (double) RoundSpec.growingBytes(all, spec.epsilon()) / all;
@@ -30,7 +32,7 @@ record Quotas(int accounts) {
 
   /** The peers that it names links to. One costs about a kilobyte, however few those are. */
   int peers() {
-    return 8 + accounts / 1000;
+    return FEWEST_PEERS + accounts / 1000;
   }
 
   /** The live links between its own accounts, for each list. */
@@ -48,7 +50,7 @@ record Quotas(int accounts) {
     return accounts / 80;
   }
 
-  /** The part that watched accounts may take from the busy list. */
+  /** The links of watched accounts that are followed. Under a {@link Watch}, they come out of the busy list. */
   int watched() {
     return accounts / 200;
   }

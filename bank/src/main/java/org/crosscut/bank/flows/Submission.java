@@ -33,7 +33,7 @@ import org.crosscut.spectral.components.DisjointSets;
 final class Submission {
   private static final int SALT = SymbolWriter.ASCENDING_CONTEXTS;
   private static final int CHECK = SALT + 1;
-  private static final int CHECK_MASK = (1 << 24) - 1;
+  static final int CHECK_MASK = (1 << 24) - 1;
 
   /** A live link of a list, and whether this bank has the payment that its payer's bank means. */
   private record Entry(int live, boolean isSame) {}

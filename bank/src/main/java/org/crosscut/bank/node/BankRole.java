@@ -345,19 +345,20 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** Null unless the bank takes part, and has booking days. */
   private @Nullable FlowBrief flows(Voter<BankState, ?, ?> voter, RoundSpec spec) {
     if (!voter.policies().searchesFlows()) return null;
-    byte[] memory =
-        voter.state().latest().flatMap(last -> flowMemory(voter, last)).orElse(new byte[0]);
-    return FlowBrief.of(spec, ledger.snapshot(spec.round()), secret, memory, desk.watched());
+    FlowFile past = pastFlows(voter).orElse(FlowFile.NONE);
+    return FlowBrief.of(spec, ledger.snapshot(spec.round()), secret, past, desk.watched());
   }
 
-  private Optional<byte[]> flowMemory(Voter<?, ?, ?> voter, Clustering last) {
+  private Optional<FlowFile> pastFlows(Voter<?, ?, ?> voter) {
+    Clustering last = voter.state().latest().orElse(null);
+    if (last == null) return Optional.empty();
     int bank = last.manifest().banks().indexOf(config.site());
     return voter
         .recall(last.files().flows(), name -> FlowFile.decode(voter.files().read(name)))
         .flatMap(file ->
             voter.recall(
                 last.files().outcome(),
-                name -> file.memoryAfter(Outcome.decode(voter.files().read(name)), bank)));
+                name -> file.remembered(Outcome.decode(voter.files().read(name)), bank)));
   }
 
   private Manifest.Cut cut(RoundSpec spec) {
@@ -404,11 +405,15 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     List<String> parts =
         Stream.concat(result.labelParts().stream(), result.auditParts().stream()).toList();
     byte[] audit = spec.audit() ? AuditPseudonyms.encodeIndex(result.auditParts()) : null;
+    String flows =
+        result.flows() != null
+            ? result.flows()
+            : pastFlows(voter).map(past -> voter.files().put(past.encode())).orElse(null);
     return new Participant.Result(
         cut(spec),
         voter
             .store(null, result.labelIndex(), parts, audit)
             .withBlocks(result.blocks())
-            .withFlows(result.flows()));
+            .withFlows(flows));
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.protocol.outcome.FlowTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -44,7 +45,7 @@ record DeskRoutes(
       String account,
       @JsonUnwrapped @Nullable Note note,
       String etag,
-      @Nullable List<String> flows) {}
+      @Nullable List<String> flows, @Nullable String omitted) {}
 
   private record Watching(int limit, @Nullable Long clustering, List<Watched> accounts) {}
 
@@ -73,7 +74,8 @@ record DeskRoutes(
                     one.name(),
                     one.note(),
                     notesOn(one.name(), one.note()).tag(),
-                    latest == null ? null : flows.idsWith(one.name(), latest)))
+                    latest == null ? null : flows.idsWith(one.name(), latest),
+latest == null ? null : flows.omittedAround(one.name(), latest)))
             .toList();
     Api.json(
         request,
@@ -141,14 +143,19 @@ record DeskRoutes(
   }
 
   private void decide(Context request, String path, @Nullable Note note) {
-    Outcome outcome = servedClusterings.outcome(servedClusterings.pick(request).clustering());
-    boolean isFlow = path.equals(FlowRoutes.PATH);
-    int rank = isFlow ? FlowRoutes.rank(request, outcome) : CandidateRoutes.rank(request, outcome);
-    Trail trail =
-        isFlow
-            ? outcome.flows().trails().get(rank - 1)
-            : outcome.trail(rank).orElseThrow(DeskRoutes::noIds);
-    String id = isFlow ? outcome.flows().id(rank) : trail.id();
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    if (path.equals(FlowRoutes.PATH)) {
+      FlowTable table = servedClusterings.flows(picked.clustering());
+      int rank = FlowRoutes.rank(request, servedClusterings, picked);
+      decide(request, table.id(rank), table.trails().get(rank - 1), note);
+    } else {
+      Outcome outcome = servedClusterings.outcome(picked.clustering());
+      Trail trail = outcome.trail(CandidateRoutes.rank(request, outcome)).orElseThrow(DeskRoutes::noIds);
+      decide(request, trail.id(), trail, note);
+    }
+  }
+
+  private void decide(Context request, String id, Trail trail, @Nullable Note note) {
     Desk.Change change = new Desk.Change(id, trail.revision(), note);
     decisions.make(guarded -> {
       Dismissals.Standing standing = desk.standing(id, trail);

@@ -26,20 +26,20 @@ import org.jspecify.annotations.Nullable;
 /** The calls that name this bank's accounts and payments in flows. */
 final class FlowEvidenceRoutes {
   private record Evidence(
-      long clustering, boolean stale, int rank, String id, @JsonUnwrapped FlowCase flow) {}
+      long clustering, boolean stale, int rank, String id, @Nullable String omitted, @JsonUnwrapped FlowCase flow) {}
 
   private record Current(@JsonUnwrapped Evidence evidence, List<String> watched) {}
 
   private final String bank;
   private final Desk desk;
   private final ServedClusterings servedClusterings;
-  private final Opened<String, FlowFile> files;
+  private final FlowFiles files;
 
-  FlowEvidenceRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, Desk desk) {
+  FlowEvidenceRoutes(String bank, FlowFiles files, ServedClusterings servedClusterings, Desk desk) {
     this.desk = desk;
-    this.bank = voter.node().config().site();
+    this.bank = bank;
     this.servedClusterings = servedClusterings;
-    this.files = new Opened<>(name -> voter.files().read(name, FlowFile::decode));
+    this.files = files;
   }
 
   void add(Api api, CaseRoutes cases) {
@@ -53,16 +53,15 @@ final class FlowEvidenceRoutes {
   /** The ids of the flows that an account is in, or null if there are none. */
   @Nullable List<String> idsWith(String account, Clustering clustering) {
     List<String> ids =
-        fileOf(clustering)
+        files.of(clustering)
             .ranksWith(account)
-            .mapToObj(rank -> servedClusterings.outcome(clustering).flows().id(rank))
+            .mapToObj(rank -> servedClusterings.flows(clustering).id(rank))
             .toList();
     return ids.isEmpty() ? null : ids;
   }
 
-  FlowFile fileOf(Clustering clustering) {
-    String name = clustering.files().flows();
-    return name == null ? FlowFile.NONE : files.get(name);
+  @Nullable String omittedAround(String account, Clustering clustering) {
+    return files.of(clustering).omittedAround(account).orElse(null);
   }
 
   private void evidence(Context request) {
@@ -74,18 +73,18 @@ final class FlowEvidenceRoutes {
   }
 
   private Evidence evidence(Context request, Picked picked) {
-    Outcome outcome = servedClusterings.outcome(picked.clustering());
-    int rank = FlowRoutes.rank(request, outcome);
-    FlowCase flow = fileOf(picked.clustering()).get(rank);
-    return new Evidence(picked.id(), picked.stale(), rank, outcome.flows().id(rank), flow);
+    int rank = FlowRoutes.rank(request, servedClusterings, picked);
+    FlowFile file = files.of(picked.clustering());
+    String id = servedClusterings.flows(picked.clustering()).id(rank);
+    return new Evidence(picked.id(), picked.stale(), rank, id, file.omittedFrom(rank).orElse(null), file.get(rank));
   }
 
   private CaseRoutes.Subject subject(Context request) {
     Picked picked = servedClusterings.pick(request);
     Evidence evidence = evidence(request, picked);
-    Outcome outcome = servedClusterings.outcome(picked.clustering());
+    FlowTable table = servedClusterings.flows(picked.clustering());
     return new CaseRoutes.Subject(
-        picked, FlowRoutes.listing(picked, outcome, evidence.rank), evidence);
+        picked, FlowRoutes.listing(picked, table, evidence.rank), evidence);
   }
 
   private void members(Context request) {
@@ -135,8 +134,8 @@ final class FlowEvidenceRoutes {
   private void csv(Context request, String columns, Rows rows) {
     Optional<Integer> only = Parameters.optionalNumber(request, "rank");
     Clustering clustering = servedClusterings.pick(request).clustering();
-    FlowTable table = servedClusterings.outcome(clustering).flows();
-    FlowFile file = fileOf(clustering);
+    FlowTable table = servedClusterings.flows(clustering);
+    FlowFile file = files.of(clustering);
     MemberRoutes.csv(
         request,
         "bank," + columns,

@@ -1,5 +1,6 @@
 package org.crosscut.client.export;
 
+import java.util.function.ToLongFunction;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.BufferedInputStream;
@@ -162,11 +163,12 @@ public final class Export {
     PagedTable candidates = PagedTable.candidates(overview, id);
     clusters.write(csv(CLUSTERS));
     candidates.write(csv(CANDIDATES));
-    Map<String, PagedTable> counts = new HashMap<>(Map.of(LABELS, clusters, MEMBERS, candidates));
+    Map<String, ToLongFunction<String>> counts = new HashMap<>(Map.of(LABELS, clusters::accountsAt, MEMBERS, candidates::accountsAt));
     Optional<PagedTable> flows = PagedTable.flows(overview, id);
     if (flows.isPresent()) {
-      flows.get().write(csv(FLOWS));
-      counts.put(FLOW_MEMBERS, flows.get());
+      List<PagedTable> byBank = Tasks.map(banks, bank -> flows.get().withWatchedFlowsOf(cluster.site(bank), id));
+      flows.get().joinedWith(byBank).write(csv(FLOWS));
+      counts.put(FLOW_MEMBERS, bank -> byBank.get(banks.indexOf(bank)).accountsAt(bank));
     }
     Set<String> absent = new HashSet<>();
     if (flows.isEmpty()) absent.addAll(List.of(FLOWS, FLOW_MEMBERS, FLOW_PAYMENTS));
@@ -263,7 +265,7 @@ public final class Export {
    * Joins the banks' own parts of a table, under the first one's header. Each has a row for each of
    * the bank's accounts in {@code counts}, if given.
    */
-  private void gatherFromBanks(List<String> sources, String table, @Nullable PagedTable counts)
+  private void gatherFromBanks(List<String> sources, String table, @Nullable ToLongFunction<String> counts)
       throws IOException {
     List<Path> parts =
         Tasks.map(
@@ -271,7 +273,7 @@ public final class Export {
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
               cluster.site(bank).download(pathOf(table), part).orFail();
-              if (counts != null) requireRows(part, counts.accountsAt(bank));
+              if (counts != null) requireRows(part, counts.applyAsLong(bank));
               return part;
             });
     try (OutputStream all = Files.newOutputStream(csv(table))) {

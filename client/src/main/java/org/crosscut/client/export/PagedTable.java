@@ -1,5 +1,9 @@
 package org.crosscut.client.export;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.stream.Collectors.joining;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -72,7 +76,27 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
     return Optional.of(new PagedTable(List.of(columns.split(",")), fetch(site, id, "flows")));
   }
 
+  /** These flows, but with the watched ones that a bank lists, which only it may know. */
+  PagedTable withWatchedFlowsOf(SiteClient bank, long id) {
+    Stream<JsonNode> shared = rows.stream().filter(row -> !row.path("list").asString().equals("watched"));
+    return new PagedTable(columns, Stream.concat(shared, fetch(bank, id, "flows", "&list=watched").stream()).toList());
+  }
+
+  /** With the rows of the others whose ids it lacks, all by rank. */
+  PagedTable joinedWith(List<PagedTable> others) {
+    Map<String, JsonNode> byId = new LinkedHashMap<>();
+    Stream.concat(Stream.of(this), others.stream())
+        .flatMap(table -> table.rows.stream())
+        .forEach(row -> byId.putIfAbsent(row.path("id").asString(), row));
+    return new PagedTable(
+        columns, byId.values().stream().sorted(Comparator.comparingInt(row -> row.path("rank").asInt())).toList());
+  }
+
   private static List<JsonNode> fetch(SiteClient site, long id, String name) {
+    return fetch(site, id, name, "");
+  }
+
+  private static List<JsonNode> fetch(SiteClient site, long id, String name, String filter) {
     List<JsonNode> rows = new ArrayList<>();
     while (true) {
       String query =
@@ -80,6 +104,7 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
               + rows.size()
               + "&limit="
               + PAGE_ROWS
+              + filter
               + (name.equals("clusters") ? "" : "&dismissed=show");
       JsonNode page =
           site.send(Request.get("/v1/clusterings/" + id + "/" + name + query)).orFail().json();

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * taken to have kept as many members as it could.
  */
 public final class Succession {
-  /** A ring is forgotten once it has missed more rounds than this. */
-  static final int MOST_MISSED_ROUNDS = 100;
-
   /** So many lists' worth of unlisted rings are remembered. Every site gets them in each round. */
   private static final int LISTS_REMEMBERED = 2;
 
@@ -276,7 +273,7 @@ public final class Succession {
     return IntStream.range(0, known.size())
         .filter(before -> !continued.get(before))
         .mapToObj(before -> known.get(before).losing(lost[before]))
-        .filter(ring -> ring.round() == since || round - ring.round() <= MOST_MISSED_ROUNDS)
+        .filter(ring -> ring.round() == since || round - ring.round() <= Listing.MOST_MISSED_ROUNDS)
         .sorted(
             Comparator.comparingLong(
                 ring -> ring.round() == since ? 0 : ring.rank() * (round - ring.round())))

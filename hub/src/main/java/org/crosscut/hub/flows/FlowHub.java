@@ -1,5 +1,6 @@
 package org.crosscut.hub.flows;
 
+import org.crosscut.base.Levels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ public final class FlowHub implements AutoCloseable {
             () ->
                 rank > 0
                     ? FlowTable.NONE
-                    : new Steps(spec.banks().size(), courier).run(tonight, previous));
+                    : new Steps(spec, courier).run(tonight, previous));
   }
 
   public FlowTable await() {
@@ -67,6 +68,7 @@ public final class FlowHub implements AutoCloseable {
 
   private static final class Steps {
     private final int banks;
+    private final int level;
     private final Courier courier;
     private final List<Group> listed = new ArrayList<>();
     private final List<Flow> flows = new ArrayList<>();
@@ -74,8 +76,9 @@ public final class FlowHub implements AutoCloseable {
     /** By account, the first that is listed with it. */
     private final Map<Long, Group> earlier = new HashMap<>();
 
-    Steps(int banks, Courier courier) {
-      this.banks = banks;
+    Steps(RoundSpec spec, Courier courier) {
+      this.banks = spec.banks().size();
+      this.level = spec.level();
       this.courier = courier;
     }
 
@@ -179,7 +182,8 @@ public final class FlowHub implements AutoCloseable {
                 .intStream()
                 .mapToObj(rank -> listed.get(rank - 1).pictureFor(bank, rank))
                 .toList();
-        Parcels.send(courier, bank, FlowPictures.TOPIC, new FlowPictures(pictures).encode());
+        Integer count = level < Levels.GUARDS ? null : listed.size();
+        Parcels.send(courier, bank, FlowPictures.TOPIC, new FlowPictures(pictures, count).encode());
       }
     }
 

@@ -1,5 +1,7 @@
 package org.crosscut.hub.flows;
 
+import org.crosscut.protocol.outcome.Shapes.Pair;
+import org.crosscut.protocol.outcome.Shapes;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,16 +17,11 @@ import org.crosscut.protocol.outcome.Flow;
 
 /** Links that hang together, as a graph of their accounts. It may be listed as a flow. */
 final class Group {
-  static final int MOST_ACCOUNTS = 256;
-
   // What a group's score adds to its links' and joints', in points (journal/flows.md).
   private static final int POINTS_A_LOOP = 24;
   private static final int MOST_LOOPS = 3;
   private static final int POINTS_A_BANK = 8;
   private static final int MOST_BANKS = 4;
-
-  /** A directed pair, by its ends' places among the accounts. */
-  record Pair(int from, int to) {}
 
   private final LinkGraph graph;
   private final Map<Long, Integer> accounts = new LinkedHashMap<>();
@@ -48,15 +45,8 @@ final class Group {
     }
     this.points =
         sum
-            + POINTS_A_LOOP * Math.min(MOST_LOOPS, oneWay().size() - accounts.size() + 1)
+            + POINTS_A_LOOP * Math.min(MOST_LOOPS, Shapes.oneWay(pairs.keySet()).size() - accounts.size() + 1)
             + POINTS_A_BANK * (Math.min(MOST_BANKS, banks.cardinality()) - 2);
-  }
-
-  /** Money that goes straight back is a refund, and makes no loop. One pair stands for both. */
-  private List<Pair> oneWay() {
-    return pairs.keySet().stream()
-        .filter(p -> p.from < p.to || !pairs.containsKey(new Pair(p.to, p.from)))
-        .toList();
   }
 
   private int add(long account) {
@@ -86,7 +76,7 @@ final class Group {
     if (list == FlowList.WATCHED) return !watched().isEmpty();
     return points > 0
         && accounts.size() >= 3
-        && accounts.size() <= MOST_ACCOUNTS
+        && accounts.size() <= Flow.MOST_ACCOUNTS
         && banks.cardinality() > 1;
   }
 
@@ -95,10 +85,10 @@ final class Group {
     accounts().forEach(account -> byBank[LinkGraph.bankOf(account)]++);
     List<Integer> bankOf = banksOfAccounts();
     long crossing =
-        pairs.keySet().stream().filter(p -> !bankOf.get(p.from).equals(bankOf.get(p.to))).count();
+        pairs.keySet().stream().filter(p -> !bankOf.get(p.from()).equals(bankOf.get(p.to()))).count();
     return new Flow(
         list,
-        Shapes.of(accounts.size(), oneWay()),
+        Shapes.of(accounts.size(), pairs.keySet()),
         Arrays.stream(byBank).boxed().toList(),
         pairs.size(),
         (int) crossing,
@@ -109,7 +99,7 @@ final class Group {
   FlowPictures.Picture pictureFor(int bank, int rank) {
     List<FlowPictures.Arrow> arrows = new ArrayList<>();
     pairs.forEach((pair, link) ->
-        arrows.add(new FlowPictures.Arrow(pair.from, pair.to, placeAt(bank, link))));
+        arrows.add(new FlowPictures.Arrow(pair.from(), pair.to(), placeAt(bank, link))));
     return new FlowPictures.Picture(rank, banksOfAccounts(), arrows);
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.hub.flows;
 
+import org.crosscut.protocol.outcome.Flow;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -183,7 +184,7 @@ final class Trees {
     IntSet all = new IntLinkedOpenHashSet(links);
     for (long payer : accounts) {
       int link = firstPaid.get(payer);
-      for (int left = Group.MOST_ACCOUNTS;
+      for (int left = Flow.MOST_ACCOUNTS;
           link != NONE && left > 0;
           link = nextPaid[link], left--) {
         if (accounts.contains(graph.payees.getLong(link))) all.add(link);

@@ -54,7 +54,7 @@ class SuccessionTest {
   @Test
   void aRingIsForgottenOnlyAfterManyRounds() {
     round(List.of(7));
-    IntStream.range(0, Succession.MOST_MISSED_ROUNDS).forEach(_ -> round(List.of()));
+    IntStream.range(0, Listing.MOST_MISSED_ROUNDS).forEach(_ -> round(List.of()));
     assertEquals(1, last.unlisted().size());
     round(List.of());
     assertEquals(List.of(), last.unlisted());

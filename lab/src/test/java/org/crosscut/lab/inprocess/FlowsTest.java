@@ -1,5 +1,7 @@
 package org.crosscut.lab.inprocess;
 
+import java.util.function.Predicate;
+import java.util.Random;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -219,7 +221,7 @@ class FlowsTest extends Rounds {
 
     int bank = weeks.bank(chain.getFirst());
     watchlists = at -> at == bank ? List.of(ids(chain).getFirst(), "nobody") : List.of();
-    FlowTable table = round();
+    FlowTable table = round().followedBy(file(bank).watchedFlows());
     int[] ranks =
         file(bank)
             .ranksWith(ids(chain).getFirst())
@@ -231,6 +233,90 @@ class FlowsTest extends Rounds {
     watchlists = _ -> ids(IntStream.range(0, 400).boxed().toList());
     round();
     assertTrue(pairsAtHub() <= ACCOUNTS / 50, pairsAtHub() + " pairs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 20})
+  void fullWatchlistsChangeNothingAtTheHubAndEachAccountHasItsLargestPaymentFirst(int count) {
+    banks = IntStream.range(0, count).mapToObj(bank -> "bank" + bank).toList();
+    weeks = Weeks.crossing(ACCOUNTS, count, 5);
+    IntStream.range(0, 300).forEach(a -> weeks.pay(a, 4000 + a, 1e7 + a, LAST_DAY - a % 20));
+    FlowTable before = round();
+    Predicate<Switchboard.Message> isShared = m -> m.kind().equals(FlowLinks.TOPIC) || m.kind().equals(Outcome.TOPIC);
+    Map<String, ByteBuffer> shared = bodies(links, isShared);
+
+    last = null;
+    rounds = 0;
+    watchlists = _ -> ids(IntStream.range(0, 300).boxed().toList());
+    round();
+    assertEquals(shared, bodies(links, isShared));
+    int overQuota = 0;
+    for (int account = 0; account < 300; account++) {
+      BigDecimal paid = BigDecimal.valueOf(10_000_000 + account);
+      assertTrue(around(account, before).arrows().getFirst().payments().stream().anyMatch(p -> p.amount().compareTo(paid) >= 0));
+      String omitted = file(weeks.bank(account)).omittedAround(Dataset.accountName(account)).orElse("");
+      if (omitted.contains("quota")) overQuota++;
+    }
+    assertTrue(overQuota > 200, overQuota + " say that the quota has cut them");
+  }
+
+  /** Most of a bank pays one watched account, and the other's payments are the smallest of all. */
+  @Test
+  void aTinyCycleIsFollowedThroughEveryBankBesideAWatchedGiant() {
+    int first = 7000;
+    int giant = IntStream.range(0, ACCOUNTS).filter(a -> weeks.bank(a) == weeks.bank(first)).findFirst().orElseThrow();
+    Random random = new Random(1);
+    for (int n = 0; n < 120_000; n++) {
+      weeks.pay(100 + random.nextInt(3000), n < 6000 ? giant : 3100 + random.nextInt(3000), 500, LAST_DAY - n % 20);
+    }
+    List<Integer> ring = cycle(first, 0.02, LAST_DAY - 10);
+    watchlists = _ -> ids(List.of(giant, ring.get(3)));
+    FlowTable table = round();
+
+    FlowCase flow = around(ring.get(3), table);
+    int node = 0;
+    for (int hop = 1; hop <= 2; hop++) {
+      int from = node;
+      String bank = banks.get(weeks.bank(ring.get(3 + hop)));
+      node =
+          flow.arrows().stream()
+              .filter(arrow -> arrow.from() == from && flow.nodes().get(arrow.to()).bank().equals(bank))
+              .filter(arrow -> arrow.payments().stream().allMatch(p -> p.amount().doubleValue() == 0.02))
+              .findFirst()
+              .orElseThrow()
+              .to();
+    }
+    String omitted = file(weeks.bank(giant)).omittedAround(Dataset.accountName(giant)).orElseThrow();
+    assertTrue(omitted.startsWith("Only the 16 largest"), omitted);
+  }
+
+  @Test
+  void anAccountThatIsReachedTwiceIsOneNodeOfAWatchedFlow() {
+    int first = 7000;
+    int left = next(7100, weeks.bank(first));
+    int right = next(7200, weeks.bank(first), weeks.bank(left));
+    int sink = next(7300, weeks.bank(first), weeks.bank(left), weeks.bank(right));
+    watchlists = _ -> ids(List.of(first));
+    FlowCase before = around(first, round());
+    for (int middle : List.of(left, right)) {
+      weeks.pay(first, middle, 1e8, LAST_DAY - 3);
+      weeks.pay(middle, sink, 1e8, LAST_DAY - 2);
+    }
+    assertEquals(before.nodes().size() + 3, around(first, round()).nodes().size());
+    Trail trail = file(weeks.bank(first)).watchedFlows().trails().getFirst();
+    assertEquals(List.of(1L, 3, 0), List.of(trail.first().round(), trail.joined(), trail.left()));
+  }
+
+  /** A watched account's own flow. */
+  private FlowCase around(int account, FlowTable atHub) {
+    FlowFile file = file(weeks.bank(account));
+    String id = Dataset.accountName(account);
+    return file.ranksWith(id)
+        .filter(rank -> rank > atHub.flows().size())
+        .mapToObj(file::get)
+        .filter(flow -> id.equals(flow.nodes().getFirst().account()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

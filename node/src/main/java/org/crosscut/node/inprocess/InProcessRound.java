@@ -187,13 +187,13 @@ public final class InProcessRound {
                 : Brief.Earlier.of(
                     "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
-    byte[] memory =
+    FlowFile past =
         last == null
-            ? new byte[0]
-            : last.banks.get(bank).flows().memoryAfter(Outcome.decode(last.hub.outcome()), bank);
+            ? FlowFile.NONE
+            : last.banks.get(bank).flows().remembered(Outcome.decode(last.hub.outcome()), bank);
     List<String> watched = watchlists.apply(bank);
     FlowBrief flows =
-        watched == null ? null : FlowBrief.of(spec, snapshot, secret, memory, watched);
+        watched == null ? null : FlowBrief.of(spec, snapshot, secret, past, watched);
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     new BankRound(spec, bank)
         .run(team, courier, brief.withFlows(flows).forRank(team.rank()), voters, stages)

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.flows;
 
+import org.crosscut.base.codec.Envelope;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,13 +15,14 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * rounds.
  *
  * <pre>
- * Pictures = Envelope("flow-pictures", 1, Symbols(count Picture{count}))
+ * Pictures = Envelope("flow-pictures", 2, Symbols(listed count Picture{count}))
  * Picture  = rankGap count bank{count} count (from to link + 1){count}
  * </pre>
  *
  * @param pictures by ascending rank
+ * @param listed how many flows the hub lists in all. It is null in version 1, which is sent below {@link org.crosscut.base.Levels#GUARDS}.
  */
-public record FlowPictures(List<Picture> pictures) {
+public record FlowPictures(List<Picture> pictures, @Nullable Integer listed) {
   public static final String TOPIC = "flow-pictures";
   public static final String OVERLAPS_TOPIC = "flow-overlaps";
 
@@ -40,6 +43,7 @@ public record FlowPictures(List<Picture> pictures) {
 
   public byte[] encode() {
     SymbolWriter out = new SymbolWriter();
+    if (listed != null) out.put(COUNT, listed);
     out.put(COUNT, pictures.size());
     int rank = 0;
     for (Picture picture : pictures) {
@@ -54,11 +58,13 @@ public record FlowPictures(List<Picture> pictures) {
         out.put(LINK, arrow.link + 1);
       }
     }
-    return out.seal(TOPIC, 1);
+    return out.seal(TOPIC, listed == null ? 1 : 2);
   }
 
   public static FlowPictures decode(byte[] bytes) {
-    SymbolReader in = SymbolReader.open(TOPIC, 1, bytes);
+    int version = Envelope.version(TOPIC, 1, 2, bytes);
+    SymbolReader in = SymbolReader.open(TOPIC, version, bytes);
+    Integer listed = version == 1 ? null : in.get(COUNT);
     List<Picture> pictures = new ArrayList<>();
     for (int left = in.get(COUNT), rank = 0; left > 0; left--) {
       rank += in.get(RANK);
@@ -70,6 +76,6 @@ public record FlowPictures(List<Picture> pictures) {
           new Picture(rank, banks, Stream.generate(arrow).limit(in.getCount(COUNT)).toList()));
     }
     in.expectEnd();
-    return new FlowPictures(pictures);
+    return new FlowPictures(pictures, listed);
   }
 }

@@ -29,6 +29,8 @@ public record Flow(
     int passing,
     int points)
     implements Spread {
+  public static final int MOST_ACCOUNTS = 256;
+
   private static final int KIND = Listing.LAST_CONTEXT + 1;
   private static final int BANKS = KIND + 2;
   private static final int ACCOUNTS = BANKS + 2;

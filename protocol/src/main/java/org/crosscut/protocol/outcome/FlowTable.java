@@ -22,6 +22,8 @@ public record FlowTable(
     List<Integer> searched, List<Flow> flows, List<Trail> trails, List<Listing> unlisted) {
   public static final FlowTable NONE = new FlowTable(List.of(), List.of(), List.of(), List.of());
 
+  private static final String FORMAT = "flow-table";
+
   /** As {@link Outcome#known}, if this is the given round's table. */
   public List<Listing> known(long round) {
     Stream<Listing> listed =
@@ -33,6 +35,33 @@ public record FlowTable(
 
   public String id(int rank) {
     return Flow.id(trails.get(rank - 1).ownId());
+  }
+
+  /** With another's flows ranked after its own. */
+  public FlowTable followedBy(FlowTable more) {
+    if (more.flows.isEmpty() && more.unlisted.isEmpty()) return this;
+    return new FlowTable(
+        searched,
+        Stream.concat(flows.stream(), more.flows.stream()).toList(),
+        Stream.concat(trails.stream(), more.trails.stream()).toList(),
+        Stream.concat(unlisted.stream(), more.unlisted.stream()).toList());
+  }
+
+  /** For a table that is in no outcome: {@code Envelope("flow-table", 1, Symbols(banks Flows))}. */
+  public byte[] encode() {
+    int banks = flows.isEmpty() ? 0 : flows.getFirst().accountsByBank().size();
+    SymbolWriter out = new SymbolWriter();
+    out.put(0, banks);
+    write(out, 0);
+    return out.seal(FORMAT, 1);
+  }
+
+  /** Its unlisted flows have no counts. */
+  public static FlowTable decode(byte[] bytes) {
+    SymbolReader in = SymbolReader.open(FORMAT, 1, bytes);
+    FlowTable table = read(in, in.get(0), 0, Outcome.VERSION_WITH_UNLISTED);
+    in.expectEnd();
+    return table;
   }
 
   void write(SymbolWriter out, int banksEver) {

@@ -19,6 +19,9 @@ import org.crosscut.protocol.wire.SymbolWriter;
  */
 public record Listing(Trail trail, long round, int rank, List<Long> accountsByBank, int lost)
     implements Spread {
+  /** A lead is forgotten once it has missed more rounds than this. */
+  public static final int MOST_MISSED_ROUNDS = 100;
+
   private static final int ROUND = Candidate.LAST_CONTEXT + 1;
   private static final int RANK = ROUND + 1;
   private static final int LOST = RANK + 1;

@@ -20,7 +20,7 @@ import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.jspecify.annotations.Nullable;
 
-/** The ranked flows, which every site serves. They name no account. */
+/** The ranked flows, which every site serves, and a bank's own watched ones. They name no account. */
 public final class FlowRoutes {
   /** The path of one flow. */
   public static final String PATH = ServedClusterings.PATH + "/flows/{rank}";
@@ -68,44 +68,48 @@ public final class FlowRoutes {
   }
 
   /** Of the flow that the request's path names, by its rank, its id, or one that merged into it. */
-  public static int rank(Context request, Outcome outcome) {
+  public static int rank(Context request, ServedClusterings served, ServedClusterings.Picked picked) {
+    FlowTable table = served.flows(picked.clustering());
     String text = request.pathParam("rank").toUpperCase(Locale.ROOT);
-    int count = outcome.flows().flows().size();
+    int count = table.flows().size();
     int rank =
         text.matches("F\\d{1,18}-\\d{1,9}")
-            ? rankOfId(text, outcome)
+            ? rankOfId(text, picked.id(), table)
             : Parameters.number(request, "rank");
     Call.of(request).aboutCandidate(rank);
     if (rank < 1 || rank > count) {
       throw new ApiError(404, "no flow has rank " + rank + "; this clustering has " + count);
     }
+    if (!served.shows(picked, table.flows().get(rank - 1))) {
+      throw new ApiError(404, "this site lists no such flow");
+    }
     return rank;
   }
 
-  private static int rankOfId(String id, Outcome outcome) {
-    FlowTable table = outcome.flows();
+  private static int rankOfId(String id, long round, FlowTable table) {
     for (int rank = 1; rank <= table.flows().size(); rank++) {
       Stream<String> absorbed = table.trails().get(rank - 1).absorbed().stream().map(Flow::id);
       if (table.id(rank).equals(id) || absorbed.anyMatch(id::equals)) return rank;
     }
     throw new ApiError(
-        404, CandidateRoutes.whyUnlisted(id, outcome.round(), table.unlisted(), Flow::id));
+        404, CandidateRoutes.whyUnlisted(id, round, table.unlisted(), Flow::id));
   }
 
   private void page(Context request) {
     Paging paging = Paging.of(request);
     servedClusterings.catchUpOnDecisions(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
-    FlowTable table = servedClusterings.outcome(picked.clustering()).flows();
+    FlowTable table = servedClusterings.flows(picked.clustering());
     List<String> banks = picked.banks();
-    int[] places = select(request, table, banks);
+    int[] places = select(request, table, picked);
     List<Row> rows = paging.rows(places.length, i -> row(table, banks, places[i] + 1));
     List<String> searched = table.searched().stream().map(banks::get).toList();
     Api.page(
         request, rows.size(), new Page(picked.id(), picked.stale(), searched, places.length, rows));
   }
 
-  private int[] select(Context request, FlowTable table, List<String> banks) {
+  private int[] select(Context request, FlowTable table, ServedClusterings.Picked picked) {
+    List<String> banks = picked.banks();
     Predicate<Object> list = chosen(request, "list", FlowList.values());
     Predicate<Object> shape = chosen(request, "shape", Flow.Shape.values());
     int bank = Parameters.choice(request, "bank", banks).map(banks::indexOf).orElse(-1);
@@ -118,7 +122,7 @@ public final class FlowRoutes {
         table.flows().size(),
         place -> {
           Flow flow = table.flows().get(place);
-          return list.test(flow.list())
+          return list.test(flow.list()) && servedClusterings.shows(picked, flow)
               && shape.test(flow.shape())
               && wanted.test(noteOn(table, place + 1))
               && (bank < 0 || flow.accountsByBank().get(bank) > 0)
@@ -135,9 +139,8 @@ public final class FlowRoutes {
   private void one(Context request) {
     servedClusterings.catchUpOnDecisions(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
-    Outcome outcome = servedClusterings.outcome(picked.clustering());
-    FlowTable table = outcome.flows();
-    int rank = rank(request, outcome);
+    FlowTable table = servedClusterings.flows(picked.clustering());
+    int rank = rank(request, servedClusterings, picked);
     Dismissals.Standing standing =
         dismissals.standing(table.id(rank), table.trails().get(rank - 1));
     standing.all().show(request);
@@ -149,9 +152,9 @@ public final class FlowRoutes {
     return dismissals.noteOn(table.id(rank), table.trails().get(rank - 1));
   }
 
-  /** A flow's row, as every site lists it. */
-  public static Object listing(ServedClusterings.Picked picked, Outcome outcome, int rank) {
-    return row(outcome.flows(), picked.banks(), rank, null);
+  /** A flow's row, with no dismissal. */
+  public static Object listing(ServedClusterings.Picked picked, FlowTable table, int rank) {
+    return row(table, picked.banks(), rank, null);
   }
 
   private Row row(FlowTable table, List<String> banks, int rank) {

@@ -1,5 +1,9 @@
 package org.crosscut.site.http;
 
+import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.outcome.Flow;
+import org.crosscut.protocol.outcome.FlowTable;
+import java.util.function.Function;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +45,15 @@ public final class ServedClusterings {
   private final Voter<?, ?, ?> voter;
   private final Opened<String, Outcome> outcomes;
 
+  private final Function<Clustering, FlowTable> ownFlows;
+
   public ServedClusterings(Voter<?, ?, ?> voter) {
+    this(voter, _ -> FlowTable.NONE);
+  }
+
+  /** {@code ownFlows} gives those that only this site has. */
+  public ServedClusterings(Voter<?, ?, ?> voter, Function<Clustering, FlowTable> ownFlows) {
+    this.ownFlows = ownFlows;
     this.voter = voter;
     this.outcomes = new Opened<>(name -> voter.files().read(name, Outcome::decode));
   }
@@ -141,6 +153,18 @@ public final class ServedClusterings {
 
   public Outcome outcome(Clustering clustering) {
     return outcomes.get(clustering.outcome());
+  }
+
+  /** The outcome's flows, and after them this site's own. */
+  public FlowTable flows(Clustering clustering) {
+    return outcome(clustering).flows().followedBy(ownFlows.apply(clustering));
+  }
+
+  /** Outcomes of level 2 have every bank's watched flows. A bank shows only those that it is in. */
+  boolean shows(Picked picked, Flow flow) {
+    if (flow.list() != FlowList.WATCHED) return true;
+    int own = picked.banks().indexOf(voter.node().config().site());
+    return own < 0 || flow.accountsByBank().get(own) > 0;
   }
 
   /** Gives the reader what the site kept for an audit of the clustering that the path names. */

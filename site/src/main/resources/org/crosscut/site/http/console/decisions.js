@@ -131,7 +131,8 @@ export function watchControl(account) {
     title: ['Watch ', accountId(account)],
     text:
       'From the next round on, the flow around it is listed however it scores. ' +
-      'The banks that it deals with can tell that it is watched.',
+      'To follow its payments, this bank asks the banks at their other ends, so those can tell that it is ' +
+      'watched. Only this bank sees the flow.',
     submit: (body, seen) => post(`watchlist/add${queryOf({ account })}`, body, seen),
     then: () => {
       watched.add(account);

@@ -77,7 +77,7 @@ function absentBanks(view, searched) {
       { class: 'caution' },
       searched.length === 0
         ? 'No bank searched for flows in this round. '
-        : `No flow has an account at ${absent.join(', ')}, which did not search. `,
+        : `No flow goes through ${absent.join(', ')}, which did not search. `,
       'A bank searches if its rows have booking dates, and its policy has flows on.',
     )
   );
@@ -121,7 +121,8 @@ export async function flowPage(view) {
     pager,
     heading(
       `Flow ${flow.id}`,
-      `${standing(flow)} in clustering ${flow.clustering}. Other banks know it by the same id.`,
+      `${standing(flow)} in clustering ${flow.clustering}.`,
+      flow.list !== 'watched' && ' Other banks know it by the same id.',
     ),
     hasMerged && el('p', { class: 'caution' }, `${item} has merged into ${flow.id}, which this page shows.`),
     bar,
@@ -148,7 +149,9 @@ async function unlistedFlowPage(view, id) {
   return [
     heading(
       `${id} is not listed`,
-      `Clustering ${view.manifest.id} does not have it. A flow drops out as its payments grow old.`,
+      `Clustering ${view.manifest.id} does not have it. `,
+      'A flow drops out if its payments grow old or are undone, if stronger ones take its place, ',
+      'if one of its banks does not search, or if its account is no longer watched.',
     ),
     card(
       'Where to find it',
@@ -175,6 +178,7 @@ export function flowBody(view, flow, evidence, save) {
       'The flow',
       tag(flow.change),
       why,
+      evidence.omitted && el('p', { class: 'caution' }, evidence.omitted),
       flowPicture(view, evidence),
       note(
         `Filled boxes are accounts at ${view.site}. Dashed arrows run between other banks’ accounts, `,

@@ -13,9 +13,9 @@ export async function watchlistPage(view) {
   forgetWatched();
   accounts.forEach(({ account }) => markWatched(account, true));
   const flows = (row) => {
-    if (row.flows) return flowLinks(clustering, row.flows);
+    if (row.flows) return [flowLinks(clustering, row.flows), row.omitted && note(row.omitted)];
     const isNew = !(Date.parse(row.at) < Date.parse(view.manifest?.requested_at));
-    return note(isNew ? 'awaits the next round' : 'none');
+    return note(isNew ? 'awaits the next round' : 'none: no new payment of it was found');
   };
   const remove = ({ account, etag }) =>
     askingButton({

@@ -1,5 +1,6 @@
-package org.crosscut.hub.flows;
+package org.crosscut.protocol.outcome;
 
+import java.util.Set;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -14,26 +15,34 @@ import org.crosscut.base.Indices;
 import org.crosscut.protocol.outcome.Flow.Shape;
 
 /** Names a flow's shape. A listed flow often has a stray payment or two, which change no name. */
-final class Shapes {
+public final class Shapes {
+  /** A directed pair, by its ends' places among the accounts. */
+  public record Pair(int from, int to) {}
+
   private final int accounts;
-  private final Collection<Group.Pair> pairs;
+  private final Collection<Pair> pairs;
   private final int[] paying;
   private final int[] paid;
 
-  private Shapes(int accounts, Collection<Group.Pair> pairs) {
+  private Shapes(int accounts, Collection<Pair> pairs) {
     this.accounts = accounts;
     this.pairs = pairs;
     this.paying = new int[accounts];
     this.paid = new int[accounts];
-    for (Group.Pair pair : pairs) {
+    for (Pair pair : pairs) {
       paying[pair.from()]++;
       paid[pair.to()]++;
     }
   }
 
-  /** The pairs connect all the accounts, and none is another in reverse. */
-  static Shape of(int accounts, Collection<Group.Pair> pairs) {
-    return new Shapes(accounts, pairs).name();
+  /** The pairs connect all the accounts. */
+  public static Shape of(int accounts, Set<Pair> pairs) {
+    return new Shapes(accounts, oneWay(pairs)).name();
+  }
+
+  /** Money that goes straight back is a refund, and makes no loop. One pair stands for both. */
+  public static List<Pair> oneWay(Set<Pair> pairs) {
+    return pairs.stream().filter(p -> p.from < p.to || !pairs.contains(new Pair(p.to, p.from))).toList();
   }
 
   private Shape name() {
@@ -66,7 +75,7 @@ final class Shapes {
     return 10 * somePairs >= 7L * pairs.size();
   }
 
-  private long count(Predicate<Group.Pair> test) {
+  private long count(Predicate<Pair> test) {
     return pairs.stream().filter(test).count();
   }
 
@@ -83,12 +92,12 @@ final class Shapes {
 
   /** Takes away accounts that nobody pays, until none is left or only cycles feed the rest. */
   private boolean hasCycle() {
-    Map<Integer, List<Group.Pair>> byPayer =
-        pairs.stream().collect(Collectors.groupingBy(Group.Pair::from));
+    Map<Integer, List<Pair>> byPayer =
+        pairs.stream().collect(Collectors.groupingBy(Pair::from));
     int[] left = paid.clone();
     IntArrayList gone = IntArrayList.wrap(Indices.where(accounts, account -> paid[account] == 0));
     for (int next = 0; next < gone.size(); next++) {
-      for (Group.Pair pair : byPayer.getOrDefault(gone.getInt(next), List.of())) {
+      for (Pair pair : byPayer.getOrDefault(gone.getInt(next), List.of())) {
         if (--left[pair.to()] == 0) gone.add(pair.to());
       }
     }

@@ -1,0 +1,37 @@
+package org.crosscut.bank.flows;
+
+import java.util.Comparator;
+
+/**
+ * A link, as one of this bank's accounts has it.
+ *
+ * @param peer the place of the other end's bank, which may be this one
+ * @param other that end's number in the ledger, unless this is a mirror
+ * @param date its day, since 1970
+ * @param payments as {@link PairDays#writePayments}
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Dealing(
+    int account, boolean isIncoming, int peer, int other, int otherTag, int date, int size, byte[] payments) {
+  /** It follows from the cut alone. */
+  static final Comparator<Dealing> LARGEST_FIRST =
+      Comparator.comparingInt((Dealing one) -> -one.size)
+          .thenComparingInt(one -> -one.date)
+          .thenComparingInt(Dealing::peer)
+          .thenComparingInt(Dealing::otherTag)
+          .thenComparingInt(Dealing::other)
+          .thenComparing(Dealing::isIncoming);
+
+  /** As the other end has it, if that is this bank's too. */
+  Dealing turned(Directory directory) {
+    return new Dealing(other, !isIncoming, peer, account, directory.tag(account), date, size, payments);
+  }
+
+  /** A hash that both its banks compute alike. */
+  int check(Directory directory) {
+    int own = directory.tag(account);
+    int way = isIncoming == (peer < directory.bank()) ? 1 : 0;
+    return (int) LinkNames.identity(date, way, isIncoming ? otherTag : own, isIncoming ? own : otherTag)
+        & Submission.CHECK_MASK;
+  }
+}
