@@ -212,7 +212,15 @@ class ConsoleFlowsTest {
       browser.open("#/watchlist", "Watchlist");
       browser.card("Watched accounts").locator("a").click();
       assertThat(browser.card("Accounts at bank0")).containsText("mule0.003.00Watched");
-      browser.link("Watched").click();
+      answer(browser, "Pin as a case");
+      browser.card("Decisions").locator("a").click();
+      assertThat(browser.button("Unpin")).isVisible();
+      browser.page().reload();
+      assertThat(browser.card("Accounts at bank0")).containsText("mule0.003.00Watched");
+      assertTrue(browser.download("Download members").contains(",mule,0,3,0,"));
+      confirm(browser, "Unpin");
+      browser.awaitHeading("Cases");
+      browser.link("Watchlist").click();
       confirm(browser, "Remove");
       assertThat(browser.card("Watched accounts")).containsText("No account is watched");
     }

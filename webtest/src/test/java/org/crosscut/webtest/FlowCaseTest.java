@@ -105,7 +105,12 @@ class FlowCaseTest {
           Files.readAllLines(out.resolve("flows.csv")).get(1).startsWith("1," + id + ",cycle,"));
       assertTrue(
           Files.readAllLines(out.resolve("flow_members.csv"))
-              .contains("bank1," + name(1) + "," + id + ",1"));
+              .contains("bank1," + name(1) + "," + id + ",1,9000.25,9000.25"));
+      String watched = ids(analyst, "flows", "?list=watched").getFirst();
+      assertTrue(Files.readString(out.resolve("flows.csv")).contains("," + watched + ","));
+      for (String site : List.of("bank1", "hub")) {
+        assertEquals(List.of(), ids(cluster.at(site), "flows", "?list=watched"));
+      }
       assertTrue(
           Files.readAllLines(out.resolve("flow_payments.csv"))
               .containsAll(payments.lines().toList()));

@@ -114,7 +114,7 @@ public final class FlowSearch implements AutoCloseable {
         // A peer that only a watch has brought in must not change the lists.
         if (banks - 1 > Quotas.FEWEST_PEERS) peers = peers.narrowed(wanted);
       }
-      List<Relay> relays = Relay.run(swap.run(peers), seeds, directory, peers);
+      List<Relay> relays = Relay.run(swap.run(peers), halves, seeds, directory, peers);
       Submission submission = new Submission(banks, directory, relays, brief.scrambler());
       Parcels.send(courier, spec.hub(), FlowLinks.TOPIC, submission.agree(quotas, peers));
       return new Searched(submission.links(), found);

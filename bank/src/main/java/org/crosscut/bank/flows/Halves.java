@@ -5,10 +5,11 @@ package org.crosscut.bank.flows;
  * link.
  *
  * @param active how many of the bank's accounts have a pair
+ * @param inside by list, the points that each inner link has lost for being one
  * @param byList and then by link
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Halves(int active, byte[][] byList) {
+record Halves(int active, int[] inside, byte[][] byList) {
   /** In place of points: this bank's ends of the link do not belong on the list. */
   static final byte LEFT_OUT = Byte.MIN_VALUE;
 

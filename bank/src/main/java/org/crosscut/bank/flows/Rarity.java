@@ -1,5 +1,6 @@
 package org.crosscut.bank.flows;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Snapshot;
@@ -77,7 +78,11 @@ final class Rarity {
     byte[][] points = new byte[scores.length][pool.limit()];
     for (byte[] ofList : points) Arrays.fill(ofList, Halves.LEFT_OUT);
     Parallel.forEach(Snapshot.SHARDS, shard -> give(shard, points));
-    return new Halves(active, points);
+    return new Halves(active, IntStream.range(0, points.length).map(this::inside).toArray(), points);
+  }
+
+  private int inside(int list) {
+    return Scoring.points(Scoring.LISTS.get(list).inside() * ways[0] / (ways[0] + ways[1]));
   }
 
   /** For each link of a shard, the places of its near and its far end among the traits. */
@@ -138,7 +143,7 @@ final class Rarity {
     int[] ends = ends(shard);
     for (int list = 0; list < points.length; list++) {
       int needed = list == FlowList.BUSY.ordinal() ? BUSY : 0;
-      int inside = Scoring.points(Scoring.LISTS.get(list).inside() * ways[0] / (ways[0] + ways[1]));
+      int inside = inside(list);
       for (int i = 0, link = pool.first(shard); i < ends.length; i += 2, link++) {
         int far = ends[i + 1];
         if ((traits[ends[i]] & needed) != needed || (far >= 0 && (traits[far] & needed) != needed))

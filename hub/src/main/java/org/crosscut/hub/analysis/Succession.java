@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * that back. A pair that is passed over is a merge or a split, and is noted as one.
  *
  * <p>Only a ring's <em>witnesses</em> count: the banks that still know its members. Any other is
- * taken to have kept as many members as it could.
+ * taken to have kept as many members as it could, and the trail is marked as uncertain.
  */
 public final class Succession {
   /** So many lists' worth of unlisted rings are remembered. Every site gets them in each round. */
@@ -79,9 +79,10 @@ public final class Succession {
    *
    * @param engulfs whether they are but a small part of the candidate
    * @param isSplinter whether they are but a small part of the known ring
+   * @param isGuess whether some of them are at a bank that is no witness
    */
   private record Match(
-      int now, int before, int kept, double likeness, boolean engulfs, boolean isSplinter) {}
+      int now, int before, int kept, double likeness, boolean engulfs, boolean isSplinter, boolean isGuess) {}
 
   private Succession(
       Trail.Night tonight,
@@ -195,7 +196,7 @@ public final class Succession {
       boolean engulfs = now.get(place).accounts() > (long) MOST_GROWTH * kept;
       boolean isSplinter = known.get(before).accounts() > (long) MOST_GROWTH * kept;
       double likeness = (double) both / (is + was - both);
-      matches.add(new Match(place, before, kept, likeness, engulfs, isSplinter));
+      matches.add(new Match(place, before, kept, likeness, engulfs, isSplinter, unwitnessed > 0));
     }
   }
 
@@ -211,7 +212,7 @@ public final class Succession {
       continued.set(match.before);
       successor[match.before] = match.now;
       int joined = (int) now.get(match.now).accounts() - match.kept;
-      Trail next = was.trail().next(was.rank(), joined, (int) was.accounts() - match.kept);
+      Trail next = was.trail().next(was.rank(), joined, (int) was.accounts() - match.kept, match.isGuess);
       trails.set(match.now, was.round() == since ? next : next.returningFrom(was.round()));
     }
     for (Match match : passedOver) {

@@ -1,5 +1,8 @@
 package org.crosscut.hub.analysis;
 
+import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.outcome.FlowTable;
+import org.crosscut.protocol.outcome.Flow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -98,6 +101,36 @@ class SuccessionTest {
     Outcome seen = earlier.among(List.of("a", "b", "c"), List.of("b", "c"));
     Trail next = Succession.of(night, List.of(is), seen, told, ACCOUNTS).trails().getFirst();
     assertEquals(List.of(3, 1), List.of(next.joined(), next.left()));
+  }
+
+  @Test
+  void aRingIsNotSteadyOnTheWordOfABankThatHasLostItsMembers() {
+    Trail.Night night = new Trail.Night(1, null);
+    Candidate ring = new Candidate(0, List.of(4L, 4L), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN);
+    Outcome earlier =
+        new Outcome(1, 1, TABLE, List.of(ring), Lineage.none(1), List.of(Trail.begin(night, 1)), List.of());
+    List<RingOverlaps> told =
+        List.of(told(new RingOverlaps.Cell(0, 0, 4)), new RingOverlaps(0, new int[0], List.of(), List.of()));
+    Trail next = Succession.of(night, List.of(ring), earlier, told, ACCOUNTS).trails().getFirst();
+    assertEquals(List.of(Trail.Change.CHANGED, 1), List.of(next.change(), next.revision()));
+  }
+
+  @Test
+  void aFlowThatDropsOutDoesNotMergeIntoOneThatItHasAlwaysOverlapped() {
+    Trail.Night night = new Trail.Night(1, null);
+    Flow strong = new Flow(FlowList.MAIN, Flow.Shape.CHAIN, List.of(5L), 4, 0, 0, 9);
+    Flow weak = new Flow(FlowList.BUSY, Flow.Shape.CHAIN, List.of(3L), 2, 0, 0, 1);
+    FlowTable flows =
+        new FlowTable(List.of(0), List.of(strong, weak), List.of(Trail.begin(night, 1), Trail.begin(night, 2)), List.of());
+    Outcome earlier = new Outcome(1, 1, TABLE, List.of(), Lineage.none(1), List.of(), List.of(), flows, null);
+    RingOverlaps told = told(new RingOverlaps.Cell(0, 0, 5), new RingOverlaps.Cell(0, 1, 2));
+    assertEquals(
+        List.of(Trail.begin(night, 1).next(1, 0, 0)),
+        Succession.ofFlows(night, List.of(strong), earlier, List.of(told), 10).trails());
+  }
+
+  private static RingOverlaps told(RingOverlaps.Cell... cells) {
+    return new RingOverlaps(1, new int[0], List.of(cells), List.of());
   }
 
   private void round(List<Integer> rings) {

@@ -1,5 +1,7 @@
 package org.crosscut.lab.inprocess;
 
+import org.crosscut.lab.generate.Payments;
+import org.crosscut.base.Levels;
 import java.util.function.Predicate;
 import java.util.Random;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -60,6 +62,7 @@ class FlowsTest extends Rounds {
   private @Nullable Result last;
   private List<Snapshot> cuts = List.of();
   private int loaded;
+  private int level = Levels.OFFERED.newest();
   private long rounds;
 
   @ParameterizedTest
@@ -221,7 +224,13 @@ class FlowsTest extends Rounds {
 
     int bank = weeks.bank(chain.getFirst());
     watchlists = at -> at == bank ? List.of(ids(chain).getFirst(), "nobody") : List.of();
-    FlowTable table = round().followedBy(file(bank).watchedFlows());
+    FlowTable table = round();
+    assertLeadsAlong(around(chain.getFirst(), table), chain, Set.of(60.0, 58.0));
+    assertEquals(List.of(FlowList.WATCHED), file(bank).watchedFlows().flows().stream().map(Flow::list).toList());
+
+    // Beside release 0.5 the hub lists it.
+    level = Levels.SWEEPS;
+    table = round();
     int[] ranks =
         file(bank)
             .ranksWith(ids(chain).getFirst())
@@ -265,27 +274,12 @@ class FlowsTest extends Rounds {
   void aTinyCycleIsFollowedThroughEveryBankBesideAWatchedGiant() {
     int first = 7000;
     int giant = IntStream.range(0, ACCOUNTS).filter(a -> weeks.bank(a) == weeks.bank(first)).findFirst().orElseThrow();
-    Random random = new Random(1);
-    for (int n = 0; n < 120_000; n++) {
-      weeks.pay(100 + random.nextInt(3000), n < 6000 ? giant : 3100 + random.nextInt(3000), 500, LAST_DAY - n % 20);
-    }
+    IntStream.range(100, 6000).forEach(payer -> weeks.pay(payer, giant, 500, LAST_DAY - payer % 20));
     List<Integer> ring = cycle(first, 0.02, LAST_DAY - 10);
-    watchlists = _ -> ids(List.of(giant, ring.get(3)));
+    watchlists = _ -> ids(List.of(giant, ring.get(2)));
     FlowTable table = round();
 
-    FlowCase flow = around(ring.get(3), table);
-    int node = 0;
-    for (int hop = 1; hop <= 2; hop++) {
-      int from = node;
-      String bank = banks.get(weeks.bank(ring.get(3 + hop)));
-      node =
-          flow.arrows().stream()
-              .filter(arrow -> arrow.from() == from && flow.nodes().get(arrow.to()).bank().equals(bank))
-              .filter(arrow -> arrow.payments().stream().allMatch(p -> p.amount().doubleValue() == 0.02))
-              .findFirst()
-              .orElseThrow()
-              .to();
-    }
+    assertLeadsAlong(around(ring.get(2), table), ring.subList(2, 6), Set.of(0.02));
     String omitted = file(weeks.bank(giant)).omittedAround(Dataset.accountName(giant)).orElseThrow();
     assertTrue(omitted.startsWith("Only the 16 largest"), omitted);
   }
@@ -305,6 +299,57 @@ class FlowsTest extends Rounds {
     assertEquals(before.nodes().size() + 3, around(first, round()).nodes().size());
     Trail trail = file(weeks.bank(first)).watchedFlows().trails().getFirst();
     assertEquals(List.of(1L, 3, 0), List.of(trail.first().round(), trail.joined(), trail.left()));
+  }
+
+  /** Other banks' accounts have no names, so this goes by their banks and the known amounts. */
+  private void assertLeadsAlong(FlowCase flow, List<Integer> path, Set<Double> amounts) {
+    List<Integer> reached = List.of(0);
+    for (int account : path.subList(1, path.size())) {
+      List<Integer> from = reached;
+      reached =
+          flow.arrows().stream()
+              .filter(arrow -> from.contains(arrow.from()))
+              .filter(arrow -> arrow.payments().stream().allMatch(p -> amounts.contains(p.amount().doubleValue())))
+              .map(FlowCase.Arrow::to)
+              .filter(node -> flow.nodes().get(node).bank().equals(banks.get(weeks.bank(account))))
+              .toList();
+    }
+    assertEquals(1, reached.size());
+  }
+
+  @Test
+  void aSinglePaymentIsNoChainAlsoWhereAnEarlierReleaseStoredIt() {
+    Flow lone = new Flow(FlowList.WATCHED, Flow.Shape.CHAIN, List.of(1L, 1L), 1, 1, 0, 0);
+    assertEquals("pair", lone.shape().toString());
+    assertFalse(lone.reason().contains("chain"));
+  }
+
+  @Test
+  void idsOutlastARoundWithoutTheSearch() {
+    weeks = Weeks.crossing(2000, banks.size(), 1);
+    List<Integer> ring = cycle(1500, 9000, LAST_DAY - 10);
+    String id = round().id(rankOf(ring));
+    watchlists = _ -> null;
+    round();
+    watchlists = _ -> List.of();
+    assertEquals(id, round().id(rankOf(ring)));
+  }
+
+  @Test
+  void aFanInHasThePayersAtItsOwnBankToo() {
+    weeks = Weeks.of(new Payments(ACCOUNTS, 60_000, 8, 1).banks(banks.size()).build());
+    int collector = 7000;
+    List<Integer> payers = new ArrayList<>();
+    for (boolean isInner : List.of(true, false)) {
+      IntStream.range(100, ACCOUNTS)
+          .filter(a -> a % 97 == 0 && (weeks.bank(a) == weeks.bank(collector)) == isInner)
+          .limit(isInner ? 4 : 5)
+          .forEach(payers::add);
+    }
+    payers.forEach(payer -> weeks.pay(payer, collector, 9000 + payer % 10, LAST_DAY - 7 + payer % 2));
+    round();
+    List<String> members = members(rankOf(payers));
+    assertTrue(members.containsAll(ids(payers)), members + " lack some of " + ids(payers));
   }
 
   /** A watched account's own flow. */
@@ -372,7 +417,7 @@ class FlowsTest extends Rounds {
                 .batches(bank, news.stream().filter(p -> isSent.test(bank, p)).toList())
                 .forEach(ledgers.get(bank)::addCsv));
     RoundSpec spec =
-        new RoundSpec(++rounds, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
+        new RoundSpec(++rounds, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT).atLevel(level);
     if (!news.isEmpty()) cuts = ledgers.stream().map(LocalLedger::cut).toList();
     InProcessRound round = new InProcessRound(spec, cuts, _ -> Progress.NONE).watching(watchlists);
     links = new Switchboard();

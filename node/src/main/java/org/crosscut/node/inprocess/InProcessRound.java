@@ -197,10 +197,10 @@ public final class InProcessRound {
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     new BankRound(spec, bank)
         .run(team, courier, brief.withFlows(flows).forRank(team.rank()), voters, stages)
-        .ifPresent(result -> results.put(bank, files(result, input)));
+        .ifPresent(result -> results.put(bank, files(result, input, past)));
   }
 
-  private BankFiles files(BankResult result, RoundInput input) {
+  private BankFiles files(BankResult result, RoundInput input, FlowFile past) {
     Stream<byte[]> parts = result.labelParts().stream().map(stored::get);
     return new BankFiles(
         Stream.concat(Stream.of(result.labelIndex()), parts).toList(),
@@ -209,6 +209,6 @@ public final class InProcessRound {
         input,
         Optional.ofNullable(result.flows())
             .map(name -> FlowFile.decode(Objects.requireNonNull(stored.get(name))))
-            .orElse(FlowFile.NONE));
+            .orElse(past));
   }
 }

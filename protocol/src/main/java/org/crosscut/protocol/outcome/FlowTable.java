@@ -52,27 +52,27 @@ public record FlowTable(
     int banks = flows.isEmpty() ? 0 : flows.getFirst().accountsByBank().size();
     SymbolWriter out = new SymbolWriter();
     out.put(0, banks);
-    write(out, 0);
+    write(out, 0, Outcome.VERSION_WITH_BANK_CHANGES);
     return out.seal(FORMAT, 1);
   }
 
   /** Its unlisted flows have no counts. */
   public static FlowTable decode(byte[] bytes) {
     SymbolReader in = SymbolReader.open(FORMAT, 1, bytes);
-    FlowTable table = read(in, in.get(0), 0, Outcome.VERSION_WITH_UNLISTED);
+    FlowTable table = read(in, in.get(0), 0, Outcome.VERSION_WITH_BANK_CHANGES);
     in.expectEnd();
     return table;
   }
 
-  void write(SymbolWriter out, int banksEver) {
+  void write(SymbolWriter out, int banksEver, int version) {
     out.put(0, searched.size());
     searched.forEach(bank -> out.put(0, bank));
     out.put(0, flows.size());
     for (int place = 0; place < flows.size(); place++) {
       flows.get(place).write(out, place == 0 ? 0 : flows.get(place - 1).points());
     }
-    Trail.write(trails, out);
-    Listing.write(unlisted, banksEver, out);
+    Trail.write(trails, out, version);
+    Listing.write(unlisted, banksEver, out, version);
   }
 
   static FlowTable read(SymbolReader in, int banks, int banksEver, int version) {

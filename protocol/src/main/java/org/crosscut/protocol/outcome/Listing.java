@@ -56,9 +56,9 @@ public record Listing(Trail trail, long round, int rank, List<Long> accountsByBa
     return bank < accountsByBank.size() ? Math.toIntExact(accountsByBank.get(bank)) : 0;
   }
 
-  static void write(List<Listing> listings, int banks, SymbolWriter out) {
+  static void write(List<Listing> listings, int banks, SymbolWriter out, int version) {
     out.put(ROUND, listings.size());
-    Trail.write(listings.stream().map(Listing::trail).toList(), out);
+    Trail.write(listings.stream().map(Listing::trail).toList(), out, version);
     for (Listing listing : listings) {
       Outcome.putRound(out, ROUND, listing.round);
       out.put(RANK, listing.rank);

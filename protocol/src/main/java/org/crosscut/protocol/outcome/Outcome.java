@@ -23,7 +23,7 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * </pre>
  *
  * <p>Version 2 has no trails. Version 3 has no candidate's rest, and no trail's kin. Version 4 has
- * no listings or flows, and no trail's return. Version 5 has no changes of banks.
+ * no listings or flows, and no trail's return. Version 5 has no changes of banks, and no trail's uncertainty.
  *
  * @param clusters the k clusters and then the islands, so that a row's place is its id
  * @param candidates the best first, so that a candidate's rank is its place plus one
@@ -45,7 +45,8 @@ public record Outcome(
 
   static final int VERSION_WITH_KIN = 4;
   static final int VERSION_WITH_UNLISTED = 5;
-  private static final int VERSION = 6;
+  static final int VERSION_WITH_BANK_CHANGES = 6;
+  private static final int VERSION = VERSION_WITH_BANK_CHANGES;
   private static final int VERSION_WITHOUT_TRAILS = 2;
   private static final int LOW_BITS = Integer.SIZE - 1;
 
@@ -140,6 +141,7 @@ public record Outcome(
   }
 
   public byte[] encode() {
+    int version = bankChanges == null ? VERSION_WITH_UNLISTED : VERSION;
     SymbolWriter out = new SymbolWriter();
     putRound(out, 0, round);
     out.put(0, k);
@@ -147,11 +149,11 @@ public record Outcome(
     out.put(0, candidates.size());
     candidates.forEach(candidate -> candidate.write(out));
     lineage.write(out);
-    Trail.write(trails, out);
+    Trail.write(trails, out, version);
     if (bankChanges != null) bankChanges.write(out);
-    Listing.write(unlisted, clusters.banks() + departed().size(), out);
-    flows.write(out, clusters.banks() + departed().size());
-    return out.seal(TOPIC, bankChanges == null ? VERSION_WITH_UNLISTED : VERSION);
+    Listing.write(unlisted, clusters.banks() + departed().size(), out, version);
+    flows.write(out, clusters.banks() + departed().size(), version);
+    return out.seal(TOPIC, version);
   }
 
   public static Outcome decode(byte[] bytes) {
@@ -167,7 +169,7 @@ public record Outcome(
     Lineage lineage = Lineage.read(in, clusters.size());
     List<Trail> trails =
         version > VERSION_WITHOUT_TRAILS ? Trail.read(in, candidates.size(), version) : List.of();
-    BankChanges changes = version == VERSION ? BankChanges.read(in, candidates.size()) : null;
+    BankChanges changes = version >= VERSION_WITH_BANK_CHANGES ? BankChanges.read(in, candidates.size()) : null;
     int banksEver = clusters.banks() + (changes == null ? 0 : changes.departed().size());
     List<Listing> unlisted =
         version >= VERSION_WITH_UNLISTED ? Listing.read(in, banksEver, version) : List.of();

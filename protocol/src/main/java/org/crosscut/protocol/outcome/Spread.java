@@ -28,7 +28,7 @@ public interface Spread {
   /** The counts above zero, under their banks' names. */
   default Map<String, Long> accountsByName(List<String> names) {
     Map<String, Long> named = new LinkedHashMap<>();
-    for (int bank = 0; bank < names.size(); bank++) {
+    for (int bank = 0; bank < Math.min(names.size(), accountsByBank().size()); bank++) {
       if (accountsByBank().get(bank) > 0) {
         named.put(names.get(bank), accountsByBank().get(bank));
       }

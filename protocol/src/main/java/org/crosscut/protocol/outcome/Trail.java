@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * ever used twice.
  *
  * <pre>
- * Trails = count Night{count} (night firstRank earlierRank joined left Ids Ids returnedFrom:round revision){candidates}
+ * Trails = count Night{count} (night firstRank earlierRank joined left Ids Ids returnedFrom:round revision isUncertain){candidates}
  * Ids    = count (round rank){count}               absorbed, then splitFrom
  * Night  = round epochSecond:round                 0 if the time is unknown
  * </pre>
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param splitFrom if it is new, the earlier ring that it came from, and whose id went to another
  * @param returnedFrom the round that last listed it, if that is before the one that the {@link
  *     Lineage} names; else 0
- * @param revision it rises whenever its members change
+ * @param revision it rises whenever its members change, or may have
+ * @param isUncertain whether a bank no longer knew its earlier members, so that more may have joined and left
  */
 public record Trail(
     Night first,
@@ -35,7 +36,8 @@ public record Trail(
     List<Id> absorbed,
     @Nullable Id splitFrom,
     long returnedFrom,
-    int revision) {
+    int revision,
+    boolean isUncertain) {
   private static final int NIGHTS = Lineage.CONTEXTS;
   private static final int NIGHT = NIGHTS + 1;
   private static final int FIRST_RANK = NIGHT + 1;
@@ -70,11 +72,15 @@ public record Trail(
 
   /** Of a candidate that continues no earlier one. */
   public static Trail begin(Night night, int rank) {
-    return new Trail(night, rank, 0, 0, 0, List.of(), null, 0, 0);
+    return new Trail(night, rank, 0, 0, 0, List.of(), null, 0, 0, false);
   }
 
   /** The same ring, a round later. */
   public Trail next(int rankHere, int joinedSince, int leftSince) {
+    return next(rankHere, joinedSince, leftSince, false);
+  }
+
+  public Trail next(int rankHere, int joinedSince, int leftSince, boolean uncertain) {
     return new Trail(
         first,
         firstRank,
@@ -84,7 +90,7 @@ public record Trail(
         absorbed,
         null,
         0,
-        revision + (joinedSince + leftSince > 0 ? 1 : 0));
+        revision + (joinedSince + leftSince > 0 || uncertain ? 1 : 0), uncertain);
   }
 
   /** The same, as the heir of just these rings. */
@@ -96,14 +102,12 @@ public record Trail(
         joined,
         left,
         List.copyOf(ended),
-        splitFrom,
-        returnedFrom,
-        revision);
+splitFrom, returnedFrom, revision, isUncertain);
   }
 
   public Trail returningFrom(long round) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round, revision);
+        first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round, revision, isUncertain);
   }
 
   public Trail splittingFrom(Trail origin) {
@@ -115,8 +119,7 @@ public record Trail(
         left,
         absorbed,
         origin.ownId(),
-        returnedFrom,
-        revision);
+returnedFrom, revision, isUncertain);
   }
 
   public Id ownId() {
@@ -135,10 +138,10 @@ public record Trail(
   public Change change() {
     if (earlierRank == 0) return Change.NEW;
     if (returnedFrom > 0) return Change.RETURNED;
-    return joined + left > 0 ? Change.CHANGED : Change.STEADY;
+    return joined + left > 0 || isUncertain ? Change.CHANGED : Change.STEADY;
   }
 
-  static void write(List<Trail> trails, SymbolWriter out) {
+  static void write(List<Trail> trails, SymbolWriter out, int version) {
     List<Night> nights = trails.stream().map(Trail::first).distinct().toList();
     out.put(NIGHTS, nights.size());
     for (Night night : nights) {
@@ -156,6 +159,7 @@ public record Trail(
       writeIds(trail.splitFrom == null ? List.of() : List.of(trail.splitFrom), out);
       Outcome.putRound(out, KIN_ID, trail.returnedFrom);
       out.put(MOVED, trail.revision);
+      if (version >= Outcome.VERSION_WITH_BANK_CHANGES) out.put(KIN, trail.isUncertain ? 1 : 0);
     }
   }
 
@@ -195,7 +199,8 @@ public record Trail(
               hasKin ? readIds(in) : List.of(),
               hasKin ? readIds(in).stream().findFirst().orElse(null) : null,
               version >= Outcome.VERSION_WITH_UNLISTED ? Outcome.getRound(in, KIN_ID) : 0,
-              version >= Outcome.VERSION_WITH_UNLISTED ? in.get(MOVED) : 0));
+              version >= Outcome.VERSION_WITH_UNLISTED ? in.get(MOVED) : 0,
+version >= Outcome.VERSION_WITH_BANK_CHANGES && in.get(KIN) == 1));
     }
     return List.copyOf(trails);
   }

@@ -77,6 +77,7 @@ public final class CandidateRoutes {
       @Nullable Integer earlierRank,
       int joined,
       int left,
+      @Nullable Boolean uncertain,
       @Nullable List<String> absorbed,
       @Nullable String splitFrom) {
     static Past of(Outcome outcome, Trail trail) {
@@ -89,6 +90,7 @@ public final class CandidateRoutes {
           trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
           trail.joined(),
           trail.left(),
+          trail.isUncertain() ? true : null,
           trail.absorbed().isEmpty()
               ? null
               : trail.absorbed().stream().map(Trail.Id::toString).toList(),

@@ -43,6 +43,7 @@ public final class FlowRoutes {
       @Nullable Integer earlierRank,
       int joined,
       int left,
+      @Nullable Boolean uncertain,
       Dismissals.@Nullable Note dismissed) {}
 
   private record Page(
@@ -183,6 +184,7 @@ public final class FlowRoutes {
         trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
         trail.joined(),
         trail.left(),
+        trail.isUncertain() ? true : null,
         dismissed);
   }
 }

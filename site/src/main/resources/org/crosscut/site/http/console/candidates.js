@@ -7,8 +7,8 @@ import { candidateColumns, clusterLink, clusterName, groupFigures, unitOf } from
 import { decisions, dismissedColumn } from './decisions.js';
 import { el } from './dom.js';
 import { evidence } from './evidence.js';
-import { amount, count, moment, percent, plural, roundedSum } from './format.js';
-import { bankFilter, changeFilter, dismissedFilter, idForm, neighbours } from './leads.js';
+import { amount, count, moment, percent, roundedSum } from './format.js';
+import { bankFilter, changeFilter, dismissedFilter, idForm, movesSince, neighbours } from './leads.js';
 import { card, columns, empty, figures, filter, heading, link, linkIfKept, note, tag } from './parts.js';
 import { pagedTable, pageQuery } from './table.js';
 import { findUnlisted, mergeNotice, unlistedRingPage } from './unlisted.js';
@@ -126,7 +126,7 @@ function reason(view, candidate, kept) {
 }
 
 function past(candidate, kept) {
-  const { id, change, first_clustering, first_at, earlier_rank, joined, left } = candidate;
+  const { id, change, first_clustering, first_at, earlier_rank } = candidate;
   const { earlier_clustering: earlier, split_from: origin } = candidate;
   if (change === 'new') return origin ? 'Its id is new.' : 'Its id is new: no earlier ring is known to match it.';
   return [
@@ -135,8 +135,6 @@ function past(candidate, kept) {
     change === 'returned' ? `. It was not listed after clustering ${earlier}, where` : `. In clustering ${earlier}`,
     ' it had ',
     linkIfKept(kept, earlier, `candidates/${earlier_rank}`, `rank ${earlier_rank}`),
-    joined + left === 0
-      ? ' and the same members.'
-      : `. Since then ${plural(joined, 'account')} joined and ${count(left)} left, at all banks.`,
+    movesSince(candidate),
   ];
 }

@@ -6,8 +6,8 @@ import { bankLegend, bankMix, bankName } from './bars.js';
 import { flowColumns } from './columns.js';
 import { decisions, dismissedColumn, markWatched, watchControl } from './decisions.js';
 import { el } from './dom.js';
-import { capitalized, count, day, exact, moment, plural, sumOf } from './format.js';
-import { bankFilter, changeFilter, dismissedFilter, idForm, neighbours } from './leads.js';
+import { capitalized, count, day, exact, moment, sumOf } from './format.js';
+import { bankFilter, changeFilter, dismissedFilter, idForm, movesSince, neighbours } from './leads.js';
 import {
   accountId,
   card,
@@ -190,15 +190,14 @@ export function flowBody(view, flow, evidence, save) {
   ];
 }
 
-function past({ change, first_clustering, first_at, earlier_rank, joined, left }) {
+function past(flow) {
+  const { change, first_clustering, first_at, earlier_rank } = flow;
   if (change === 'new') return 'It is listed for the first time.';
   return [
     `It was first listed in clustering ${first_clustering}`,
     first_at && `, of ${moment(first_at)}`,
     `, and last had rank ${count(earlier_rank)}`,
-    joined + left === 0
-      ? ' and the same members.'
-      : `. Since then ${plural(joined, 'account')} joined and ${count(left)} left, at all banks.`,
+    movesSince(flow),
   ];
 }
 

@@ -6,7 +6,7 @@
 import { hrefIn, pathOfId } from './address.js';
 import { get } from './api.js';
 import { el } from './dom.js';
-import { capitalized, count } from './format.js';
+import { capitalized, count, plural } from './format.js';
 import { filter, link, oneFieldForm } from './parts.js';
 import { PAGE_ROWS } from './table.js';
 
@@ -25,6 +25,15 @@ export function changeFilter(view, news) {
 
 export function dismissedFilter(view) {
   return view.atBank && filter(view, 'dismissed', [['Not dismissed'], ['Dismissed', 'only']], () => 'Both');
+}
+
+/** Ends a sentence on its earlier rank. */
+export function movesSince({ joined, left, uncertain }) {
+  if (joined + left === 0 && !uncertain) return ' and the same members.';
+  const moves = `. Since then ${plural(joined, 'account')} joined and ${count(left)} left`;
+  return uncertain
+    ? `${moves}, and perhaps more: a bank has lost its record of the earlier members.`
+    : `${moves}, at all banks.`;
 }
 
 /** Opens a ring or a flow, whichever the id is of. */
