@@ -1,6 +1,5 @@
 package org.crosscut.webtest;
 
-import java.util.regex.Pattern;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.client.Tasks;
@@ -52,7 +52,8 @@ class AnalystsTest {
   private int notes;
 
   /** A page as somebody read it once. */
-  private record Tab(String subject, String page, List<String> buttons, String tag, Set<String> seen) {}
+  private record Tab(
+      String subject, String page, List<String> buttons, String tag, Set<String> seen) {}
 
   @AfterAll
   void stop() {
@@ -62,7 +63,8 @@ class AnalystsTest {
   @Test
   @Order(1)
   void noNoteVanishesUnseenAndEveryPastAddsUp() {
-    List<List<String>> rings = new ArrayList<>(Stream.generate(() -> scene.accounts(7)).limit(5).toList());
+    List<List<String>> rings =
+        new ArrayList<>(Stream.generate(() -> scene.accounts(7)).limit(5).toList());
     List<String> dormant = rings.getFirst();
     for (int night = 1; night <= NIGHTS; night++) {
       if (night == 2) rings.remove(dormant);
@@ -79,7 +81,9 @@ class AnalystsTest {
     assertTrue(statuses.containsAll(Set.of(200, 409, 412, 428)), statuses.toString());
   }
 
-  /** One ring gains an account and one loses one. Then one splits, or two merge but for an account. */
+  /**
+   * One ring gains an account and one loses one. Then one splits, or two merge but for an account.
+   */
   private void change(List<List<String>> rings) {
     Collections.shuffle(rings, random);
     rings.set(0, both(rings.get(0), scene.accounts(1)));
@@ -101,11 +105,14 @@ class AnalystsTest {
       if (!row.has("earlier_clustering")) continue;
       assertEquals(
           row.path("accounts").asInt(),
-          earlier(row, "earlier_clustering").path("accounts").asInt() + row.path("joined").asInt() - row.path("left").asInt(),
+          earlier(row, "earlier_clustering").path("accounts").asInt()
+              + row.path("joined").asInt()
+              - row.path("left").asInt(),
           row.toString());
     }
     for (JsonNode row : north.json(base + "/unlisted").path("rings")) {
-      assertEquals(earlier(row, "last_clustering").path("accounts_by_bank"), row.path("accounts_by_bank"));
+      assertEquals(
+          earlier(row, "last_clustering").path("accounts_by_bank"), row.path("accounts_by_bank"));
     }
     for (String bank : north.json(base).path("cuts").propertyNames()) {
       north.expect(200, base + "/candidates?change=new_or_changed&bank=" + bank);
@@ -122,13 +129,25 @@ class AnalystsTest {
       String query = "?account=a" + random.nextInt(2);
       open("watchlist", "/v1/watchlist", "/add" + query, "/remove" + query);
     } else {
-      open(id, "/v1/clusterings/" + clustering + "/candidates/" + id, "/dismiss", "/dismiss", "/restore", "/pin");
+      open(
+          id,
+          "/v1/clusterings/" + clustering + "/candidates/" + id,
+          "/dismiss",
+          "/dismiss",
+          "/restore",
+          "/pin");
     }
   }
 
   private void open(String subject, String page, String... buttons) {
     Reply reply = north.expect(200, page);
-    tabs.add(new Tab(subject, page, List.of(buttons), reply.headers().firstValue("ETag").orElse(""), notesIn(reply)));
+    tabs.add(
+        new Tab(
+            subject,
+            page,
+            List.of(buttons),
+            reply.headers().firstValue("ETag").orElse(""),
+            notesIn(reply)));
     if (tabs.size() > OPEN_TABS) tabs.remove(random.nextInt(OPEN_TABS));
   }
 
@@ -150,10 +169,13 @@ class AnalystsTest {
     Set<String> after = notesIn(north.get(tab.page));
     boolean isDone = reply.status() == 200;
     for (String old : before) {
-      assertTrue(after.contains(old) || (isDone && !isBlind && tab.seen.contains(old)), call.path() + " erased " + old);
+      assertTrue(
+          after.contains(old) || (isDone && !isBlind && tab.seen.contains(old)),
+          call.path() + " erased " + old);
     }
     assertEquals(isDone && button.matches("/dismiss|/add.*"), after.contains(note));
-    if (!isBlind && tab.seen.equals(before) && !button.equals("/pin")) assertTrue(isDone, reply.text());
+    if (!isBlind && tab.seen.equals(before) && !button.equals("/pin"))
+      assertTrue(isDone, reply.text());
     standing.put(tab.subject, after);
     if (isDone && button.equals("/pin")) {
       String name = reply.json().path("name").asString();
@@ -173,8 +195,15 @@ class AnalystsTest {
     List<Integer> replies =
         Tasks.map(
             IntStream.range(0, 8).boxed().toList(),
-            n -> north.ask(Request.postJson("/v1/watchlist/add?account=raced", Map.of("note", "view " + n))).status());
-    assertEquals(List.of(1, 7), Stream.of(200, 409).map(status -> Collections.frequency(replies, status)).toList());
+            n ->
+                north
+                    .ask(
+                        Request.postJson(
+                            "/v1/watchlist/add?account=raced", Map.of("note", "view " + n)))
+                    .status());
+    assertEquals(
+        List.of(1, 7),
+        Stream.of(200, 409).map(status -> Collections.frequency(replies, status)).toList());
     assertTrue(notesIn(north.get("/v1/watchlist")).contains("view " + replies.indexOf(200)));
   }
 
@@ -193,13 +222,15 @@ class AnalystsTest {
       assertThat(member(browser, large.getFirst())).containsText("joined");
       browser.open("#/candidates/" + heir, "Candidate 1");
       assertThat(browser.page().locator(".departed"))
-          .hasText("Of %s, these did not come along: %s".formatted(absorbed, idOf(small.getFirst())));
+          .hasText(
+              "Of %s, these did not come along: %s".formatted(absorbed, idOf(small.getFirst())));
       assertThat(browser.page().locator(".figures")).containsText(Pattern.compile("Volume≈1[01]M"));
       decideBesideAColleague(browser, LATEST + "/candidates/" + heir);
 
       scene.night(List.of(both(large.subList(0, 6), allButFirst(small)), large.subList(6, 10)));
       browser.open("#/candidates/" + heir, "Candidate 1");
-      assertThat(browser.card("Why it ranks here")).containsText("It has split. Other parts are now " + ringOf(large.subList(6, 10)));
+      assertThat(browser.card("Why it ranks here"))
+          .containsText("It has split. Other parts are now " + ringOf(large.subList(6, 10)));
       scene.night(List.of());
       browser.open("#/candidates/" + absorbed, absorbed + " is not listed");
       assertThat(browser.card("Last listed")).containsText("It then merged into " + heir);
@@ -215,7 +246,8 @@ class AnalystsTest {
     dialog.locator("[type=submit]").click();
     assertThat(dialog).containsText("the note has 600 characters");
 
-    north.expect(200, Request.postJson(lead + "/dismiss", Map.of("note", "cleared under file 4711")));
+    north.expect(
+        200, Request.postJson(lead + "/dismiss", Map.of("note", "cleared under file 4711")));
     dialog.locator("textarea").fill("a family");
     dialog.locator("[type=submit]").click();
     assertThat(dialog).containsText("cleared under file 4711");
@@ -237,7 +269,7 @@ class AnalystsTest {
     try (Chromium browser = signIn("hub")) {
       browser.open(list + first, "Ring candidates");
       Locator south = browser.page().locator(".legend .bank:text-is('south')");
-      String colour = south.getAttribute("style");
+      String colour = Objects.requireNonNull(south.getAttribute("style"));
       scene.admit("alpha");
       scene.leave("east");
       long second = scene.night(List.of(both(ring, List.of("alpha,newcomer"))));
@@ -251,15 +283,18 @@ class AnalystsTest {
         assertThat(member(newcomer, "alpha,newcomer")).containsText("joined");
       }
       browser.open("#/rounds", "Rounds");
-      assertThat(browser.page().locator("tbody tr").last()).containsText("Clustering 1, no longer kept");
+      assertThat(browser.page().locator("tbody tr").last())
+          .containsText("Clustering 1, no longer kept");
       browser.open("#/candidates?bank=north&in=1", "Not found");
-      assertThat(browser.link("Open this list in the newest clustering")).hasAttribute("href", "#/candidates?bank=north");
+      assertThat(browser.link("Open this list in the newest clustering"))
+          .hasAttribute("href", "#/candidates?bank=north");
     }
   }
 
   private Chromium signIn(String site) {
     Chromium browser = new Chromium(scene.entry(site));
-    browser.open("#token=" + scene.entry(site).token(), "Clustering " + north.json(LATEST).path("id"));
+    browser.open(
+        "#token=" + scene.entry(site).token(), "Clustering " + north.json(LATEST).path("id"));
     return browser;
   }
 

@@ -90,7 +90,7 @@ class ConsoleRingsTest {
           .hasText(
               "R1-2 has merged into R1-1, which this page shows. R1-2 last had rank 2 in"
                   + " clustering 1. Of its 5 accounts, 1 is not in R1-1.");
-      assertThat(browser.card("Why it ranks here")).containsText("4 accounts joined and 1 left");
+      assertThat(browser.card("Why it ranks here")).containsText("4 accounts joined and 0 left");
       assertThat(browser.page().locator(".departed")).containsText("stray");
       assertTrue(browser.download("Download members").contains("north,stray,left,"));
       browser.photograph("merged-ring");

@@ -25,13 +25,23 @@ final class RingScene extends Consortium {
   RingScene() {
     super(
         new ClusterSpec(
-            FIRST, SMALL.bank(), SMALL.hub(), 0, false, false, new Policy(3, Weighting.AMOUNT, null, null), true, Set.of()));
+            FIRST,
+            SMALL.bank(),
+            SMALL.hub(),
+            0,
+            false,
+            false,
+            new Policy(3, Weighting.AMOUNT, null, null),
+            true,
+            Set.of()));
     pay(IntStream.range(0, 150).mapToObj("south,buyer%d,south,grocer,10"::formatted).toList());
   }
 
   /** New ones at the present banks in turn, each as "bank,id". */
   List<String> accounts(int count) {
-    return IntStream.range(0, count).mapToObj(n -> banks.get(n % banks.size()) + ",a" + accounts++).toList();
+    return IntStream.range(0, count)
+        .mapToObj(n -> banks.get(n % banks.size()) + ",a" + accounts++)
+        .toList();
   }
 
   void admit(String bank) {
@@ -49,7 +59,10 @@ final class RingScene extends Consortium {
     Set<String> before = pairs;
     Set<String> now = new TreeSet<>();
     for (List<String> ring : rings) {
-      ring.forEach(from -> ring.stream().filter(to -> from.compareTo(to) < 0).forEach(to -> now.add(from + "," + to)));
+      ring.forEach(from ->
+          ring.stream()
+              .filter(to -> from.compareTo(to) < 0)
+              .forEach(to -> now.add(from + "," + to)));
     }
     pay(
         Stream.concat(

@@ -12,7 +12,14 @@ import java.util.Comparator;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Dealing(
-    int account, boolean isIncoming, int peer, int other, int otherTag, int date, int size, byte[] payments) {
+    int account,
+    boolean isIncoming,
+    int peer,
+    int other,
+    int otherTag,
+    int date,
+    int size,
+    byte[] payments) {
   /** It follows from the cut alone. */
   static final Comparator<Dealing> LARGEST_FIRST =
       Comparator.comparingInt((Dealing one) -> -one.size)
@@ -24,14 +31,16 @@ record Dealing(
 
   /** As the other end has it, if that is this bank's too. */
   Dealing turned(Directory directory) {
-    return new Dealing(other, !isIncoming, peer, account, directory.tag(account), date, size, payments);
+    return new Dealing(
+        other, !isIncoming, peer, account, directory.tag(account), date, size, payments);
   }
 
   /** A hash that both its banks compute alike. */
   int check(Directory directory) {
     int own = directory.tag(account);
     int way = isIncoming == (peer < directory.bank()) ? 1 : 0;
-    return (int) LinkNames.identity(date, way, isIncoming ? otherTag : own, isIncoming ? own : otherTag)
+    return (int)
+            LinkNames.identity(date, way, isIncoming ? otherTag : own, isIncoming ? own : otherTag)
         & Submission.CHECK_MASK;
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.bank.flows;
 
-import java.util.function.BinaryOperator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -11,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -22,8 +22,8 @@ import org.crosscut.ledger.ShardSource;
 import org.crosscut.ledger.Snapshot;
 
 /**
- * Reads the cut again, for the links of a few accounts. The {@link Pool} cannot serve, since it
- * has only the largest.
+ * Reads the cut again, for the links of a few accounts. The {@link Pool} cannot serve, since it has
+ * only the largest.
  */
 record Dealings(ShardSource cut, Directory directory, int newestDay) {
   /** Of each account, in each direction. */
@@ -58,13 +58,17 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     accounts.forEach(account -> sides.put(account, List.of(new Side(), new Side())));
     // What an account is paid inside the bank lies in its payers' shards.
     int[] shards = IntStream.range(0, sides.isEmpty() ? 0 : Snapshot.SHARDS).toArray();
-    read(shards, sides::containsKey, one -> sides.get(one.account()).get(one.isIncoming() ? 1 : 0).add(one));
+    read(
+        shards,
+        sides::containsKey,
+        one -> sides.get(one.account()).get(one.isIncoming() ? 1 : 0).add(one));
     return sides;
   }
 
   /** Those that this bank has too. */
   Map<Name, Dealing> named(Set<Name> names) {
-    BitSet accounts = directory.ownWithTags(IntOpenHashSet.toSet(names.stream().mapToInt(Name::tag)));
+    BitSet accounts =
+        directory.ownWithTags(IntOpenHashSet.toSet(names.stream().mapToInt(Name::tag)));
     Map<Name, Dealing> found = new ConcurrentHashMap<>();
     read(
         accounts.stream().map(account -> account % Snapshot.SHARDS).distinct().toArray(),
@@ -72,7 +76,10 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
         one -> {
           Name name = new Name(one.peer(), directory.tag(one.account()), one.check(directory));
           if (names.contains(name)) {
-            found.merge(name, one, BinaryOperator.minBy(Dealing.LARGEST_FIRST.thenComparingInt(Dealing::account)));
+            found.merge(
+                name,
+                one,
+                BinaryOperator.minBy(Dealing.LARGEST_FIRST.thenComparingInt(Dealing::account)));
           }
         });
     return found;

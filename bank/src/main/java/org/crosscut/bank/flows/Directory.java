@@ -1,21 +1,20 @@
 package org.crosscut.bank.flows;
 
-import java.util.List;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import org.crosscut.base.Levels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Hoist;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Books;
 import org.crosscut.ledger.NamePage;

@@ -21,13 +21,24 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record FlowBrief(
-    int newestDay, int accounts, byte[] key, byte[] memory, List<String> watched, byte @Nullable [] watchedBefore) {
+    int newestDay,
+    int accounts,
+    byte[] key,
+    byte[] memory,
+    List<String> watched,
+    byte @Nullable [] watchedBefore) {
   /** Null if no row has a booking day. The past is as {@link FlowFile#remembered}. */
   public static @Nullable FlowBrief of(
       RoundSpec spec, Snapshot cut, byte[] secret, FlowFile past, List<String> watched) {
     if (cut.newestDay() == Bins.UNDATED) return null;
     byte[] key = Greeting.keyFor("flows", secret, spec.round());
-    return new FlowBrief(cut.newestDay(), cut.accounts().size(), key, past.memory(), watched, past.watched().encode());
+    return new FlowBrief(
+        cut.newestDay(),
+        cut.accounts().size(),
+        key,
+        past.memory(),
+        watched,
+        past.watched().encode());
   }
 
   /** A number that looks random to whoever lacks the key. */

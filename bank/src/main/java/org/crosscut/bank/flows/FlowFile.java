@@ -1,17 +1,17 @@
 package org.crosscut.bank.flows;
 
-import org.crosscut.protocol.outcome.FlowTable;
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.base.Room;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.Segments;
+import org.crosscut.protocol.outcome.FlowTable;
 import org.crosscut.protocol.outcome.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * File = Envelope("crosscut.flows", 2, memory:bytes {@link WatchedFlows}:bytes ranks:ints {@link FlowCase case}:bytes*)
  * </pre>
  *
- * <p>The memory is the {@link RingMemory} of earlier flows that the round was given. A file that knows of no watched flow has version 1, which lacks that field.
+ * <p>The memory is the {@link RingMemory} of earlier flows that the round was given. A file that
+ * knows of no watched flow has version 1, which lacks that field.
  */
 public final class FlowFile {
   /** Of a bank that did not search. */
-  public static final FlowFile NONE = new FlowFile(new byte[0], WatchedFlows.NONE, new int[0], List.of());
+  public static final FlowFile NONE =
+      new FlowFile(new byte[0], WatchedFlows.NONE, new int[0], List.of());
 
   private static final String FORMAT = "crosscut.flows";
 
@@ -60,14 +62,18 @@ public final class FlowFile {
     byte[] own = watched.encode();
     ByteWriter out = new ByteWriter().writeBytes(memory);
     if (own.length > 0) out.writeBytes(own);
-    return Envelope.seal(FORMAT, own.length > 0 ? 2 : 1, Segments.write(out.writeInts(ranks), cases).toArray());
+    return Envelope.seal(
+        FORMAT, own.length > 0 ? 2 : 1, Segments.write(out.writeInts(ranks), cases).toArray());
   }
 
   public static FlowFile decode(byte[] bytes) {
     int version = Envelope.version(FORMAT, 1, 2, bytes);
     ByteReader in = Envelope.read(FORMAT, version, bytes);
     return new FlowFile(
-        in.readBytes(), WatchedFlows.decode(version == 1 ? null : in.readBytes()), in.readInts(), Room.make(2L * bytes.length, () -> Segments.read(in)));
+        in.readBytes(),
+        WatchedFlows.decode(version == 1 ? null : in.readBytes()),
+        in.readInts(),
+        Room.make(2L * bytes.length, () -> Segments.read(in)));
   }
 
   /** Of the flows that have an account here, ascending. */
@@ -118,13 +124,18 @@ public final class FlowFile {
 
   /** What the flow around a watched account leaves out, and why. */
   public Optional<String> omittedAround(String account) {
-    return listed().filter(entry -> entry.account() == RingMemory.hash(account)).findAny().flatMap(entry -> entry.omitted().inWords());
+    return listed()
+        .filter(entry -> entry.account() == RingMemory.hash(account))
+        .findAny()
+        .flatMap(entry -> entry.omitted().inWords());
   }
 
   /** The same for a flow, if it is a watched one. */
   public Optional<String> omittedFrom(int rank) {
     int place = rank - watched.ranksBefore() - 1;
-    return place < 0 ? Optional.empty() : listed().skip(place).findFirst().flatMap(entry -> entry.omitted().inWords());
+    return place < 0
+        ? Optional.empty()
+        : listed().skip(place).findFirst().flatMap(entry -> entry.omitted().inWords());
   }
 
   private Stream<WatchedFlows.Entry> listed() {
@@ -139,7 +150,8 @@ public final class FlowFile {
    */
   public FlowFile remembered(Outcome outcome, int bank) {
     long round = outcome.round();
-    RingMemory shared = RingMemory.of(round, outcome.flows().known(round), memory, this::accounts, bank);
+    RingMemory shared =
+        RingMemory.of(round, outcome.flows().known(round), memory, this::accounts, bank);
     return new FlowFile(shared.encode(), watched.remembered(round), new int[0], List.of());
   }
 

@@ -1,6 +1,5 @@
 package org.crosscut.bank.flows;
 
-import org.crosscut.base.Levels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -83,8 +83,11 @@ public final class FlowSearch implements AutoCloseable {
         if (reply.listed() instanceof Integer ranks) {
           WatchedFlows own =
               WatchedFlows.decode(brief.watchedBefore())
-                  .next(overlaps.since(), spec.round(), spec.numberOf(bank), ranks, searched.watched);
-          file = file.followedBy(own, searched.watched.stream().map(WatchedFlows.Found::evidence).toList());
+                  .next(
+                      overlaps.since(), spec.round(), spec.numberOf(bank), ranks, searched.watched);
+          file =
+              file.followedBy(
+                  own, searched.watched.stream().map(WatchedFlows.Found::evidence).toList());
         }
         return voters.store(0, file.encode());
       }
@@ -114,7 +117,7 @@ public final class FlowSearch implements AutoCloseable {
         // A peer that only a watch has brought in must not change the lists.
         if (banks - 1 > Quotas.FEWEST_PEERS) peers = peers.narrowed(wanted);
       }
-      List<Relay> relays = Relay.run(swap.run(peers), halves, seeds, directory, peers);
+      List<Relay> relays = Relay.run(swap.run(peers), seeds, directory, peers);
       Submission submission = new Submission(banks, directory, relays, brief.scrambler());
       Parcels.send(courier, spec.hub(), FlowLinks.TOPIC, submission.agree(quotas, peers));
       return new Searched(submission.links(), found);

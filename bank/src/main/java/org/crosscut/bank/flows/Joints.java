@@ -35,14 +35,27 @@ final class Joints {
   /** By account modulo the parts, sorted keys: the rest of the account, day:6 isPayer:1 end:32. */
   private final long[][] parts = new long[PARTS][];
 
-  Joints(LiveLinks live, IntPredicate included, Directory directory, Scoring scoring) {
+  Joints(LiveLinks live, Directory directory, Scoring scoring) {
+    this(live, _ -> true, directory, scoring, false);
+  }
+
+  private Joints(
+      LiveLinks live,
+      IntPredicate included,
+      Directory directory,
+      Scoring scoring,
+      boolean isForHub) {
     this.live = live;
     this.directory = directory;
     this.scoring = scoring;
     for (int turn = -1; turn <= 1; turn++) {
       for (int apart = 0; apart <= Scoring.MOST_SIZES_APART; apart++) {
         for (int days = 0; days <= Scoring.MOST_DAYS_APART; days++) {
-          scores[cell(turn, apart, days)] = (byte) scoring.joint(turn, apart, days);
+          scores[cell(turn, apart, days)] =
+              (byte)
+                  (isForHub
+                      ? scoring.jointForHub(turn, apart, days)
+                      : scoring.joint(turn, apart, days));
         }
       }
     }
@@ -66,9 +79,9 @@ final class Joints {
         + days;
   }
 
-  /** The joints of only some of the live links. */
-  Joints among(BitSet links) {
-    return new Joints(live, links::get, directory, scoring);
+  /** The joints of only some of the live links, scored as the hub is told. */
+  Joints forHub(BitSet links) {
+    return new Joints(live, links::get, directory, scoring, true);
   }
 
   private void add(int end, List<LongArrayList> keys) {

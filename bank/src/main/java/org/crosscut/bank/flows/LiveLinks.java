@@ -67,11 +67,6 @@ final class LiveLinks {
     return weights[live];
   }
 
-  /** Only for an inner link, since no peer hears of it. */
-  void lift(int live, int points) {
-    weights[live] = (byte) Math.min(Byte.MAX_VALUE, weights[live] + points);
-  }
-
   /** Those with the peer, in the order that it has too. */
   int[] with(int peer) {
     return byPeer[peer];

@@ -20,7 +20,8 @@ record Omissions(int links, int shown, int overQuota, int unanswered, boolean is
   Optional<String> inWords() {
     List<String> sentences = new ArrayList<>();
     if (links > shown) {
-      sentences.add("Only the %d largest of its %d new payments are shown.".formatted(shown, links));
+      sentences.add(
+          "Only the %d largest of its %d new payments are shown.".formatted(shown, links));
     }
     if (overQuota > 0) {
       sentences.add(
@@ -32,7 +33,8 @@ record Omissions(int links, int shown, int overQuota, int unanswered, boolean is
           "Not followed further, since the other bank has no such payment under that date, or could not be asked: %d of the %d payments shown."
               .formatted(unanswered, shown));
     }
-    if (isCutShort) sentences.add("The flow is cut off at %d accounts.".formatted(Flow.MOST_ACCOUNTS));
+    if (isCutShort)
+      sentences.add("The flow is cut off at %d accounts.".formatted(Flow.MOST_ACCOUNTS));
     return sentences.stream().reduce((first, second) -> first + " " + second);
   }
 
@@ -42,6 +44,7 @@ record Omissions(int links, int shown, int overQuota, int unanswered, boolean is
   }
 
   static Omissions read(ByteReader in) {
-    return new Omissions(in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readBoolean());
+    return new Omissions(
+        in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readBoolean());
   }
 }

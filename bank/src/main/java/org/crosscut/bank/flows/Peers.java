@@ -1,11 +1,11 @@
 package org.crosscut.bank.flows;
 
-import java.util.function.IntPredicate;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.Courier;

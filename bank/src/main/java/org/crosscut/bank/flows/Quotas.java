@@ -50,7 +50,10 @@ record Quotas(int accounts) {
     return accounts / 80;
   }
 
-  /** The links of watched accounts that are followed. Under a {@link Watch}, they come out of the busy list. */
+  /**
+   * The links of watched accounts that are followed. Under a {@link Watch}, they come out of the
+   * busy list.
+   */
   int watched() {
     return accounts / 200;
   }

@@ -1,7 +1,7 @@
 package org.crosscut.bank.flows;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.flows.FlowList;
@@ -78,7 +78,8 @@ final class Rarity {
     byte[][] points = new byte[scores.length][pool.limit()];
     for (byte[] ofList : points) Arrays.fill(ofList, Halves.LEFT_OUT);
     Parallel.forEach(Snapshot.SHARDS, shard -> give(shard, points));
-    return new Halves(active, IntStream.range(0, points.length).map(this::inside).toArray(), points);
+    return new Halves(
+        active, IntStream.range(0, points.length).map(this::inside).toArray(), points);
   }
 
   private int inside(int list) {

@@ -28,9 +28,6 @@ final class Relay {
   /** With more, scores come back round loops, and flows grow into honest traffic. */
   private static final int PASSES = 2;
 
-  /** So many like links with other banks, at one account, are a fan. */
-  private static final int LEAST_FAN = 3;
-
   private static final int MOST_POINTS = 255;
   private static final int HAS_ANY = FlowList.values().length;
 
@@ -59,12 +56,11 @@ final class Relay {
   /**
    * Returns them by {@link org.crosscut.protocol.flows.FlowList}. {@code seeds} are in the pool.
    */
-  static List<Relay> run(List<LiveLinks> lists, Halves halves, BitSet seeds, Directory directory, Peers peers) {
+  static List<Relay> run(List<LiveLinks> lists, BitSet seeds, Directory directory, Peers peers) {
     List<Relay> relays = new ArrayList<>();
     for (LiveLinks live : lists) {
       Scoring scoring = Scoring.LISTS.get(relays.size());
-      Joints joints = new Joints(live, _ -> true, directory, scoring);
-      completeFans(live, joints, halves.inside()[relays.size()]);
+      Joints joints = new Joints(live, directory, scoring);
       relays.add(new Relay(live, joints, null));
     }
     relays.add(relays.getFirst().pulledBy(seeds, directory));
@@ -76,30 +72,6 @@ final class Relay {
           (in, peer) -> relays.forEach(relay -> relay.read(in, relays.indexOf(relay), peer)));
     }
     return relays;
-  }
-
-  /**
-   * Most inner links are honest, and each loses points for that. One gets them back if it is but one
-   * more like payment in a fan that crosses banks anyway.
-   */
-  private static void completeFans(LiveLinks live, Joints joints, int inside) {
-    Pool pool = live.pool();
-    byte[] crossing = new byte[2 * live.size()];
-    Joints.Visitor count =
-        (one, other, score, _) -> {
-          int first = live.link(one / 2);
-          int second = live.link(other / 2);
-          if (one % 2 == other % 2
-              && score > 0
-              && pool.isInner(first) != pool.isInner(second)
-              && Scoring.areAlike(Math.abs(pool.size(first) - pool.size(second)))) {
-            crossing[pool.isInner(first) ? one : other]++;
-          }
-        };
-    Parallel.forEach(Joints.PARTS, part -> joints.forEach(part, count));
-    for (int link = 0; link < live.size(); link++) {
-      if (Math.max(crossing[2 * link], crossing[2 * link + 1]) >= LEAST_FAN) live.lift(link, inside);
-    }
   }
 
   private Relay pulledBy(BitSet seeds, Directory directory) {

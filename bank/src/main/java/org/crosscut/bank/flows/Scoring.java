@@ -1,5 +1,7 @@
 package org.crosscut.bank.flows;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.crosscut.protocol.flows.FlowList;
 
@@ -124,6 +126,22 @@ record Scoring(
         byLikeness[classOf(sizesApart, LIKE_SIZES)]
             - apart[classOf(daysApart, NEAR_DAYS)]
             - (turn < 0 ? ahead : 0));
+  }
+
+  /**
+   * The same, as the hub is told it. Money that went out before it came in gets the nearest score
+   * that unlike amounts have in the usual order, so that no score gives that away.
+   */
+  int jointForHub(int turn, int sizesApart, int daysApart) {
+    int exact = joint(turn, sizesApart, daysApart);
+    if (turn >= 0) return exact;
+    return Arrays.stream(onward, 1, onward.length)
+        .boxed()
+        .flatMap(likeness -> Arrays.stream(apart).mapToObj(days -> points(likeness - days)))
+        .min(
+            Comparator.comparingInt((Integer score) -> Math.abs(score - exact))
+                .thenComparing(score -> score))
+        .orElseThrow();
   }
 
   private static int classOf(int value, int[] limits) {

@@ -166,7 +166,7 @@ final class Submission {
     LiveLinks live = relay.live();
     BitSet included = new BitSet();
     placeOfLive.keySet().intStream().forEach(included::set);
-    Joints joints = relay.joints().among(included);
+    Joints joints = relay.joints().forHub(included);
     DisjointSets trees = new DisjointSets(2 * links);
     List<FlowLinks.Joint> kept = new ArrayList<>();
     for (int part = 0; part < Joints.PARTS; part++) {

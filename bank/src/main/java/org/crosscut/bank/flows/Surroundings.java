@@ -42,7 +42,12 @@ final class Surroundings {
   private boolean isCutShort;
 
   /** {@code links} are the account's, the largest first. */
-  Surroundings(RoundSpec spec, Directory directory, Tracing tracing, List<Dealing> links, Map<Dealing, Tracing.Step> steps) {
+  Surroundings(
+      RoundSpec spec,
+      Directory directory,
+      Tracing tracing,
+      List<Dealing> links,
+      Map<Dealing, Tracing.Step> steps) {
     this.spec = spec;
     this.directory = directory;
     this.tracing = tracing;
@@ -108,7 +113,9 @@ final class Surroundings {
   }
 
   private void join(int near, int far, boolean isIncoming, @Nullable Dealing link) {
-    pairs.putIfAbsent(isIncoming ? new Shapes.Pair(far, near) : new Shapes.Pair(near, far), Optional.ofNullable(link));
+    pairs.putIfAbsent(
+        isIncoming ? new Shapes.Pair(far, near) : new Shapes.Pair(near, far),
+        Optional.ofNullable(link));
   }
 
   boolean isCutShort() {
@@ -131,7 +138,9 @@ final class Surroundings {
     for (int node = 0; node < hashes.length; node++) {
       Integer tag = tags.get(node);
       int bank = banks.get(node);
-      hashes[node] = Hashing.mix(spec.numberOf(bank), tag == null ? 0 : 1, tag == null ? unknown[bank]++ : tag);
+      hashes[node] =
+          Hashing.mix(
+              spec.numberOf(bank), tag == null ? 0 : 1, tag == null ? unknown[bank]++ : tag);
     }
     return hashes;
   }
@@ -142,9 +151,14 @@ final class Surroundings {
     return new Flow(
         FlowList.WATCHED,
         Shapes.of(banks.size(), pairs.keySet()),
-        IntStream.range(0, spec.banks().size()).mapToObj(bank -> (long) Collections.frequency(banks, bank)).toList(),
+        IntStream.range(0, spec.banks().size())
+            .mapToObj(bank -> (long) Collections.frequency(banks, bank))
+            .toList(),
         pairs.size(),
-        (int) pairs.keySet().stream().filter(p -> !banks.get(p.from()).equals(banks.get(p.to()))).count(),
+        (int)
+            pairs.keySet().stream()
+                .filter(p -> !banks.get(p.from()).equals(banks.get(p.to())))
+                .count(),
         0,
         Scoring.points(StrictMath.log(2) * (largest - Sizes.of(1)) / Sizes.STEPS_A_DOUBLING));
   }
@@ -153,13 +167,17 @@ final class Surroundings {
     List<FlowCase.Node> named = new ArrayList<>();
     for (int bank : banks()) {
       Integer account = own.get(named.size());
-      named.add(new FlowCase.Node(spec.banks().get(bank), account == null ? null : ids.get(account)));
+      named.add(
+          new FlowCase.Node(spec.banks().get(bank), account == null ? null : ids.get(account)));
     }
     List<FlowCase.Arrow> arrows = new ArrayList<>();
     pairs.forEach((pair, link) ->
         arrows.add(
             new FlowCase.Arrow(
-                pair.from(), pair.to(), link.map(one -> days.readPayments(new ByteReader(one.payments()))).orElse(List.of()))));
+                pair.from(),
+                pair.to(),
+                link.map(one -> days.readPayments(new ByteReader(one.payments())))
+                    .orElse(List.of()))));
     return new FlowCase(named, arrows);
   }
 }

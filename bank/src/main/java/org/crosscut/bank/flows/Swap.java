@@ -2,6 +2,7 @@ package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -100,11 +101,23 @@ final class Swap {
   }
 
   private LiveLinks live(int list) {
+    List<long[]> agreed = new ArrayList<>(talks.stream().map(talk -> talk.agreed(list)).toList());
+    Fans fans =
+        new Fans(
+            pool,
+            Scoring.LISTS.get(list),
+            agreed.stream().flatMapToLong(Arrays::stream).mapToInt(entry -> (int) entry));
     Talk own = talks.get(directory.bank());
-    picked.get(list).stream()
-        .filter(pool::isInner)
-        .forEach(link -> own.accept(own.askedHere, list, link, 0));
-    return new LiveLinks(pool, talks.stream().map(talk -> talk.agreed(list)).toList());
+    for (int link = 0; link < pool.limit(); link++) {
+      if (!halves.admits(list, link) || !pool.isInner(link)) continue;
+      if (fans.include(link)) {
+        own.accept(own.askedHere, list, link, halves.inside()[list]);
+      } else if (picked.get(list).get(link)) {
+        own.accept(own.askedHere, list, link, 0);
+      }
+    }
+    agreed.set(directory.bank(), own.agreed(list));
+    return new LiveLinks(pool, agreed);
   }
 
   private static void putHalf(SymbolWriter out, int list, int half) {

@@ -1,11 +1,11 @@
 package org.crosscut.bank.flows;
 
-import java.util.IdentityHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,7 +86,8 @@ final class Tracing {
 
   /** Where each link leads, unless the other bank lacks it or cannot be asked. */
   Map<Dealing, Step> follow(List<Dealing> links) {
-    List<Lead> leads = links.stream().filter(this::canAsk).map(link -> new Lead(link, ALLOWANCE)).toList();
+    List<Lead> leads =
+        links.stream().filter(this::canAsk).map(link -> new Lead(link, ALLOWANCE)).toList();
     Map<Dealing, Step> steps = new IdentityHashMap<>();
     follow(1, leads).forEach((lead, step) -> steps.put(lead.link, step));
     return steps;
@@ -123,20 +124,27 @@ final class Tracing {
     peers.tell(
         topic,
         peers.those(peer -> !arrivals.get(peer).isEmpty()),
-        (out, peer) -> arrivals.get(peer).forEach(arrival -> {
-          out.put(FLAG, arrival.isPresent() ? 1 : 0);
-          arrival.map(answers::get).ifPresent(step -> write(out, step));
-        }));
+        (out, peer) ->
+            arrivals
+                .get(peer)
+                .forEach(arrival -> {
+                  out.put(FLAG, arrival.isPresent() ? 1 : 0);
+                  arrival.map(answers::get).ifPresent(step -> write(out, step));
+                }));
     Map<Lead, Step> steps = Collections.synchronizedMap(new IdentityHashMap<>());
     peers.hear(
         topic,
         peers.those(peer -> !asked.get(peer).isEmpty()),
-        (in, peer) -> asked.get(peer).forEach(lead -> {
-          if (in.get(FLAG) == 1) steps.put(lead, read(in, peer, hop));
-        }));
+        (in, peer) ->
+            asked
+                .get(peer)
+                .forEach(lead -> {
+                  if (in.get(FLAG) == 1) steps.put(lead, read(in, peer, hop));
+                }));
     List<Lead> inner = asked.get(directory.bank());
     for (int i = 0; i < inner.size(); i++) {
-      steps.put(inner.get(i), arrivals.get(directory.bank()).get(i).map(answers::get).orElseThrow());
+      steps.put(
+          inner.get(i), arrivals.get(directory.bank()).get(i).map(answers::get).orElseThrow());
     }
     return steps;
   }
@@ -163,34 +171,54 @@ final class Tracing {
           for (int left = in.getCount(COUNT); left > 0; left--) {
             int high = in.get(TAG);
             int tag = high << Character.SIZE | in.get(TAG);
-            heard.get(peer).add(new Ask(new Dealings.Name(peer, tag, in.get(CHECK)), in.getBelow(COUNT, ALLOWANCE + 1)));
+            heard
+                .get(peer)
+                .add(
+                    new Ask(
+                        new Dealings.Name(peer, tag, in.get(CHECK)),
+                        in.getBelow(COUNT, ALLOWANCE + 1)));
           }
         });
     Map<Dealings.Name, Dealing> found =
-        dealings.named(heard.stream().flatMap(List::stream).map(Ask::name).collect(Collectors.toSet()));
+        dealings.named(
+            heard.stream().flatMap(List::stream).map(Ask::name).collect(Collectors.toSet()));
     List<List<Optional<Lead>>> arrivals = byBank();
     for (Ask ask : heard.stream().flatMap(List::stream).toList()) {
-      arrivals.get(ask.name.peer()).add(Optional.ofNullable(found.get(ask.name)).map(link -> new Lead(link, ask.allowance)));
+      arrivals
+          .get(ask.name.peer())
+          .add(Optional.ofNullable(found.get(ask.name)).map(link -> new Lead(link, ask.allowance)));
     }
     for (Lead lead : asked.get(directory.bank())) {
-      arrivals.get(directory.bank()).add(Optional.of(new Lead(lead.link.turned(directory), lead.allowance)));
+      arrivals
+          .get(directory.bank())
+          .add(Optional.of(new Lead(lead.link.turned(directory), lead.allowance)));
     }
     return arrivals;
   }
 
   private Map<Lead, Step> answer(int hop, List<Lead> arrivals) {
     Int2ObjectMap<List<Dealings.Side>> sides =
-        dealings.at(arrivals.stream().filter(lead -> lead.allowance > 0).mapToInt(lead -> lead.link.account()));
+        dealings.at(
+            arrivals.stream()
+                .filter(lead -> lead.allowance > 0)
+                .mapToInt(lead -> lead.link.account()));
     List<List<Lead>> onward =
         arrivals.stream()
-            .map(arrival -> onward(arrival, sides.getOrDefault(arrival.link.account(), List.of()), hop + 1 < HOPS))
+            .map(arrival ->
+                onward(
+                    arrival, sides.getOrDefault(arrival.link.account(), List.of()), hop + 1 < HOPS))
             .toList();
     Map<Lead, Step> beyond =
         hop == HOPS ? Map.of() : follow(hop + 1, onward.stream().flatMap(List::stream).toList());
     Map<Lead, Step> steps = new IdentityHashMap<>();
     for (int i = 0; i < arrivals.size(); i++) {
       Dealing arrival = arrivals.get(i).link;
-      Step step = new Step(directory.bank(), pseudonym(arrival.account()), secret(2, tickets++), new ArrayList<>());
+      Step step =
+          new Step(
+              directory.bank(),
+              pseudonym(arrival.account()),
+              secret(2, tickets++),
+              new ArrayList<>());
       Visit visit = new Visit(arrival, new ArrayList<>());
       for (Lead lead : onward.get(i)) {
         Step next = beyond.get(lead);
@@ -210,11 +238,14 @@ final class Tracing {
     Dealing from = arrival.link;
     List<Dealing> best =
         sides.stream()
-            .flatMap(side -> side.largest().stream().map(link -> new Claim(link, points(from, link, side.count()))))
+            .flatMap(side ->
+                side.largest().stream()
+                    .map(link -> new Claim(link, points(from, link, side.count()))))
             .filter(claim -> claim.points > 0)
             .sorted(Comparator.comparingInt(claim -> -claim.points))
             .map(Claim::link)
-            .filter(link -> canAsk(link) && (link.peer() != from.peer() || link.otherTag() != from.otherTag()))
+            .filter(link ->
+                canAsk(link) && (link.peer() != from.peer() || link.otherTag() != from.otherTag()))
             .limit(Math.min(arrival.allowance, MOST_AT_AN_ACCOUNT))
             .toList();
     int rest = goesOn ? arrival.allowance - best.size() : 0;
@@ -252,7 +283,9 @@ final class Tracing {
 
   private Step read(SymbolReader in, int bank, int hop) {
     Step step = new Step(bank, in.get(SECRET), in.get(SECRET), new ArrayList<>());
-    for (int left = in.getBelow(COUNT, hop == HOPS ? 1 : MOST_AT_AN_ACCOUNT + 1); left > 0; left--) {
+    for (int left = in.getBelow(COUNT, hop == HOPS ? 1 : MOST_AT_AN_ACCOUNT + 1);
+        left > 0;
+        left--) {
       int next = in.getBelow(BANK, banks);
       step.onward.add(new Branch(in.get(FLAG) == 1, read(in, next, hop + 1)));
     }

@@ -15,8 +15,8 @@ import org.crosscut.ledger.Snapshot;
 
 /**
  * The links that are picked whatever they score: a watched account's largest, which are the
- * <em>seeds</em>, and those that best continue a seed at its other end. Only a round below
- * {@link org.crosscut.base.Levels#GUARDS} has any; later ones use {@link Tracing}.
+ * <em>seeds</em>, and those that best continue a seed at its other end. Only a round below {@link
+ * org.crosscut.base.Levels#GUARDS} has any; later ones use {@link Tracing}.
  */
 final class Watch {
   private static final int SEEDS_AN_ACCOUNT = 16;

@@ -77,12 +77,23 @@ final class WatchedAccounts {
     for (Watched one : accounts) {
       Surroundings flow = around.get(found.size());
       int followed = (int) one.shown.stream().filter(steps::containsKey).count();
-      int overQuota = (int) one.shown.stream().filter(link -> tracing.canAsk(link) && !asked.contains(link)).count();
+      int overQuota =
+          (int)
+              one.shown.stream()
+                  .filter(link -> tracing.canAsk(link) && !asked.contains(link))
+                  .count();
       Omissions omitted =
-          new Omissions(one.links, one.shown.size(), overQuota, one.shown.size() - followed - overQuota, flow.isCutShort());
+          new Omissions(
+              one.links,
+              one.shown.size(),
+              overQuota,
+              one.shown.size() - followed - overQuota,
+              flow.isCutShort());
       found.add(
           new WatchedFlows.Found(
-              flow.asFlow(), flow.asCase(ids, days), new WatchedFlows.Entry(RingMemory.hash(one.id), flow.members(), omitted)));
+              flow.asFlow(),
+              flow.asCase(ids, days),
+              new WatchedFlows.Entry(RingMemory.hash(one.id), flow.members(), omitted)));
     }
     return found;
   }

@@ -48,7 +48,10 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
       int rank = one.rank() + (one.round() == round ? ranksBefore : 0);
       listings.add(new Listing(one.trail(), one.round(), rank, List.of(), 0));
     }
-    return new WatchedFlows(0, new FlowTable(List.of(), List.of(), List.of(), listings), entries.subList(0, listings.size()));
+    return new WatchedFlows(
+        0,
+        new FlowTable(List.of(), List.of(), List.of(), listings),
+        entries.subList(0, listings.size()));
   }
 
   /** What follows from those that were {@link #remembered} after the round {@code since}. */
@@ -62,7 +65,8 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
       trails.add(
           at < 0
               ? Trail.begin(new Trail.Night(round, null), number)
-              : continued(unlisted.remove(at), earlier.remove(at).members, one.entry.members, since));
+              : continued(
+                  unlisted.remove(at), earlier.remove(at).members, one.entry.members, since));
     }
     return new WatchedFlows(
         ranksAtHub,
@@ -71,7 +75,8 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
   }
 
   private static Trail continued(Listing was, long[] then, long[] now, long since) {
-    int kept = (int) Arrays.stream(now).distinct().filter(new LongOpenHashSet(then)::contains).count();
+    int kept =
+        (int) Arrays.stream(now).distinct().filter(new LongOpenHashSet(then)::contains).count();
     Trail next = was.trail().next(was.rank(), now.length - kept, then.length - kept);
     return was.round() == since ? next : next.returningFrom(was.round());
   }
@@ -89,7 +94,8 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
   static WatchedFlows decode(byte @Nullable [] bytes) {
     if (bytes == null || bytes.length == 0) return NONE;
     ByteReader in = new ByteReader(bytes);
-    WatchedFlows flows = new WatchedFlows(in.readVarInt(), FlowTable.decode(in.readBytes()), new ArrayList<>());
+    WatchedFlows flows =
+        new WatchedFlows(in.readVarInt(), FlowTable.decode(in.readBytes()), new ArrayList<>());
     while (in.remaining() > 0) {
       flows.entries.add(new Entry(in.readSignedVarLong(), in.readLongs(), Omissions.read(in)));
     }

@@ -53,14 +53,16 @@ public final class BankNode {
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       Api api = new Api(voter);
       FlowFiles flowFiles = new FlowFiles(voter.files());
-      ServedClusterings servedClusterings = new ServedClusterings(voter, kept -> flowFiles.of(kept).watchedFlows());
+      ServedClusterings servedClusterings =
+          new ServedClusterings(voter, kept -> flowFiles.of(kept).watchedFlows());
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, role.desk());
       Decisions decisions = new Decisions(voter);
       CaseRoutes cases =
           new CaseRoutes(voter, servedClusterings, role.pins(), role.desk(), decisions);
       cases.add(api);
-      FlowEvidenceRoutes flows = new FlowEvidenceRoutes(config.site(), flowFiles, servedClusterings, role.desk());
+      FlowEvidenceRoutes flows =
+          new FlowEvidenceRoutes(config.site(), flowFiles, servedClusterings, role.desk());
       flows.add(api, cases);
       new MemberRoutes(config.site(), servedClusterings, tables).add(api, cases);
       new DeskRoutes(voter, servedClusterings, role.desk(), decisions, flows).add(api);

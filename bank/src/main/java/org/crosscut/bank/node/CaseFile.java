@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosscut.ledger.LabelTable.Label;
 import org.crosscut.ledger.Ring;
 import org.crosscut.ledger.Ring.Sum;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param otherBanks the numbers of the other banks that hold members
  * @param earlier its members here when it was last listed, if that is known
- * @param merged those of the rings that have just merged into it, as far as they are known, each with its ring's id
+ * @param merged those of the rings that have just merged into it, as far as they are known, each
+ *     with its ring's id
  */
 record CaseFile(
     String bank,
@@ -80,7 +80,9 @@ record CaseFile(
 
   @Nullable List<String> left() {
     Set<String> now = Set.copyOf(accounts());
-    return earlier == null ? null : earlier.stream().filter(id -> !now.contains(id)).sorted().toList();
+    return earlier == null
+        ? null
+        : earlier.stream().filter(id -> !now.contains(id)).sorted().toList();
   }
 
   List<LeftBehind> leftBehind() {

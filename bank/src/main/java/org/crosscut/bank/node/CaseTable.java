@@ -1,18 +1,22 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.bank.flows.FlowCase;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.bank.flows.FlowCase;
 import org.crosscut.ledger.rows.Cells;
 import org.crosscut.protocol.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The files of pinned cases. Flows and rings share them; a ring has no nodes and no dates, and each kind has its own totals. */
+/**
+ * The files of pinned cases. Flows and rings share them; a ring has no nodes and no dates, and each
+ * kind has its own totals.
+ */
 enum CaseTable {
   CASES("cases.csv", "id,clustering,rank,shape,accounts,banks,score,reason,note,by,at"),
-  MEMBERS("case-members.csv", "account,node,paid,received,paid_here,received_here,paid_abroad,received_abroad"),
+  MEMBERS(
+      "case-members.csv",
+      "account,node,paid,received,paid_here,received_here,paid_abroad,received_abroad"),
   PAYMENTS(
       "case-payments.csv",
       "from_bank,from_account,from_node,to_bank,to_account,to_node,date,amount,transfers");

@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.protocol.outcome.FlowTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -14,6 +13,7 @@ import org.crosscut.ledger.rows.Ids;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.outcome.FlowTable;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -45,7 +45,8 @@ record DeskRoutes(
       String account,
       @JsonUnwrapped @Nullable Note note,
       String etag,
-      @Nullable List<String> flows, @Nullable String omitted) {}
+      @Nullable List<String> flows,
+      @Nullable String omitted) {}
 
   private record Watching(int limit, @Nullable Long clustering, List<Watched> accounts) {}
 
@@ -75,7 +76,7 @@ record DeskRoutes(
                     one.note(),
                     notesOn(one.name(), one.note()).tag(),
                     latest == null ? null : flows.idsWith(one.name(), latest),
-latest == null ? null : flows.omittedAround(one.name(), latest)))
+                    latest == null ? null : flows.omittedAround(one.name(), latest)))
             .toList();
     Api.json(
         request,
@@ -150,7 +151,8 @@ latest == null ? null : flows.omittedAround(one.name(), latest)))
       decide(request, table.id(rank), table.trails().get(rank - 1), note);
     } else {
       Outcome outcome = servedClusterings.outcome(picked.clustering());
-      Trail trail = outcome.trail(CandidateRoutes.rank(request, outcome)).orElseThrow(DeskRoutes::noIds);
+      Trail trail =
+          outcome.trail(CandidateRoutes.rank(request, outcome)).orElseThrow(DeskRoutes::noIds);
       decide(request, trail.id(), trail, note);
     }
   }

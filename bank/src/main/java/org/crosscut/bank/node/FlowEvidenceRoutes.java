@@ -5,28 +5,28 @@ import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.crosscut.bank.flows.FlowCase;
 import org.crosscut.bank.flows.FlowFile;
-import org.crosscut.ledger.rows.Cells;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.outcome.FlowTable;
-import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.FlowRoutes;
-import org.crosscut.site.http.Opened;
 import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.ServedClusterings.Picked;
-import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that name this bank's accounts and payments in flows. */
 final class FlowEvidenceRoutes {
   private record Evidence(
-      long clustering, boolean stale, int rank, String id, @Nullable String omitted, @JsonUnwrapped FlowCase flow) {}
+      long clustering,
+      boolean stale,
+      int rank,
+      String id,
+      @Nullable String omitted,
+      @JsonUnwrapped FlowCase flow) {}
 
   private record Current(@JsonUnwrapped Evidence evidence, List<String> watched) {}
 
@@ -53,7 +53,8 @@ final class FlowEvidenceRoutes {
   /** The ids of the flows that an account is in, or null if there are none. */
   @Nullable List<String> idsWith(String account, Clustering clustering) {
     List<String> ids =
-        files.of(clustering)
+        files
+            .of(clustering)
             .ranksWith(account)
             .mapToObj(rank -> servedClusterings.flows(clustering).id(rank))
             .toList();
@@ -76,7 +77,8 @@ final class FlowEvidenceRoutes {
     int rank = FlowRoutes.rank(request, servedClusterings, picked);
     FlowFile file = files.of(picked.clustering());
     String id = servedClusterings.flows(picked.clustering()).id(rank);
-    return new Evidence(picked.id(), picked.stale(), rank, id, file.omittedFrom(rank).orElse(null), file.get(rank));
+    return new Evidence(
+        picked.id(), picked.stale(), rank, id, file.omittedFrom(rank).orElse(null), file.get(rank));
   }
 
   private CaseRoutes.Subject subject(Context request) {
@@ -97,7 +99,9 @@ final class FlowEvidenceRoutes {
                     Stream.of(
                         List.of(MemberRoutes.cell(flow.nodes().get(node).account())),
                         source,
-                        List.of(flow.paidBy(node).toPlainString(), flow.receivedBy(node).toPlainString()))));
+                        List.of(
+                            flow.paidBy(node).toPlainString(),
+                            flow.receivedBy(node).toPlainString()))));
   }
 
   private void payments(Context request) {
@@ -107,7 +111,8 @@ final class FlowEvidenceRoutes {
         (flow, source) ->
             flow.arrows().stream()
                 .flatMap(arrow ->
-                    arrow.payments().stream().map(payment -> Stream.of(cells(flow, arrow, payment), source))));
+                    arrow.payments().stream()
+                        .map(payment -> Stream.of(cells(flow, arrow, payment), source))));
   }
 
   private static List<String> cells(FlowCase flow, FlowCase.Arrow arrow, FlowCase.Payment payment) {
@@ -145,7 +150,9 @@ final class FlowEvidenceRoutes {
             rows.of(file.get(rank), source)
                 .forEach(row ->
                     csv.writeRecord(
-                        Stream.concat(Stream.of(List.of(bank)), row).flatMap(List::stream).toList()));
+                        Stream.concat(Stream.of(List.of(bank)), row)
+                            .flatMap(List::stream)
+                            .toList()));
           }
         });
   }

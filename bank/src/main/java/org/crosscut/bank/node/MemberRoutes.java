@@ -1,19 +1,17 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.protocol.outcome.Listing;
-import java.util.HashMap;
-import java.util.Map;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.javalin.http.Context;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +20,7 @@ import org.crosscut.ledger.rows.Cells;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Listing;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -69,7 +68,9 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
 
     /** Every row says where it is from, since a case's files outlive the clustering. */
     List<String> row(List<String> cells, String ring) {
-      return Stream.concat(cells.stream(), Stream.of(Long.toString(picked.id()), Integer.toString(rank), ring)).toList();
+      return Stream.concat(
+              cells.stream(), Stream.of(Long.toString(picked.id()), Integer.toString(rank), ring))
+          .toList();
     }
 
     List<String> row(List<String> cells) {

@@ -1,6 +1,5 @@
 package org.crosscut.client.export;
 
-import java.util.function.ToLongFunction;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.BufferedInputStream;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -163,10 +163,12 @@ public final class Export {
     PagedTable candidates = PagedTable.candidates(overview, id);
     clusters.write(csv(CLUSTERS));
     candidates.write(csv(CANDIDATES));
-    Map<String, ToLongFunction<String>> counts = new HashMap<>(Map.of(LABELS, clusters::accountsAt, MEMBERS, candidates::accountsAt));
+    Map<String, ToLongFunction<String>> counts =
+        new HashMap<>(Map.of(LABELS, clusters::accountsAt, MEMBERS, candidates::accountsAt));
     Optional<PagedTable> flows = PagedTable.flows(overview, id);
     if (flows.isPresent()) {
-      List<PagedTable> byBank = Tasks.map(banks, bank -> flows.get().withWatchedFlowsOf(cluster.site(bank), id));
+      List<PagedTable> byBank =
+          Tasks.map(banks, bank -> flows.get().withWatchedFlowsOf(cluster.site(bank), id));
       flows.get().joinedWith(byBank).write(csv(FLOWS));
       counts.put(FLOW_MEMBERS, bank -> byBank.get(banks.indexOf(bank)).accountsAt(bank));
     }
@@ -265,7 +267,8 @@ public final class Export {
    * Joins the banks' own parts of a table, under the first one's header. Each has a row for each of
    * the bank's accounts in {@code counts}, if given.
    */
-  private void gatherFromBanks(List<String> sources, String table, @Nullable ToLongFunction<String> counts)
+  private void gatherFromBanks(
+      List<String> sources, String table, @Nullable ToLongFunction<String> counts)
       throws IOException {
     List<Path> parts =
         Tasks.map(

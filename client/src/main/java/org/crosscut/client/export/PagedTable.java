@@ -1,17 +1,17 @@
 package org.crosscut.client.export;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.stream.Collectors.joining;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
@@ -78,8 +78,11 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
 
   /** These flows, but with the watched ones that a bank lists, which only it may know. */
   PagedTable withWatchedFlowsOf(SiteClient bank, long id) {
-    Stream<JsonNode> shared = rows.stream().filter(row -> !row.path("list").asString().equals("watched"));
-    return new PagedTable(columns, Stream.concat(shared, fetch(bank, id, "flows", "&list=watched").stream()).toList());
+    Stream<JsonNode> shared =
+        rows.stream().filter(row -> !row.path("list").asString().equals("watched"));
+    return new PagedTable(
+        columns,
+        Stream.concat(shared, fetch(bank, id, "flows", "&list=watched").stream()).toList());
   }
 
   /** With the rows of the others whose ids it lacks, all by rank. */
@@ -89,7 +92,10 @@ public record PagedTable(List<String> columns, List<JsonNode> rows) {
         .flatMap(table -> table.rows.stream())
         .forEach(row -> byId.putIfAbsent(row.path("id").asString(), row));
     return new PagedTable(
-        columns, byId.values().stream().sorted(Comparator.comparingInt(row -> row.path("rank").asInt())).toList());
+        columns,
+        byId.values().stream()
+            .sorted(Comparator.comparingInt(row -> row.path("rank").asInt()))
+            .toList());
   }
 
   private static List<JsonNode> fetch(SiteClient site, long id, String name) {

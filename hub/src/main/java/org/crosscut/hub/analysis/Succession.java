@@ -1,9 +1,9 @@
 package org.crosscut.hub.analysis;
 
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,7 +65,8 @@ public final class Succession {
   /** By known ring that has merged, its accounts that did not go along. */
   private final int[] lost;
 
-  /** The trails of tonight's candidates, and the rings to remember beside them.
+  /**
+   * The trails of tonight's candidates, and the rings to remember beside them.
    *
    * @param turned as {@link org.crosscut.protocol.outcome.BankChanges#turned}
    */
@@ -82,7 +83,13 @@ public final class Succession {
    * @param isGuess whether some of them are at a bank that is no witness
    */
   private record Match(
-      int now, int before, int kept, double likeness, boolean engulfs, boolean isSplinter, boolean isGuess) {}
+      int now,
+      int before,
+      int kept,
+      double likeness,
+      boolean engulfs,
+      boolean isSplinter,
+      boolean isGuess) {}
 
   private Succession(
       Trail.Night tonight,
@@ -212,7 +219,8 @@ public final class Succession {
       continued.set(match.before);
       successor[match.before] = match.now;
       int joined = (int) now.get(match.now).accounts() - match.kept;
-      Trail next = was.trail().next(was.rank(), joined, (int) was.accounts() - match.kept, match.isGuess);
+      Trail next =
+          was.trail().next(was.rank(), joined, (int) was.accounts() - match.kept, match.isGuess);
       trails.set(match.now, was.round() == since ? next : next.returningFrom(was.round()));
     }
     for (Match match : passedOver) {

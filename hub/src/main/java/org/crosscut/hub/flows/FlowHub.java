@@ -1,6 +1,5 @@
 package org.crosscut.hub.flows;
 
-import org.crosscut.base.Levels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Levels;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -51,10 +51,7 @@ public final class FlowHub implements AutoCloseable {
     work =
         new Aside<>(
             "flows",
-            () ->
-                rank > 0
-                    ? FlowTable.NONE
-                    : new Steps(spec, courier).run(tonight, previous));
+            () -> rank > 0 ? FlowTable.NONE : new Steps(spec, courier).run(tonight, previous));
   }
 
   public FlowTable await() {

@@ -1,7 +1,5 @@
 package org.crosscut.hub.flows;
 
-import org.crosscut.protocol.outcome.Shapes.Pair;
-import org.crosscut.protocol.outcome.Shapes;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +12,8 @@ import java.util.stream.IntStream;
 import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.flows.FlowPictures;
 import org.crosscut.protocol.outcome.Flow;
+import org.crosscut.protocol.outcome.Shapes;
+import org.crosscut.protocol.outcome.Shapes.Pair;
 
 /** Links that hang together, as a graph of their accounts. It may be listed as a flow. */
 final class Group {
@@ -45,7 +45,8 @@ final class Group {
     }
     this.points =
         sum
-            + POINTS_A_LOOP * Math.min(MOST_LOOPS, Shapes.oneWay(pairs.keySet()).size() - accounts.size() + 1)
+            + POINTS_A_LOOP
+                * Math.min(MOST_LOOPS, Shapes.oneWay(pairs.keySet()).size() - accounts.size() + 1)
             + POINTS_A_BANK * (Math.min(MOST_BANKS, banks.cardinality()) - 2);
   }
 
@@ -85,7 +86,9 @@ final class Group {
     accounts().forEach(account -> byBank[LinkGraph.bankOf(account)]++);
     List<Integer> bankOf = banksOfAccounts();
     long crossing =
-        pairs.keySet().stream().filter(p -> !bankOf.get(p.from()).equals(bankOf.get(p.to()))).count();
+        pairs.keySet().stream()
+            .filter(p -> !bankOf.get(p.from()).equals(bankOf.get(p.to())))
+            .count();
     return new Flow(
         list,
         Shapes.of(accounts.size(), pairs.keySet()),

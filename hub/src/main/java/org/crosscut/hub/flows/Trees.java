@@ -1,6 +1,5 @@
 package org.crosscut.hub.flows;
 
-import org.crosscut.protocol.outcome.Flow;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Indices;
 import org.crosscut.protocol.flows.FlowLinks;
 import org.crosscut.protocol.flows.FlowList;
+import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.spectral.components.DisjointSets;
 
 /**
@@ -184,9 +184,7 @@ final class Trees {
     IntSet all = new IntLinkedOpenHashSet(links);
     for (long payer : accounts) {
       int link = firstPaid.get(payer);
-      for (int left = Flow.MOST_ACCOUNTS;
-          link != NONE && left > 0;
-          link = nextPaid[link], left--) {
+      for (int left = Flow.MOST_ACCOUNTS; link != NONE && left > 0; link = nextPaid[link], left--) {
         if (accounts.contains(graph.payees.getLong(link))) all.add(link);
       }
     }

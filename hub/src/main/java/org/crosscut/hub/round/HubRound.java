@@ -1,13 +1,12 @@
 package org.crosscut.hub.round;
 
-import org.crosscut.protocol.outcome.BankChanges;
-import org.crosscut.base.Levels;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LastingTeam;
@@ -19,6 +18,7 @@ import org.crosscut.hub.flows.FlowHub;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.BankChanges;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.outcome.Lineage;
@@ -130,7 +130,8 @@ public final class HubRound {
             flows.await(),
             spec.level() < Levels.GUARDS
                 ? null
-                : new BankChanges(previous == null ? List.of() : previous.departed(), past.turned()));
+                : new BankChanges(
+                    previous == null ? List.of() : previous.departed(), past.turned()));
     return Optional.of(conclude(courier, solved.uploads(), vertices, solution, outcome, progress));
   }
 

@@ -1,8 +1,5 @@
 package org.crosscut.hub.analysis;
 
-import org.crosscut.protocol.flows.FlowList;
-import org.crosscut.protocol.outcome.FlowTable;
-import org.crosscut.protocol.outcome.Flow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,8 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.outcome.Flow;
+import org.crosscut.protocol.outcome.FlowTable;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Listing;
 import org.crosscut.protocol.outcome.Outcome;
@@ -106,11 +106,15 @@ class SuccessionTest {
   @Test
   void aRingIsNotSteadyOnTheWordOfABankThatHasLostItsMembers() {
     Trail.Night night = new Trail.Night(1, null);
-    Candidate ring = new Candidate(0, List.of(4L, 4L), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN);
+    Candidate ring =
+        new Candidate(0, List.of(4L, 4L), 6, 0, 0, 6, 1, 3, 0, Candidate.FoundAs.HIDDEN);
     Outcome earlier =
-        new Outcome(1, 1, TABLE, List.of(ring), Lineage.none(1), List.of(Trail.begin(night, 1)), List.of());
+        new Outcome(
+            1, 1, TABLE, List.of(ring), Lineage.none(1), List.of(Trail.begin(night, 1)), List.of());
     List<RingOverlaps> told =
-        List.of(told(new RingOverlaps.Cell(0, 0, 4)), new RingOverlaps(0, new int[0], List.of(), List.of()));
+        List.of(
+            told(new RingOverlaps.Cell(0, 0, 4)),
+            new RingOverlaps(0, new int[0], List.of(), List.of()));
     Trail next = Succession.of(night, List.of(ring), earlier, told, ACCOUNTS).trails().getFirst();
     assertEquals(List.of(Trail.Change.CHANGED, 1), List.of(next.change(), next.revision()));
   }
@@ -121,8 +125,13 @@ class SuccessionTest {
     Flow strong = new Flow(FlowList.MAIN, Flow.Shape.CHAIN, List.of(5L), 4, 0, 0, 9);
     Flow weak = new Flow(FlowList.BUSY, Flow.Shape.CHAIN, List.of(3L), 2, 0, 0, 1);
     FlowTable flows =
-        new FlowTable(List.of(0), List.of(strong, weak), List.of(Trail.begin(night, 1), Trail.begin(night, 2)), List.of());
-    Outcome earlier = new Outcome(1, 1, TABLE, List.of(), Lineage.none(1), List.of(), List.of(), flows, null);
+        new FlowTable(
+            List.of(0),
+            List.of(strong, weak),
+            List.of(Trail.begin(night, 1), Trail.begin(night, 2)),
+            List.of());
+    Outcome earlier =
+        new Outcome(1, 1, TABLE, List.of(), Lineage.none(1), List.of(), List.of(), flows, null);
     RingOverlaps told = told(new RingOverlaps.Cell(0, 0, 5), new RingOverlaps.Cell(0, 1, 2));
     assertEquals(
         List.of(Trail.begin(night, 1).next(1, 0, 0)),

@@ -167,7 +167,7 @@ class AnalysisTest {
             .after(outcome(second), bank -> bank == 2 ? null : second)
             .attempt(new Switchboard(), _ -> 3);
     assertEquals(
-        trailOf(second, 1, "collector").next(rankOf(second, 1, "collector"), 0, 0),
+        trailOf(second, 1, "collector").next(rankOf(second, 1, "collector"), 0, 0, true),
         trailOf(third, 1, "collector"));
 
     Result hubLost =

@@ -1,9 +1,5 @@
 package org.crosscut.lab.inprocess;
 
-import org.crosscut.lab.generate.Payments;
-import org.crosscut.base.Levels;
-import java.util.function.Predicate;
-import java.util.Random;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -21,15 +17,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.bank.flows.FlowCase;
 import org.crosscut.bank.flows.FlowFile;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
 import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.Payments;
 import org.crosscut.lab.generate.Weeks;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
@@ -226,7 +225,9 @@ class FlowsTest extends Rounds {
     watchlists = at -> at == bank ? List.of(ids(chain).getFirst(), "nobody") : List.of();
     FlowTable table = round();
     assertLeadsAlong(around(chain.getFirst(), table), chain, Set.of(60.0, 58.0));
-    assertEquals(List.of(FlowList.WATCHED), file(bank).watchedFlows().flows().stream().map(Flow::list).toList());
+    assertEquals(
+        List.of(FlowList.WATCHED),
+        file(bank).watchedFlows().flows().stream().map(Flow::list).toList());
 
     // Beside release 0.5 the hub lists it.
     level = Levels.SWEEPS;
@@ -251,7 +252,8 @@ class FlowsTest extends Rounds {
     weeks = Weeks.crossing(ACCOUNTS, count, 5);
     IntStream.range(0, 300).forEach(a -> weeks.pay(a, 4000 + a, 1e7 + a, LAST_DAY - a % 20));
     FlowTable before = round();
-    Predicate<Switchboard.Message> isShared = m -> m.kind().equals(FlowLinks.TOPIC) || m.kind().equals(Outcome.TOPIC);
+    Predicate<Switchboard.Message> isShared =
+        m -> m.kind().equals(FlowLinks.TOPIC) || m.kind().equals(Outcome.TOPIC);
     Map<String, ByteBuffer> shared = bodies(links, isShared);
 
     last = null;
@@ -262,8 +264,11 @@ class FlowsTest extends Rounds {
     int overQuota = 0;
     for (int account = 0; account < 300; account++) {
       BigDecimal paid = BigDecimal.valueOf(10_000_000 + account);
-      assertTrue(around(account, before).arrows().getFirst().payments().stream().anyMatch(p -> p.amount().compareTo(paid) >= 0));
-      String omitted = file(weeks.bank(account)).omittedAround(Dataset.accountName(account)).orElse("");
+      assertTrue(
+          around(account, before).arrows().getFirst().payments().stream()
+              .anyMatch(p -> p.amount().compareTo(paid) >= 0));
+      String omitted =
+          file(weeks.bank(account)).omittedAround(Dataset.accountName(account)).orElse("");
       if (omitted.contains("quota")) overQuota++;
     }
     assertTrue(overQuota > 200, overQuota + " say that the quota has cut them");
@@ -273,14 +278,20 @@ class FlowsTest extends Rounds {
   @Test
   void aTinyCycleIsFollowedThroughEveryBankBesideAWatchedGiant() {
     int first = 7000;
-    int giant = IntStream.range(0, ACCOUNTS).filter(a -> weeks.bank(a) == weeks.bank(first)).findFirst().orElseThrow();
-    IntStream.range(100, 6000).forEach(payer -> weeks.pay(payer, giant, 500, LAST_DAY - payer % 20));
+    int giant =
+        IntStream.range(0, ACCOUNTS)
+            .filter(a -> weeks.bank(a) == weeks.bank(first))
+            .findFirst()
+            .orElseThrow();
+    IntStream.range(100, 6000)
+        .forEach(payer -> weeks.pay(payer, giant, 500, LAST_DAY - payer % 20));
     List<Integer> ring = cycle(first, 0.02, LAST_DAY - 10);
     watchlists = _ -> ids(List.of(giant, ring.get(2)));
     FlowTable table = round();
 
     assertLeadsAlong(around(ring.get(2), table), ring.subList(2, 6), Set.of(0.02));
-    String omitted = file(weeks.bank(giant)).omittedAround(Dataset.accountName(giant)).orElseThrow();
+    String omitted =
+        file(weeks.bank(giant)).omittedAround(Dataset.accountName(giant)).orElseThrow();
     assertTrue(omitted.startsWith("Only the 16 largest"), omitted);
   }
 
@@ -309,7 +320,9 @@ class FlowsTest extends Rounds {
       reached =
           flow.arrows().stream()
               .filter(arrow -> from.contains(arrow.from()))
-              .filter(arrow -> arrow.payments().stream().allMatch(p -> amounts.contains(p.amount().doubleValue())))
+              .filter(arrow ->
+                  arrow.payments().stream()
+                      .allMatch(p -> amounts.contains(p.amount().doubleValue())))
               .map(FlowCase.Arrow::to)
               .filter(node -> flow.nodes().get(node).bank().equals(banks.get(weeks.bank(account))))
               .toList();
@@ -338,15 +351,16 @@ class FlowsTest extends Rounds {
   @Test
   void aFanInHasThePayersAtItsOwnBankToo() {
     weeks = Weeks.of(new Payments(ACCOUNTS, 60_000, 8, 1).banks(banks.size()).build());
-    int collector = 7000;
+    int collector = 3002;
     List<Integer> payers = new ArrayList<>();
     for (boolean isInner : List.of(true, false)) {
       IntStream.range(100, ACCOUNTS)
-          .filter(a -> a % 97 == 0 && (weeks.bank(a) == weeks.bank(collector)) == isInner)
+          .filter(a -> a % 97 == 2 && (weeks.bank(a) == weeks.bank(collector)) == isInner)
           .limit(isInner ? 4 : 5)
           .forEach(payers::add);
     }
-    payers.forEach(payer -> weeks.pay(payer, collector, 9000 + payer % 10, LAST_DAY - 7 + payer % 2));
+    payers.forEach(
+        payer -> weeks.pay(payer, collector, 9000 + payer % 10, LAST_DAY - 7 + payer % 2));
     round();
     List<String> members = members(rankOf(payers));
     assertTrue(members.containsAll(ids(payers)), members + " lack some of " + ids(payers));
@@ -417,7 +431,8 @@ class FlowsTest extends Rounds {
                 .batches(bank, news.stream().filter(p -> isSent.test(bank, p)).toList())
                 .forEach(ledgers.get(bank)::addCsv));
     RoundSpec spec =
-        new RoundSpec(++rounds, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT).atLevel(level);
+        new RoundSpec(++rounds, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT)
+            .atLevel(level);
     if (!news.isEmpty()) cuts = ledgers.stream().map(LocalLedger::cut).toList();
     InProcessRound round = new InProcessRound(spec, cuts, _ -> Progress.NONE).watching(watchlists);
     links = new Switchboard();

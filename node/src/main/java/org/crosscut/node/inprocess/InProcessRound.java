@@ -192,8 +192,7 @@ public final class InProcessRound {
             ? FlowFile.NONE
             : last.banks.get(bank).flows().remembered(Outcome.decode(last.hub.outcome()), bank);
     List<String> watched = watchlists.apply(bank);
-    FlowBrief flows =
-        watched == null ? null : FlowBrief.of(spec, snapshot, secret, past, watched);
+    FlowBrief flows = watched == null ? null : FlowBrief.of(spec, snapshot, secret, past, watched);
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     new BankRound(spec, bank)
         .run(team, courier, brief.withFlows(flows).forRank(team.rank()), voters, stages)

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     audit} does
  * @param blocks at a bank, files that only make the next round quicker
  * @param audit present only on a cluster that is audited
- * @param flows at a bank that has ever searched for flows, its part of those that are listed or remembered
+ * @param flows at a bank that has ever searched for flows, its part of those that are listed or
+ *     remembered
  */
 public record Stored(
     @Nullable String outcome,

@@ -13,7 +13,10 @@ public enum FlowList {
   MAIN,
   /** Among the accounts with most turnover, for which no single payment is unusual. */
   BUSY,
-  /** Around the accounts that a bank watches, however they score. From {@link org.crosscut.base.Levels#GUARDS} on, only that bank has them. */
+  /**
+   * Around the accounts that a bank watches, however they score. From {@link
+   * org.crosscut.base.Levels#GUARDS} on, only that bank has them.
+   */
   WATCHED;
 
   public static final int POINTS_A_UNIT = 4;

@@ -1,13 +1,13 @@
 package org.crosscut.protocol.flows;
 
-import org.crosscut.base.codec.Envelope;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * From the hub to a bank: the shape of each listed flow in which it has an account. The bank
@@ -20,7 +20,8 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * </pre>
  *
  * @param pictures by ascending rank
- * @param listed how many flows the hub lists in all. It is null in version 1, which is sent below {@link org.crosscut.base.Levels#GUARDS}.
+ * @param listed how many flows the hub lists in all. It is null in version 1, which is sent below
+ *     {@link org.crosscut.base.Levels#GUARDS}.
  */
 public record FlowPictures(List<Picture> pictures, @Nullable Integer listed) {
   public static final String TOPIC = "flow-pictures";

@@ -13,8 +13,8 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * Changes = count (count codePoint{count}){count} (count place{count}){candidates}
  * </pre>
  *
- * @param departed the banks that have left the consortium. A {@link Listing}
- *     counts them after the round's own banks.
+ * @param departed the banks that have left the consortium. A {@link Listing} counts them after the
+ *     round's own banks.
  * @param turned by candidate, the places of the round's banks that it has entered or left
  */
 public record BankChanges(List<String> departed, List<List<Integer>> turned) {
@@ -39,7 +39,8 @@ public record BankChanges(List<String> departed, List<List<Integer>> turned) {
             .map(name -> new String(name, 0, name.length))
             .toList();
     return new BankChanges(
-        departed, Stream.generate(() -> numbers(in, TURNED).boxed().toList()).limit(candidates).toList());
+        departed,
+        Stream.generate(() -> numbers(in, TURNED).boxed().toList()).limit(candidates).toList());
   }
 
   private static IntStream numbers(SymbolReader in, int context) {

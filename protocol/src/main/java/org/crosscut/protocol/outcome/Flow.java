@@ -93,7 +93,8 @@ public record Flow(
         };
     if (shape == Shape.PAIR) {
       String where = crossing > 0 ? "another bank" : "the same bank";
-      return "%s at %s, for the first time or much more than before.%s".formatted(shape.words, where, why);
+      return "%s at %s, for the first time or much more than before.%s"
+          .formatted(shape.words, where, why);
     }
     String when = list == FlowList.WATCHED ? "in the last weeks" : "days apart at most";
     return "%s: %d accounts at %s made new or much larger payments, %s, on %s, %d of them between banks."

@@ -1,9 +1,9 @@
 package org.crosscut.protocol.outcome;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
@@ -15,7 +15,8 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * Listings = count {@link Trail Trails} (round rank lost accounts{banks}){count}
  * </pre>
  *
- * @param lost if it has merged into another, its accounts that were not in that when it was last listed; else 0
+ * @param lost if it has merged into another, its accounts that were not in that when it was last
+ *     listed; else 0
  */
 public record Listing(Trail trail, long round, int rank, List<Long> accountsByBank, int lost)
     implements Spread {

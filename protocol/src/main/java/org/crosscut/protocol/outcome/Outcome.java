@@ -1,16 +1,16 @@
 package org.crosscut.protocol.outcome;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a round found, apart from the labels. Every site stores the same bytes.
@@ -23,7 +23,8 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * </pre>
  *
  * <p>Version 2 has no trails. Version 3 has no candidate's rest, and no trail's kin. Version 4 has
- * no listings or flows, and no trail's return. Version 5 has no changes of banks, and no trail's uncertainty.
+ * no listings or flows, and no trail's return. Version 5 has no changes of banks, and no trail's
+ * uncertainty.
  *
  * @param clusters the k clusters and then the islands, so that a row's place is its id
  * @param candidates the best first, so that a candidate's rank is its place plus one
@@ -169,7 +170,8 @@ public record Outcome(
     Lineage lineage = Lineage.read(in, clusters.size());
     List<Trail> trails =
         version > VERSION_WITHOUT_TRAILS ? Trail.read(in, candidates.size(), version) : List.of();
-    BankChanges changes = version >= VERSION_WITH_BANK_CHANGES ? BankChanges.read(in, candidates.size()) : null;
+    BankChanges changes =
+        version >= VERSION_WITH_BANK_CHANGES ? BankChanges.read(in, candidates.size()) : null;
     int banksEver = clusters.banks() + (changes == null ? 0 : changes.departed().size());
     List<Listing> unlisted =
         version >= VERSION_WITH_UNLISTED ? Listing.read(in, banksEver, version) : List.of();

@@ -1,12 +1,12 @@
 package org.crosscut.protocol.outcome;
 
-import java.util.Set;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -42,7 +42,9 @@ public final class Shapes {
 
   /** Money that goes straight back is a refund, and makes no loop. One pair stands for both. */
   public static List<Pair> oneWay(Set<Pair> pairs) {
-    return pairs.stream().filter(p -> p.from < p.to || !pairs.contains(new Pair(p.to, p.from))).toList();
+    return pairs.stream()
+        .filter(p -> p.from < p.to || !pairs.contains(new Pair(p.to, p.from)))
+        .toList();
   }
 
   private Shape name() {
@@ -92,8 +94,7 @@ public final class Shapes {
 
   /** Takes away accounts that nobody pays, until none is left or only cycles feed the rest. */
   private boolean hasCycle() {
-    Map<Integer, List<Pair>> byPayer =
-        pairs.stream().collect(Collectors.groupingBy(Pair::from));
+    Map<Integer, List<Pair>> byPayer = pairs.stream().collect(Collectors.groupingBy(Pair::from));
     int[] left = paid.clone();
     IntArrayList gone = IntArrayList.wrap(Indices.where(accounts, account -> paid[account] == 0));
     for (int next = 0; next < gone.size(); next++) {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param returnedFrom the round that last listed it, if that is before the one that the {@link
  *     Lineage} names; else 0
  * @param revision it rises whenever its members change, or may have
- * @param isUncertain whether a bank no longer knew its earlier members, so that more may have joined and left
+ * @param isUncertain whether a bank no longer knew its earlier members, so that more may have
+ *     joined and left
  */
 public record Trail(
     Night first,
@@ -90,7 +91,8 @@ public record Trail(
         absorbed,
         null,
         0,
-        revision + (joinedSince + leftSince > 0 || uncertain ? 1 : 0), uncertain);
+        revision + (joinedSince + leftSince > 0 || uncertain ? 1 : 0),
+        uncertain);
   }
 
   /** The same, as the heir of just these rings. */
@@ -102,12 +104,24 @@ public record Trail(
         joined,
         left,
         List.copyOf(ended),
-splitFrom, returnedFrom, revision, isUncertain);
+        splitFrom,
+        returnedFrom,
+        revision,
+        isUncertain);
   }
 
   public Trail returningFrom(long round) {
     return new Trail(
-        first, firstRank, earlierRank, joined, left, absorbed, splitFrom, round, revision, isUncertain);
+        first,
+        firstRank,
+        earlierRank,
+        joined,
+        left,
+        absorbed,
+        splitFrom,
+        round,
+        revision,
+        isUncertain);
   }
 
   public Trail splittingFrom(Trail origin) {
@@ -119,7 +133,9 @@ splitFrom, returnedFrom, revision, isUncertain);
         left,
         absorbed,
         origin.ownId(),
-returnedFrom, revision, isUncertain);
+        returnedFrom,
+        revision,
+        isUncertain);
   }
 
   public Id ownId() {
@@ -200,7 +216,7 @@ returnedFrom, revision, isUncertain);
               hasKin ? readIds(in).stream().findFirst().orElse(null) : null,
               version >= Outcome.VERSION_WITH_UNLISTED ? Outcome.getRound(in, KIN_ID) : 0,
               version >= Outcome.VERSION_WITH_UNLISTED ? in.get(MOVED) : 0,
-version >= Outcome.VERSION_WITH_BANK_CHANGES && in.get(KIN) == 1));
+              version >= Outcome.VERSION_WITH_BANK_CHANGES && in.get(KIN) == 1));
     }
     return List.copyOf(trails);
   }

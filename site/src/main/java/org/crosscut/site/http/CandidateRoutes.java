@@ -106,7 +106,8 @@ public final class CandidateRoutes {
       boolean stale,
       @Nullable Long since,
       @JsonUnwrapped Row candidate,
-      @Nullable List<Dismissals.Note> otherDismissals, @Nullable List<String> splitInto) {}
+      @Nullable List<Dismissals.Note> otherDismissals,
+      @Nullable List<String> splitInto) {}
 
   private final ServedClusterings servedClusterings;
   private final Dismissals dismissals;
@@ -202,7 +203,8 @@ public final class CandidateRoutes {
             .filter(place ->
                 bank.isEmpty()
                     || all.get(place).accountsByBank().get(bank.get()) > 0
-                    || (changes.isPresent() && mayHaveLeft(outcome, place + 1, bank.get(), picked.banks())))
+                    || (changes.isPresent()
+                        && mayHaveLeft(outcome, place + 1, bank.get(), picked.banks())))
             .filter(place ->
                 changes.isEmpty()
                     || outcome
@@ -235,8 +237,12 @@ public final class CandidateRoutes {
     return servedClusterings
         .kept(outcome.earlierRound(trail))
         .map(earlier ->
-            servedClusterings.outcome(earlier).candidates().get(trail.earlierRank() - 1)
-                .accountsByName(earlier.manifest().banks()).keySet());
+            servedClusterings
+                .outcome(earlier)
+                .candidates()
+                .get(trail.earlierRank() - 1)
+                .accountsByName(earlier.manifest().banks())
+                .keySet());
   }
 
   private Dismissals.@Nullable Note noteOn(Outcome outcome, int rank) {
@@ -260,14 +266,18 @@ public final class CandidateRoutes {
             picked.stale(),
             Summary.since(outcome),
             row,
-            standing.map(Dismissals.Standing::others).orElse(null), splitInto(outcome, rank)));
+            standing.map(Dismissals.Standing::others).orElse(null),
+            splitInto(outcome, rank)));
   }
 
   /** The ids of the candidates that have split off from it in this round, or null. */
   private static @Nullable List<String> splitInto(Outcome outcome, int rank) {
     Trail.Id own = outcome.trail(rank).map(Trail::ownId).orElse(null);
     List<String> parts =
-        outcome.trails().stream().filter(part -> Objects.equals(part.splitFrom(), own)).map(Trail::id).toList();
+        outcome.trails().stream()
+            .filter(part -> Objects.equals(part.splitFrom(), own))
+            .map(Trail::id)
+            .toList();
     return parts.isEmpty() ? null : parts;
   }
 

@@ -16,11 +16,12 @@ import org.crosscut.base.Indices;
 import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.protocol.outcome.FlowTable;
-import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.jspecify.annotations.Nullable;
 
-/** The ranked flows, which every site serves, and a bank's own watched ones. They name no account. */
+/**
+ * The ranked flows, which every site serves, and a bank's own watched ones. They name no account.
+ */
 public final class FlowRoutes {
   /** The path of one flow. */
   public static final String PATH = ServedClusterings.PATH + "/flows/{rank}";
@@ -69,7 +70,8 @@ public final class FlowRoutes {
   }
 
   /** Of the flow that the request's path names, by its rank, its id, or one that merged into it. */
-  public static int rank(Context request, ServedClusterings served, ServedClusterings.Picked picked) {
+  public static int rank(
+      Context request, ServedClusterings served, ServedClusterings.Picked picked) {
     FlowTable table = served.flows(picked.clustering());
     String text = request.pathParam("rank").toUpperCase(Locale.ROOT);
     int count = table.flows().size();
@@ -92,8 +94,7 @@ public final class FlowRoutes {
       Stream<String> absorbed = table.trails().get(rank - 1).absorbed().stream().map(Flow::id);
       if (table.id(rank).equals(id) || absorbed.anyMatch(id::equals)) return rank;
     }
-    throw new ApiError(
-        404, CandidateRoutes.whyUnlisted(id, round, table.unlisted(), Flow::id));
+    throw new ApiError(404, CandidateRoutes.whyUnlisted(id, round, table.unlisted(), Flow::id));
   }
 
   private void page(Context request) {
@@ -123,7 +124,8 @@ public final class FlowRoutes {
         table.flows().size(),
         place -> {
           Flow flow = table.flows().get(place);
-          return list.test(flow.list()) && servedClusterings.shows(picked, flow)
+          return list.test(flow.list())
+              && servedClusterings.shows(picked, flow)
               && shape.test(flow.shape())
               && wanted.test(noteOn(table, place + 1))
               && (bank < 0 || flow.accountsByBank().get(bank) > 0)

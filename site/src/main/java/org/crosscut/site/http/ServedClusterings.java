@@ -1,17 +1,17 @@
 package org.crosscut.site.http;
 
-import org.crosscut.protocol.flows.FlowList;
-import org.crosscut.protocol.outcome.Flow;
-import org.crosscut.protocol.outcome.FlowTable;
-import java.util.function.Function;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.outcome.Flow;
+import org.crosscut.protocol.outcome.FlowTable;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.node.Voter;
 

@@ -1,7 +1,6 @@
 package org.crosscut.site.http;
 
 import io.javalin.http.Context;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.protocol.outcome.Listing;
