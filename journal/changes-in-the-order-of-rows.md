@@ -9,4 +9,4 @@ as Debezium's. It refuses changes whose order is unknown, or which a column such
 
 **Not taken.** Refusing `_change_type` without its commits. The manual promises it, so it loads where each old image is of the row before it.
 
-**Cost.** 80 bytes of temporary disk for each row with an operation or a version. **Test.** `SameMeaningTest` shuffles feeds over parts.
+**Cost.** 72 bytes of temporary disk for each row with an operation or a version. **Test.** `SameMeaningTest` shuffles feeds over parts.

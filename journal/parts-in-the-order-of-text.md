@@ -4,7 +4,7 @@
 
 **Cause.** Parts were sorted as text, and the later line won across parts too.
 
-**Fix.** Rival changes in two parts, with no version or position, are refused. `--columns version=` says that the parts are in order, and numbers in names now
-sort as numbers.
+**Fix.** Numbers in names sort as numbers. Partitions by time, and files that are named by it, give an order. Rival changes in other parts, with no version or position,
+are refused until `--columns version=` says that the parts are in order. A first attempt refused those in daily partitions too, which are ordinary.
 
 **Test.** `ChangeFeedsTest`.

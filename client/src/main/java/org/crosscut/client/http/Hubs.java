@@ -1,6 +1,7 @@
 package org.crosscut.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Comparator;
@@ -88,10 +89,12 @@ public final class Hubs {
       throw new Failure(named + " is no hub. The hubs are " + String.join(" and ", hubs) + ".");
     }
     if (named == null && !without.isEmpty()) {
-      throw new Failure("name the hub that is to go on without them: " + String.join(" or ", hubs) + ".");
+      throw new Failure(
+          "name the hub that is to go on without them: " + String.join(" or ", hubs) + ".");
     }
     String site = named != null ? named : successor();
-    String query = without.isEmpty() ? "" : "?without=" + URLEncoder.encode(String.join(",", without), UTF_8);
+    String query =
+        without.isEmpty() ? "" : "?without=" + URLEncoder.encode(String.join(",", without), UTF_8);
     Request claim = Request.postJson("/v1/promote" + query, Map.of());
     long epoch =
         cluster.site(site).send(claim, CLAIM_PATIENCE).orFail().json().path("hub_epoch").asLong();

@@ -94,7 +94,10 @@ public final class MemberChanges {
     Collection<MemberList> own = lists(ownAmong(now.present())).values();
     return banks.stream()
         .filter(bank -> !now.knows(bank))
-        .filter(bank -> own.stream().anyMatch(list -> list.motions().stream().noneMatch(asked -> asked.bank().equals(bank))))
+        .filter(bank ->
+            own.stream()
+                .anyMatch(
+                    list -> list.motions().stream().noneMatch(asked -> asked.bank().equals(bank))))
         .toList();
   }
 
@@ -126,7 +129,9 @@ public final class MemberChanges {
     List<String> asked = others.isEmpty() ? List.of(bank) : others;
     if (await(
         () -> everywhere(asked, list -> !list.present().contains(bank)),
-        enough, bank, "Releasing " + bank,
+        enough,
+        bank,
+        "Releasing " + bank,
         reporter)) return true;
     List<String> silent =
         ownAmong(members).stream().filter(member -> !spoken.contains(member)).toList();
@@ -139,7 +144,8 @@ public final class MemberChanges {
   }
 
   /** A change waits for the running round, however long that takes. */
-  private boolean await(BooleanSupplier done, boolean due, String bank, String doing, Reporter reporter) {
+  private boolean await(
+      BooleanSupplier done, boolean due, String bank, String doing, Reporter reporter) {
     reporter.progress(doing);
     if (Tasks.await(MOMENT, done::getAsBoolean)) return true;
     if (!due && !isBeingDecided(bank)) return done.getAsBoolean();

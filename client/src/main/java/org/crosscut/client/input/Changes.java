@@ -32,7 +32,7 @@ import org.crosscut.ledger.rows.Layout;
  * name.
  */
 final class Changes implements AutoCloseable {
-  private static final int WIDTH = 10;
+  private static final int WIDTH = 9;
   private static final long NO_POSITION = -1;
   private static final long PAYMENT = 1L << 39;
   private static final Change[] CHANGES = Change.values();
@@ -52,8 +52,7 @@ final class Changes implements AutoCloseable {
       int line,
       Change change,
       int sign,
-      int payer,
-      long part) {
+      int payer) {
     /** What stands once it is applied. */
     long effect() {
       return payment ? image : 0;
@@ -106,7 +105,7 @@ final class Changes implements AutoCloseable {
             | (facts.payment() ? PAYMENT : 0)
             | (sign + 1L) << 40
             | (long) paid.fromBank() << 48);
-    record.add(file.partOf(row.line()));
+
     orphans.see(facts.change());
   }
 
@@ -127,8 +126,7 @@ final class Changes implements AutoCloseable {
         (int) packed,
         CHANGES[(int) (packed >> 32) & 0xf],
         (byte) (packed >> 40) - 1,
-        (int) (packed >> 48),
-        row[at + 9]);
+        (int) (packed >> 48));
   }
 
   /**
@@ -276,12 +274,17 @@ final class Changes implements AutoCloseable {
         });
   }
 
-  /** Nothing says which of two parts was written first. */
-  private static boolean isStrict(List<Event> sorted, boolean placed) {
+  /** The number of a part is no time, so across parts only the rows can bear their order out. */
+  private boolean isStrict(List<Event> sorted, boolean placed) {
     return IntStream.range(1, sorted.size())
-        .allMatch(at ->
-            sorted.get(at - 1).part == sorted.get(at).part
-                || (placed && BY_POSITION.compare(sorted.get(at - 1), sorted.get(at)) < 0));
+        .allMatch(at -> {
+          Event before = sorted.get(at - 1);
+          Event next = sorted.get(at);
+          return (placed && BY_POSITION.compare(before, next) < 0)
+              || file.isEarlier(before.line, next.line)
+              || (before.change == Change.INSERT && next.change == Change.UPDATE)
+              || (!removes(before) && next.change == Change.DELETE && next.image == before.image);
+        });
   }
 
   /** A row starts anew with a snapshot, or with an insert after its delete. */

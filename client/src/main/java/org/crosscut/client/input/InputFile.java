@@ -331,8 +331,9 @@ public final class InputFile {
     return line == 0 ? path.toString() : path + ": " + place(line);
   }
 
-  long partOf(int line) {
-    return parts == null ? 0 : parts.startOf(line);
+  /** Whether the place of one row shows that it was written before another. */
+  boolean isEarlier(int line, int other) {
+    return parts == null ? line < other : parts.isEarlier(line, other);
   }
 
   String place(long line) {

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +45,13 @@ final class Parts {
               "(?i)\\.(_COPYING_|(gs)?te?mp|(file)?part(ial)?|crdownload|inprogress|bak|old|orig)$"
                   + "|~$|(\\(\\d+\\)| copy( \\d+)?)(\\.|$)")
           .asPredicate();
+
+  /** A partition by time or by batch, or a file that is named by its time. */
+  private static final Predicate<String> TIMED =
+      Pattern.compile(
+              "(?i)(\\w*(year|month|week|day|hour|minute|date|time(stamp)?|batch(_?id)?|seq)|(\\w+_)?(d[st]|ts|hr))"
+                  + "=(\\d+|\\d{4}-.*)|(\\D*[-_])?20\\d\\d-?[01]\\d-?[0-3]\\d.*")
+          .asMatchPredicate();
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
@@ -228,9 +234,16 @@ final class Parts {
     byLinesBefore.put(linesBefore, part.file());
   }
 
-  /** The same for all lines of one part, once they have been read. */
-  long startOf(long line) {
-    return Objects.requireNonNullElse(byLinesBefore.lowerKey(line), 0L);
+  /** Whether the names of two lines' parts say that the first was written before the second. */
+  boolean isEarlier(long line, long other) {
+    Path first = byLinesBefore.lowerEntry(line).getValue();
+    Path second = byLinesBefore.lowerEntry(other).getValue();
+    for (int at = 0; at < Math.min(first.getNameCount(), second.getNameCount()); at++) {
+      String one = first.getName(at).toString();
+      String two = second.getName(at).toString();
+      if (!one.equals(two)) return line < other && TIMED.test(one) && TIMED.test(two);
+    }
+    return line < other;
   }
 
   /** The part and the place in it, of a line that has been read. */

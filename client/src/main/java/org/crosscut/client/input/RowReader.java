@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Intake;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class RowReader {
   private static final int MOST_NAMES = 100_000;
   private static final int OUTSIDERS_SHOWN = 10;
+  private static final Predicate<String> GROUPED_ALIKE =
+      Pattern.compile("[1-9]\\d{0,2}([,.'\\h])\\d{3}(\\1\\d{3})*\\n.*\\d\\1\\d{3}[.,]\\d.*")
+          .asMatchPredicate();
 
   private final Table table;
   private final Layout layout;
@@ -190,6 +195,8 @@ final class RowReader {
     if (payer == null || payee == null) {
       return skipped("placeholders");
     }
+    refuseIfGrouped(payer, amount);
+    refuseIfGrouped(payee, amount);
     String written = amounts.read(amount);
     int sign = signOf(written);
     Facts facts = meaning.read(row, sign, pays(from, fromBank), pays(to, toBank));
@@ -369,6 +376,22 @@ final class RowReader {
     }
     byte[] respelled = Ids.CANONICAL.respelled(bytes, 0, bytes.length);
     return respelled == null ? id : new String(respelled, UTF_8);
+  }
+
+  /**
+   * A spreadsheet that groups the amount's thousands does so to any id that it takes for a number.
+   */
+  private void refuseIfGrouped(String id, String amount) {
+    int mark = id.length() - ",000".length();
+    if (mark > 0
+        && !Character.isLetterOrDigit(id.charAt(mark))
+        && !profile.literalIds()
+        && GROUPED_ALIKE.test(id + "\n" + amount)) {
+      throw new BadInput(
+          ("the account %s is grouped in thousands as the amount is, so it may have been stored as a"
+                  + " number. Save the column as text, or take ids as they are with --literal-ids.")
+              .formatted(show(id)));
+    }
   }
 
   /** One --encoding serves a whole folder, and any bytes are text in such an encoding. */

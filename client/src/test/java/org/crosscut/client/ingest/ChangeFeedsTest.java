@@ -82,6 +82,12 @@ class ChangeFeedsTest extends Loading {
     Files.move(file(OP, row(10, "T", "u")), parts.resolve("data_10.csv"));
     follow(parts, "--columns version=");
     assertSaved(1, "10");
+    for (int day : new int[] {8, 11}) {
+      Path partition = Files.createDirectories(folder.resolve("days/day=" + day));
+      Files.move(file(OP, row(day, "T", "u")), partition.resolve("part-0.csv"));
+    }
+    load(folder.resolve("days"));
+    assertSaved(1, "11");
   }
 
   @Test

@@ -212,4 +212,13 @@ class SameMeaningTest {
           Failure.class, () -> Reading.rows(root, Options.declaring(BANKS)), "seed " + seed);
     }
   }
+
+  @Test
+  void anAccountThatIsGroupedAsItsAmountIsHasBeenThroughASpreadsheet() throws IOException {
+    String header = PlainLines.HEADER.replace(',', ';');
+    Path file = Reading.write(folder.resolve("a.csv"), header + "\na;x;b;44.120;5.196,01\n");
+    Reading.assertRefused(file, InputOptions.DEFAULT, "--literal-ids");
+    Reading.write(file, header + "\na;x;b;44.120;5196,01\n");
+    assertEquals(List.of("a/x>b/44.120 5196.01"), Reading.rows(file, InputOptions.DEFAULT));
+  }
 }
