@@ -1,11 +1,11 @@
 package org.crosscut.cli;
 
-import picocli.CommandLine.Option;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosscut.client.http.ClusterClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -27,7 +27,8 @@ final class PromoteCommand extends FolderAction {
       names = "--without",
       split = ",",
       paramLabel = "BANK",
-      description = "Vouches to SITE that these banks are stopped for good, so that the rest can remove them with 'leave'.")
+      description =
+          "Vouches to SITE that these banks are stopped for good, so that the rest can remove them with 'leave'.")
   private List<String> without = new ArrayList<>();
 
   @Override

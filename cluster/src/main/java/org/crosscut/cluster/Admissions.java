@@ -139,12 +139,14 @@ public final class Admissions {
   }
 
   /** A bank can work only under its place in the list by which its settings were made. */
-  private @Nullable Integer numberOf(String bank, @Nullable List<String> listed, MemberChanges changes) {
+  private @Nullable Integer numberOf(
+      String bank, @Nullable List<String> listed, MemberChanges changes) {
     List<String> own = folder.listedBanks(bank).orElse(listed);
     if (own == null) return null;
     List<String> before = before(bank, own);
     String remedy =
-        "make %s anew: stop its nodes, delete their data, run 'crosscut leave DIR %1$s', and begin its admission again".formatted(bank);
+        "make %s anew: stop its nodes, delete their data, run 'crosscut leave DIR %1$s', and begin its admission again"
+            .formatted(bank);
     if (listed != null && !before.equals(before(bank, listed))) {
       throw new Failure(
           "the settings of %s were made by a list that had %s before it. Put that list back, or %s."

@@ -1,15 +1,14 @@
 package org.crosscut.bank.node;
 
-import java.util.concurrent.locks.LockSupport;
-import org.crosscut.site.http.MembersRoute;
-import java.time.Duration;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import org.crosscut.base.Unavailable;
 import org.crosscut.protocol.Json;
@@ -22,7 +21,7 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
-import org.crosscut.site.http.MemberList;
+import org.crosscut.site.http.MembersRoute;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -83,7 +82,8 @@ final class MotionRoutes {
       throw new ApiError(409, "this bank has left, and has no say");
     }
     boolean wasMember = isMember(body.bank);
-    boolean hadSpoken = voter.state().register().motions().stream().anyMatch(own -> own.name().equals(body.bank));
+    boolean hadSpoken =
+        voter.state().register().motions().stream().anyMatch(own -> own.name().equals(body.bank));
     BankEvent word = decide.apply(body.bank, body);
     if (word instanceof BankEvent.Moved) requireSoundLog();
     try {
@@ -95,7 +95,8 @@ final class MotionRoutes {
     if (word instanceof BankEvent.Withdrawn(String bank)) {
       awaitDecision(bank);
       if (hadSpoken && wasMember != isMember(bank)) {
-        throw new ApiError(409, "it is too late: %s has %s".formatted(bank, wasMember ? "left" : "joined"));
+        throw new ApiError(
+            409, "it is too late: %s has %s".formatted(bank, wasMember ? "left" : "joined"));
       }
     }
     Api.json(request, MembersRoute.list(voter));
@@ -106,7 +107,9 @@ final class MotionRoutes {
     long deadlineNanos = System.nanoTime() + DECIDING.toNanos();
     while (MembersRoute.agenda(voter).isDeciding(bank)) {
       if (System.nanoTime() > deadlineNanos) {
-        throw new Unavailable("the word is withdrawn, but all words about %s had been given, and the hub has yet to tell whether that came in time".formatted(bank));
+        throw new Unavailable(
+            "the word is withdrawn, but all words about %s had been given, and the hub has yet to tell whether that came in time"
+                .formatted(bank));
       }
       LockSupport.parkNanos(LOOK.toNanos());
     }
@@ -122,7 +125,8 @@ final class MotionRoutes {
     try {
       role.requireKnownMembers();
     } catch (Unavailable e) {
-      throw new Unavailable("this bank is new or was restored, and has yet to hear from the hub; give the word again shortly");
+      throw new Unavailable(
+          "this bank is new or was restored, and has yet to hear from the hub; give the word again shortly");
     }
   }
 
@@ -166,9 +170,15 @@ final class MotionRoutes {
               .formatted(members.banks().size(), bank, number));
     }
     Motion motion = new Motion(number, bank, contact(bank, body));
-    long before = voter.state().register().moving(motion).motions().stream().filter(own -> own.admits() && own.number() < number).count();
+    long before =
+        voter.state().register().moving(motion).motions().stream()
+            .filter(own -> own.admits() && own.number() < number)
+            .count();
     if (number > voter.members().banks().size() + before) {
-      throw new ApiError(409, "the list of %s has %d banks before it, and not all of them have joined or been admitted here. Banks join in the order of the list".formatted(bank, number));
+      throw new ApiError(
+          409,
+          "the list of %s has %d banks before it, and not all of them have joined or been admitted here. Banks join in the order of the list"
+              .formatted(bank, number));
     }
     return new BankEvent.Moved(motion);
   }

@@ -1,13 +1,11 @@
 package org.crosscut.hub.node;
 
-import org.crosscut.site.http.ApiError;
-import java.util.stream.Stream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.crosscut.base.Levels;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.protocol.control.Health;
 import org.crosscut.protocol.control.HubEvent;
@@ -16,9 +14,11 @@ import org.crosscut.protocol.control.Office;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.CatchingUp;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code POST /v1/promote}: has a hub that stands by claim the next epoch. Any voter may be asked.
@@ -31,7 +31,10 @@ final class Promotion {
         "/v1/promote",
         Api.ADMIN,
         Action.PROMOTE,
-        request -> Api.json(request.status(202), Map.of("hub_epoch", promote(voter, request.queryParam("without")))));
+        request ->
+            Api.json(
+                request.status(202),
+                Map.of("hub_epoch", promote(voter, request.queryParam("without")))));
   }
 
   /** {@code without} names the banks that the operator vouches to be stopped for good. */
@@ -40,9 +43,11 @@ final class Promotion {
         voter.bulletin().filter(_ -> voter.ready()).orElseThrow(CatchingUp::new).health();
     voter.tryToCatchUp();
     if (without == null) return claim(voter, health);
-    List<Integer> lost = Stream.of(without.split(",", -1)).map(bank -> lost(voter, health, bank.strip())).toList();
+    List<Integer> lost =
+        Stream.of(without.split(",", -1)).map(bank -> lost(voter, health, bank.strip())).toList();
     if (!voter.level().allows(Levels.GUARDS)) {
-      throw new ApiError(409, "this hub gives no bank up until its site has risen to level " + Levels.GUARDS);
+      throw new ApiError(
+          409, "this hub gives no bank up until its site has risen to level " + Levels.GUARDS);
     }
     long epoch = claim(voter, health);
     log(voter, new HubEvent.GivenUp(lost));
@@ -52,7 +57,9 @@ final class Promotion {
   private static int lost(Voter<HubState, ?, ?> voter, Health health, String bank) {
     int number = voter.members().numberOf(bank);
     if (!voter.members().has(number)) {
-      throw new ApiError(400, "without must name members, which are " + String.join(", ", voter.members().names()));
+      throw new ApiError(
+          400,
+          "without must name members, which are " + String.join(", ", voter.members().names()));
     }
     if (!health.unreachable().contains(number)) {
       throw new ApiError(409, bank + " is not lost: this hub reaches it");
@@ -82,6 +89,6 @@ final class Promotion {
       voter.log().appendControl(RoundState.encode(event)).join();
     } catch (CompletionException e) {
       throw new Unavailable("the hub could not log the promotion; it may yet take effect");
-}
+    }
   }
 }

@@ -76,7 +76,9 @@ final class RoundDesk {
       String state = round.refusal() == null ? "published" : "refused";
       return new Standing(
           round.round(),
-          state, round.reason(), null,
+          state,
+          round.reason(),
+          null,
           round.requestedAt(),
           Objects.requireNonNullElse(round.requestedBy(), "unknown"),
           round.endedAt());
@@ -212,7 +214,11 @@ final class RoundDesk {
     }
     List<Integer> unreachable = List.copyOf(told.get().health().unreachable());
     if (!unreachable.isEmpty()) {
-      return new Answer(0, 503, voter.node().keys().whyUnreachable(unreachable) + MembersRoute.impasse(voter).map(why -> "; " + why).orElse(""));
+      return new Answer(
+          0,
+          503,
+          voter.node().keys().whyUnreachable(unreachable)
+              + MembersRoute.impasse(voter).map(why -> "; " + why).orElse(""));
     }
     if (told.get().health().nextRound() != spec.round()) {
       return new Answer(0, 503, "the hub has yet to catch up with the banks; see their status");

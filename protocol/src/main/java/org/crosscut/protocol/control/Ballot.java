@@ -138,6 +138,10 @@ record Ballot(Membership members, SortedMap<Integer, List<Motion>> words) {
   }
 
   private List<Motion> motions() {
-    return words.values().stream().flatMap(List::stream).distinct().filter(members::isOpen).toList();
+    return words.values().stream()
+        .flatMap(List::stream)
+        .distinct()
+        .filter(members::isOpen)
+        .toList();
   }
 }

@@ -35,7 +35,12 @@ public sealed interface BankEvent {
    * @param epoch that of the hub which asked
    * @param key by which a repeated request finds the round, from level 3 on
    */
-  record Joined(AttemptId attempt, long tenure, @Nullable Instant requestedAt, long epoch, @Nullable String key)
+  record Joined(
+      AttemptId attempt,
+      long tenure,
+      @Nullable Instant requestedAt,
+      long epoch,
+      @Nullable String key)
       implements BankEvent {
     public Joined(AttemptId attempt, long tenure) {
       this(attempt, tenure, null, 0, null);

@@ -1,13 +1,13 @@
 package org.crosscut.protocol.control;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
 import org.crosscut.protocol.members.Register;
@@ -54,7 +54,8 @@ public record BankState(
     Fence fence,
     Attempts publishedBy,
     Register register,
-    long doubted, @Nullable Map<Long, String> keys)
+    long doubted,
+    @Nullable Map<Long, String> keys)
     implements SiteState {
   public static final BankState EMPTY =
       new BankState(
@@ -68,7 +69,9 @@ public record BankState(
           Reserved.NONE,
           Fence.NONE,
           Attempts.together(0),
-          Register.EMPTY, 0, null);
+          Register.EMPTY,
+          0,
+          null);
 
   private static final int KEPT_KEYS = 3;
 
@@ -188,7 +191,8 @@ public record BankState(
               fence,
               publishedBy,
               register,
-              doubted, keysWith(e));
+              doubted,
+              keysWith(e));
       case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
           new BankState(
               version + 1,
@@ -202,7 +206,8 @@ public record BankState(
               fence,
               publishedBy,
               register,
-              doubted, keys);
+              doubted,
+              keys);
       case BankEvent.Served e when e.epoch() == epoch() -> served(e, bank);
       case BankEvent.Fenced(Fence next) when isRaisedBy(next) ->
           new BankState(
@@ -217,7 +222,8 @@ public record BankState(
               next.taking(fence.taken()),
               publishedBy,
               register,
-              doubted, keys);
+              doubted,
+              keys);
       case BankEvent.Spending e when e.round() == attempt.round() ->
           new BankState(
               version,
@@ -231,7 +237,8 @@ public record BankState(
               fence,
               publishedBy,
               register,
-              doubted, keys);
+              doubted,
+              keys);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings, publishedBy);
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
@@ -283,7 +290,8 @@ public record BankState(
             fence,
             publishedBy,
             register,
-            doubted, keys);
+            doubted,
+            keys);
       }
     }
     return this;
@@ -302,7 +310,8 @@ public record BankState(
         fence,
         by,
         register,
-        doubted, keys);
+        doubted,
+        keys);
   }
 
   private @Nullable Map<Long, String> keysWith(BankEvent.Joined e) {
@@ -340,7 +349,8 @@ public record BankState(
         fence,
         publishedBy,
         next,
-        doubts ? attempt.round() : doubted, keys);
+        doubts ? attempt.round() : doubted,
+        keys);
   }
 
   private BankState with(Loss found) {
@@ -356,6 +366,7 @@ public record BankState(
         fence,
         publishedBy,
         register,
-        doubted, keys);
+        doubted,
+        keys);
   }
 }

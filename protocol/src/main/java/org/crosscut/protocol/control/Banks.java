@@ -167,12 +167,15 @@ final class Banks {
 
   /** Whether the bank neither serves the clustering nor holds labels, as after a restore. */
   boolean cannotServe(int bank, Clustering clustering) {
-    return report(bank).filter(r -> r.latest() < clustering.manifest().id() && r.cut() == null).isPresent();
+    return report(bank)
+        .filter(r -> r.latest() < clustering.manifest().id() && r.cut() == null)
+        .isPresent();
   }
 
   /** Whether no bank's heartbeat is overdue, either way. */
   boolean areInTouch(long nowMillis) {
-    return circle.banks().stream().allMatch(bank -> Hearing.unusual(hearing.silentMillis(bank, nowMillis), true) == 0);
+    return circle.banks().stream()
+        .allMatch(bank -> Hearing.unusual(hearing.silentMillis(bank, nowMillis), true) == 0);
   }
 
   /** The newest clustering in the log of each bank that is in reach. */
@@ -191,7 +194,8 @@ final class Banks {
   /** Whether some bank serves a clustering that the hub lacks, or one that is unheard may. */
   boolean mayServeMoreThan(HubState state) {
     return state.current() == null
-        && (newestLogged() > state.latestAttempt().round() || !(allHeard() || state.sawLastEnding()));
+        && (newestLogged() > state.latestAttempt().round()
+            || !(allHeard() || state.sawLastEnding()));
   }
 
   /** The highest number of a round in any bank's log. */
@@ -275,14 +279,16 @@ final class Banks {
             .anyMatch(report ->
                 report.doubted() == round
                     || (report.attempt().round() == round && report.cut() != null));
-    boolean witnessed = newest.entrySet().stream().anyMatch(bank -> isWitness(bank.getKey(), bank.getValue()));
+    boolean witnessed =
+        newest.entrySet().stream().anyMatch(bank -> isWitness(bank.getKey(), bank.getValue()));
     return allHeard() && witnessed && !open ? false : null;
   }
 
   /** A hub's settings may list a newcomer as if it were a founder. */
   private boolean isWitness(int bank, Report report) {
     long joined = report.attempt().round();
-    return circle.isWitness(bank, joined) && (joined > 0 || report.stance().edition().equals(circle.edition()));
+    return circle.isWitness(bank, joined)
+        && (joined > 0 || report.stance().edition().equals(circle.edition()));
   }
 
   private static boolean isAhead(Report report, HubState state) {

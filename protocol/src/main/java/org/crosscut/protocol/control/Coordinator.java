@@ -1,6 +1,5 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.protocol.members.Agenda;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.function.IntToLongFunction;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.HubState.Current;
+import org.crosscut.protocol.members.Agenda;
 import org.jspecify.annotations.Nullable;
 
 /** The publishing hub's side of the round: it decides when to try again, publish or refuse. */
@@ -75,7 +75,8 @@ public final class Coordinator implements Decider<HubState> {
       HubState state,
       Effects<HubEvent, Result> effects,
       Errands errands,
-      Adoption adoption, Registrar registrar,
+      Adoption adoption,
+      Registrar registrar,
       InstantSource clock,
       long nowMillis) {
     Circle circle = new Circle(charter.configured());
@@ -201,7 +202,9 @@ public final class Coordinator implements Decider<HubState> {
         stage(state),
         banks.sayOfStandby(Report.Standby::lost, nowMillis),
         mayOpen ? state.nextRound() : 0,
-        false, List.of(), Agenda.NONE);
+        false,
+        List.of(),
+        Agenda.NONE);
   }
 
   @Override

@@ -53,11 +53,15 @@ final class Delegate {
       boolean fits =
           charter.configured().agreesWith(theirs) && charter.site() < theirs.banks().size();
       if (fits && unlogged == null && !own.merged(theirs).equals(own)) unlogged = letter;
-      if (!theirs.merged(own).equals(theirs)) effects.signal(hub, new Signal.Members(own, null, fence.taken()));
+      if (!theirs.merged(own).equals(theirs))
+        effects.signal(hub, new Signal.Members(own, null, fence.taken()));
     });
     letters.clear();
     if (unlogged == null) return;
-    BankEvent next = fence.taken() < unlogged.taken() ? new BankEvent.Fenced(fence.taking(unlogged.taken())) : new BankEvent.Seated(unlogged.members());
+    BankEvent next =
+        fence.taken() < unlogged.taken()
+            ? new BankEvent.Fenced(fence.taking(unlogged.taken()))
+            : new BankEvent.Seated(unlogged.members());
     if (proposals.due(next, nowMillis)) effects.propose(next);
   }
 
@@ -74,7 +78,8 @@ final class Delegate {
         motions,
         effects.level(),
         confirms,
-        seconded && !motions.isEmpty() ? true : null, effects.isUnrivalled() ? null : true);
+        seconded && !motions.isEmpty() ? true : null,
+        effects.isUnrivalled() ? null : true);
   }
 
   /** The last that the hub told, however long ago, unless the members have changed since. */

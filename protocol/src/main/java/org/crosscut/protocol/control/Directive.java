@@ -1,10 +1,10 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.protocol.members.Agenda;
 import java.time.Instant;
 import java.util.List;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fence its epoch, and the last number that it will give no new round
  * @param version of that state, which orders the directives of an epoch
- * @param attempt the bank's newest at any round. It is none while the bank must keep its labels, because
- *     the hub cannot tell yet whether they were published.
+ * @param attempt the bank's newest at any round. It is none while the bank must keep its labels,
+ *     because the hub cannot tell yet whether they were published.
  * @param since the number of the oldest attempt at that round whose messages are not void
  * @param running that attempt's round, unless it has ended
  * @param requestedAt when that round was asked for, by the hub's clock
@@ -34,11 +34,12 @@ public record Directive(
     Fence fence,
     long version,
     Membership.Edition members,
- @Nullable Agenda agenda,
+    @Nullable Agenda agenda,
     AttemptId attempt,
     int since,
     @Nullable RoundSpec running,
-    @Nullable Instant requestedAt, @Nullable String key,
+    @Nullable Instant requestedAt,
+    @Nullable String key,
     Tally.@Nullable Count count,
     long allowance,
     AttemptId published,
@@ -50,7 +51,8 @@ public record Directive(
     long deafMillis,
     @Nullable List<Integer> silent,
     Pace pace,
-    int echo, long stamp)
+    int echo,
+    long stamp)
     implements Signal {
 
   boolean sparing() {

@@ -33,7 +33,7 @@ final class Directives {
   Directives(Circle circle, Banks banks, Registrar registrar, Effects<HubEvent, ?> effects) {
     this.circle = circle;
     this.banks = banks;
- this.registrar = registrar;
+    this.registrar = registrar;
     this.effects = effects;
   }
 
@@ -65,7 +65,10 @@ final class Directives {
               allowance.applyAsLong(place),
               deaf,
               silent,
-              pace, keepsLabels, registrar.agenda(), report.map(Report::tenure));
+              pace,
+              keepsLabels,
+              registrar.agenda(),
+              report.map(Report::tenure));
       int echo = report.map(Report::stamp).orElse(0);
       // A directive dates itself by its echo, so a rare one follows a report at once.
       long restMillis = sparing && !deaf && echo == line.echoed ? UNASKED_MILLIS : 0;
@@ -80,10 +83,13 @@ final class Directives {
             new Directive(
                 new Fence(state.epoch(), state.nextRound() - 1),
                 state.version(),
-                circle.edition(), registrar.agenda().unlessEmpty(), keepsLabels ? AttemptId.NONE : state.attemptAt(place),
+                circle.edition(),
+                registrar.agenda().unlessEmpty(),
+                keepsLabels ? AttemptId.NONE : state.attemptAt(place),
                 state.attempts().since(),
                 state.open().map(HubState.Current::spec).orElse(null),
-                state.open().map(HubState.Current::requestedAt).orElse(null), state.open().map(HubState.Current::key).orElse(null),
+                state.open().map(HubState.Current::requestedAt).orElse(null),
+                state.open().map(HubState.Current::key).orElse(null),
                 count,
                 allowance.applyAsLong(place),
                 former < 0 ? AttemptId.NONE : state.publishedAt(former),
@@ -97,7 +103,9 @@ final class Directives {
                 health.unreachable(),
                 deafMillis,
                 silent.isEmpty() ? null : silent,
-                pace, echo, Echoes.stamp(nowMillis)));
+                pace,
+                echo,
+                Echoes.stamp(nowMillis)));
       }
     }
   }

@@ -1,8 +1,8 @@
 package org.crosscut.protocol.control;
 
+import java.util.List;
 import java.util.Objects;
 import org.crosscut.protocol.members.Agenda;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ public record Health(
     long nextRound,
     boolean promotable,
     List<Integer> disagreeing,
- Agenda agenda) {
+    Agenda agenda) {
   /** That of a bank that has left. */
   static final Health DEPARTED =
       new Health(true, false, null, List.of(), "", false, 0, false, List.of(), Agenda.NONE);
@@ -40,11 +40,30 @@ public record Health(
   /** That of a hub whose log lacks the banks' epoch. */
   Health overtaken() {
     return new Health(
-        true, refused, refusal, unreachable, stage, standbyLost, 0, false, disagreeing, Agenda.NONE);
+        true,
+        refused,
+        refusal,
+        unreachable,
+        stage,
+        standbyLost,
+        0,
+        false,
+        disagreeing,
+        Agenda.NONE);
   }
 
   Health staleUnless(boolean fresh) {
-    return new Health(stale || !fresh, refused, refusal, unreachable, stage, standbyLost, nextRound, promotable, disagreeing, agenda);
+    return new Health(
+        stale || !fresh,
+        refused,
+        refusal,
+        unreachable,
+        stage,
+        standbyLost,
+        nextRound,
+        promotable,
+        disagreeing,
+        agenda);
   }
 
   /** With what a hub knows of the members. No round opens while they are changing. */
@@ -57,6 +76,8 @@ public record Health(
         stage,
         standbyLost,
         settled ? nextRound : 0,
-        promotable, banks, told);
+        promotable,
+        banks,
+        told);
   }
 }

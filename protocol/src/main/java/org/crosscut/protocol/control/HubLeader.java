@@ -1,12 +1,11 @@
 package org.crosscut.protocol.control;
 
-import java.util.TreeMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.crosscut.base.Levels;
 import java.time.InstantSource;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
-import org.crosscut.protocol.members.Membership;
+import org.crosscut.base.Levels;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hub leader's logic. It is a {@link Coordinator} while its log says that it publishes, and
@@ -58,7 +57,8 @@ public final class HubLeader implements Decider<HubState> {
 
   private Decider<HubState> deciderFor(HubState state, long nowMillis) {
     return state.office().publishes()
-        ? new Coordinator(charter, tenure, state, effects, errands, adoption, registrar, clock, nowMillis)
+        ? new Coordinator(
+            charter, tenure, state, effects, errands, adoption, registrar, clock, nowMillis)
         : new Understudy(charter, state, effects, adoption, registrar, clock, nowMillis);
   }
 
@@ -85,31 +85,45 @@ public final class HubLeader implements Decider<HubState> {
       case Signal.Copy _, Signal.Piece _, Signal.Lacking _ ->
           adoption.hear(bank, message, nowMillis);
       case Signal.Answer answer -> {
-        registrar.hear(bank, new Stances.Heard(answer.stance(), answer.fence(), answer.held().round(), true, nowMillis));
+        registrar.hear(
+            bank,
+            new Stances.Heard(
+                answer.stance(), answer.fence(), answer.held().round(), true, nowMillis));
         banksEpoch = Math.max(banksEpoch, answer.fence().epoch());
         note(bank, answer.echo(), answer.keys(), nowMillis);
- if (answer.mark() != null) book.keep(bank, answer.mark());
+        if (answer.mark() != null) book.keep(bank, answer.mark());
         if (answer.currency() != null) book.keepCurrency(answer.currency());
         acting.hear(bank, answer, nowMillis);
       }
       case Report report -> {
         if (report.unrivalled()) {
-registrar.hear(bank, new Stances.Heard(report.stance(), report.fence(), report.latest(), report.standby() != null, nowMillis));}
+          registrar.hear(
+              bank,
+              new Stances.Heard(
+                  report.stance(),
+                  report.fence(),
+                  report.latest(),
+                  report.standby() != null,
+                  nowMillis));
+        }
         banksEpoch = Math.max(banksEpoch, report.fence().epoch());
         note(bank, report.echo(), report.keys(), nowMillis);
- if (report.fence().epoch() == office.epoch()) acting.hear(bank, report, nowMillis);
+        if (report.fence().epoch() == office.epoch()) acting.hear(bank, report, nowMillis);
       }
       default -> acting.hear(bank, message, nowMillis);
     }
   }
 
-  private void note(int bank, @Nullable Long echo, @Nullable Map<Long, String> logged, long nowMillis) {
+  private void note(
+      int bank, @Nullable Long echo, @Nullable Map<Long, String> logged, long nowMillis) {
     echoes.hear(bank, echo, nowMillis);
     if (logged != null && effects.level() >= Levels.GUARDS) keys.putAll(logged);
   }
 
   private boolean lacksKeys(HubState state) {
-    return !keys.isEmpty() && state.ended().stream().anyMatch(each -> each.key() == null && keys.containsKey(each.round()));
+    return !keys.isEmpty()
+        && state.ended().stream()
+            .anyMatch(each -> each.key() == null && keys.containsKey(each.round()));
   }
 
   @Override
@@ -136,8 +150,11 @@ registrar.hear(bank, new Stances.Heard(report.stance(), report.fence(), report.l
     Health health =
         in(state, nowMillis)
             .health(state, nowMillis)
-            .among(registrar.isSettled() && !lacksKeys(state), registrar.disagreeing(nowMillis), registrar.agenda())
-.staleUnless(echoes.areFresh(registrar.circle().banks(), nowMillis));
+            .among(
+                registrar.isSettled() && !lacksKeys(state),
+                registrar.disagreeing(nowMillis),
+                registrar.agenda())
+            .staleUnless(echoes.areFresh(registrar.circle().banks(), nowMillis));
     return banksEpoch > state.epoch() ? health.overtaken() : health;
   }
 

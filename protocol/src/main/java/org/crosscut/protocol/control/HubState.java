@@ -367,7 +367,9 @@ public record HubState(
         clusterings,
         publishedBy,
         reserved,
-        held, members, round);
+        held,
+        members,
+        round);
   }
 
   private HubState retried(Current round, HubEvent.Retried e) {
@@ -412,7 +414,8 @@ public record HubState(
             ? Endings.told(known, round -> round == e.attempt().round(), e.published())
             : Endings.with(known, Ended.heardOf(newest.round(), ending));
     boolean wasOld = e.version() > version || newest.isAfter(attempt);
-    return idle(Math.max(version, e.version()), newest, history, wasOld ? office.with(null) : office);
+    return idle(
+        Math.max(version, e.version()), newest, history, wasOld ? office.with(null) : office);
   }
 
   /** Only the banks can tell whether one of them took up an offer. */
@@ -433,8 +436,7 @@ public record HubState(
       known = Endings.withUnknown(known, Ended.heardOf(e.joined(), ending));
     }
     known = Endings.withUnknown(known, Ended.heardOf(e.skipped(), Ended.SKIPPED));
-    return idle(
-        version, new AttemptId(e.skipped(), 0), known, office.in(epoch(), Duty.PUBLISHING));
+    return idle(version, new AttemptId(e.skipped(), 0), known, office.in(epoch(), Duty.PUBLISHING));
   }
 
   private HubState adopted(HubEvent.Adopted e) {

@@ -1,10 +1,10 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.protocol.members.Membership;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +118,10 @@ final class Hubs {
   boolean seconds(Membership.Edition members, long nowMillis) {
     Line line = otherLine();
     Signal.Call call = line.lastCall();
-    return line.calls(nowMillis) && call.whole() && call.epoch() == epoch && members.equals(call.members());
+    return line.calls(nowMillis)
+        && call.whole()
+        && call.epoch() == epoch
+        && members.equals(call.members());
   }
 
   /** Gives either hub what it has asked for of the newest clustering, and nothing else. */
@@ -166,12 +169,18 @@ final class Hubs {
               aside,
               state.prepared() != null,
               state.doubted(),
-              stance, state.keys(), null, currency, null);
+              stance,
+              state.keys(),
+              null,
+              currency,
+              null);
       if (line.answers.due(List.of(answer, sealed, line.calls(nowMillis)), nowMillis)) {
         long restMillis = state.open() ? Witness.IN_A_ROUND_MILLIS : 0;
         boolean marked = sealed && line.marks.due("mark", restMillis, nowMillis);
         effects.signal(
-            line.site, answer.with(line.lastCall().stamp(), marked && witness != null ? witness.seal(state) : null));
+            line.site,
+            answer.with(
+                line.lastCall().stamp(), marked && witness != null ? witness.seal(state) : null));
       }
     }
   }

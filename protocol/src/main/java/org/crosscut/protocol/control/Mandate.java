@@ -1,9 +1,9 @@
 package org.crosscut.protocol.control;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.crosscut.base.Levels;

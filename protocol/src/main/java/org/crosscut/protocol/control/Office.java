@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param muster the last on this log, unless that has since proved to be an old copy
  * @param givenUp the banks that its operator has declared lost for good, if any
  */
-public record Office(long epoch, Duty duty, @Nullable Muster muster, @Nullable List<Integer> givenUp) {
+public record Office(
+    long epoch, Duty duty, @Nullable Muster muster, @Nullable List<Integer> givenUp) {
   static final Office FIRST = new Office(0, Duty.PUBLISHING, null, null);
 
   /** What this hub does in the epoch. */

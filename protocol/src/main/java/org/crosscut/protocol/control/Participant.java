@@ -1,16 +1,15 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.base.Levels;
-import org.crosscut.protocol.members.Motion;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Motion;
 import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
@@ -129,8 +128,10 @@ public final class Participant implements Decider<BankState> {
       witness.hear(message);
     }
     if (message instanceof Signal.Call call) {
-      if (call.epoch() == hubs.epoch() && directive == null) {hearing.heard(HUB, 0, nowMillis);
- delegate.obey(call.members(), call.agenda());}
+      if (call.epoch() == hubs.epoch() && directive == null) {
+        hearing.heard(HUB, 0, nowMillis);
+        delegate.obey(call.members(), call.agenda());
+      }
     } else if (message instanceof Signal.Claim answer) {
       if (currency != null && answer.kept() != null) {
         currency.granted(answer.kept());
@@ -144,7 +145,7 @@ public final class Participant implements Decider<BankState> {
         hearing.heard(HUB, heard.deafMillis(), nowMillis);
         if (directive == null || !directive.published().equals(heard.published())) commit = null;
         directive = heard;
- delegate.obey(heard.members(), heard.agenda());
+        delegate.obey(heard.members(), heard.agenda());
         effects.tally().learn(heard.count(), nowMillis);
       }
       // In a crowd few directives have it, so one that was overtaken counts too.
@@ -202,7 +203,10 @@ public final class Participant implements Decider<BankState> {
     }
     String code = currency == null ? null : currency.own();
     pings.step(directive, code, nowMillis);
-    Stance stance = delegate.stance(isInDoubt(state) ? List.of() : state.register().motions(), hubs.seconds(circle.edition(), nowMillis));
+    Stance stance =
+        delegate.stance(
+            isInDoubt(state) ? List.of() : state.register().motions(),
+            hubs.seconds(circle.edition(), nowMillis));
     reports.send(state, standing(state, nowMillis), stance, directive, nowMillis);
     hubs.supply(state);
     hubs.answer(state, stance, () -> health(state, nowMillis), code, witness, nowMillis);
@@ -292,7 +296,8 @@ public final class Participant implements Decider<BankState> {
         standby != null && standby.lost(),
         0,
         false,
-        disagrees ? List.of(hubs.publisher()) : List.of(), delegate.agenda());
+        disagrees ? List.of(hubs.publisher()) : List.of(),
+        delegate.agenda());
   }
 
   @Override
@@ -375,7 +380,11 @@ public final class Participant implements Decider<BankState> {
         && wanted.attempt().isAfter(state.attempt())) {
       return Optional.of(
           new BankEvent.Joined(
-              wanted.attempt(), tenure, wanted.requestedAt(), wanted.fence().epoch(), effects.level() >= Levels.GUARDS ? wanted.key() : null));
+              wanted.attempt(),
+              tenure,
+              wanted.requestedAt(),
+              wanted.fence().epoch(),
+              effects.level() >= Levels.GUARDS ? wanted.key() : null));
     }
     if (state.open()
         && state.prepared() == null

@@ -11,7 +11,7 @@ record Recovery(
     Adoption adoption,
     Coordinator.Errands errands,
     InstantSource clock,
- Spell unfinished) {
+    Spell unfinished) {
   /**
    * What the log must learn from the banks, because its data was lost or another hub's turn ended.
    */
@@ -28,11 +28,12 @@ record Recovery(
   }
 
   /**
-   * A round that was committed by a hub that is gone ends once all banks serve it that can. One that
-   * has left may not know of that, and needs time to mark its reads stale.
+   * A round that was committed by a hub that is gone ends once all banks serve it that can. One
+   * that has left may not know of that, and needs time to mark its reads stale.
    */
   private Optional<HubEvent> leftUnfinished(HubState state, long nowMillis) {
-    Optional<Clustering> latest = state.latest().filter(last -> state.current() == null && !last.finished());
+    Optional<Clustering> latest =
+        state.latest().filter(last -> state.current() == null && !last.finished());
     boolean marked = unfinished.lasted(latest.isPresent(), Timing.MARKED_MILLIS, nowMillis);
     return latest
         .filter(last -> allAwaitFigures(last, marked))
@@ -54,6 +55,8 @@ record Recovery(
   private boolean allAwaitFigures(Clustering last, boolean marked) {
     return last.manifest().banks().stream()
         .map(circle.members()::numberOf)
-        .allMatch(bank -> banks.awaitsFigures(bank, last) || (marked && (!circle.has(bank) || banks.cannotServe(bank, last))));
+        .allMatch(bank ->
+            banks.awaitsFigures(bank, last)
+                || (marked && (!circle.has(bank) || banks.cannotServe(bank, last))));
   }
 }

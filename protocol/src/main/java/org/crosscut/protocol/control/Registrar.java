@@ -97,7 +97,7 @@ final class Registrar {
   }
 
   Agenda agenda() {
- return agenda;
+    return agenda;
   }
 
   boolean isWhole(HubState state) {
@@ -200,8 +200,8 @@ final class Registrar {
   }
 
   /**
-   * Departures commute, so any bank will do that knows of as many rounds as any site.
-   * A hub that takes over has only its letter to tell it of them.
+   * Departures commute, so any bank will do that knows of as many rounds as any site. A hub that
+   * takes over has only its letter to tell it of them.
    */
   private Optional<Integer> clerk(Change change, List<Integer> present, HubState state) {
     if (change.admits()) return Optional.of(circle.banks().getFirst()).filter(present::contains);

@@ -49,7 +49,9 @@ public record Report(
     long allowance,
     Tally.@Nullable Count count,
     long doubted,
-    Stance stance, @Nullable Map<Long, String> keys, @Nullable Long echo,
+    Stance stance,
+    @Nullable Map<Long, String> keys,
+    @Nullable Long echo,
     @Nullable Standby standby)
     implements Signal {
   /**

@@ -1,9 +1,9 @@
 package org.crosscut.protocol.control;
 
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
@@ -90,7 +90,8 @@ final class Reports {
             heard == null && hubs.epoch() > 0,
             state.version(),
             shared.version(),
-            standing.gist(), Optional.ofNullable(answeredPoll),
+            standing.gist(),
+            Optional.ofNullable(answeredPoll),
             silent.keySet(),
             deafMillis > 0,
             held ? unsentBytes : 0,
@@ -124,7 +125,10 @@ final class Reports {
             allowance,
             count == null ? null : toTell(count, List.of(state.version(), hubVersion)),
             state.doubted(),
-            stance, state.keys(), heard == null ? 0 : heard.stamp(), standby);
+            stance,
+            state.keys(),
+            heard == null ? 0 : heard.stamp(),
+            standby);
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
     hubs.tell(report);

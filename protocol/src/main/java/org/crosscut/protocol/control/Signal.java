@@ -1,10 +1,10 @@
 package org.crosscut.protocol.control;
 
-import java.util.Map;
-import org.crosscut.protocol.members.Agenda;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
+import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,15 @@ public sealed interface Signal
    * @param whole whether its log is known to have lost no change of them
    * @param stamp for its {@link Echoes}
    */
-  record Call(long epoch, long latest, int level, Membership.@Nullable Edition members, boolean whole, @Nullable Agenda agenda, long stamp) implements Signal {
+  record Call(
+      long epoch,
+      long latest,
+      int level,
+      Membership.@Nullable Edition members,
+      boolean whole,
+      @Nullable Agenda agenda,
+      long stamp)
+      implements Signal {
     static final Call NONE = new Call(0, 0, 0, null, false, null, 0);
 
     Call at(long nowMillis) {
@@ -110,7 +118,9 @@ public sealed interface Signal
       boolean otherAside,
       boolean prepared,
       long doubted,
-      Stance stance, @Nullable Map<Long, String> keys, @Nullable Long echo,
+      Stance stance,
+      @Nullable Map<Long, String> keys,
+      @Nullable Long echo,
       @Nullable String currency,
       @Nullable String mark)
       implements Signal {
@@ -125,7 +135,10 @@ public sealed interface Signal
           otherAside,
           prepared,
           doubted,
-          stance, keys, stamp, currency,
+          stance,
+          keys,
+          stamp,
+          currency,
           sealed);
     }
   }

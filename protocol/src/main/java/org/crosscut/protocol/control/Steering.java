@@ -145,7 +145,10 @@ final class Steering {
 
   /** A site that began again has ended without sending something that another had taken before. */
   private Optional<Setback> unconfirmed(HubState state, Survey survey, long nowMillis) {
-    boolean waiting = survey.prepared() && banks.unreachable(state, nowMillis).isEmpty() && banks.areInTouch(nowMillis);
+    boolean waiting =
+        survey.prepared()
+            && banks.unreachable(state, nowMillis).isEmpty()
+            && banks.areInTouch(nowMillis);
     return allPrepared.lasted(waiting, Timing.CONFIRMATION_MILLIS, nowMillis)
         ? Optional.of(new Setback(List.of(), "a message that was used has not been sent again"))
         : Optional.empty();

@@ -1,6 +1,5 @@
 package org.crosscut.protocol.control;
 
-import org.crosscut.protocol.members.Agenda;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import org.crosscut.protocol.members.Agenda;
 
 /**
  * The leader's side of a hub that does not publish. Standing by, it keeps up with the banks, and
@@ -38,13 +38,14 @@ final class Understudy implements Decider<HubState> {
       Charter charter,
       HubState state,
       Effects<HubEvent, ?> effects,
-      Adoption adoption, Registrar registrar,
+      Adoption adoption,
+      Registrar registrar,
       InstantSource clock,
       long nowMillis) {
     this.charter = charter;
     this.effects = effects;
     this.adoption = adoption;
- this.registrar = registrar;
+    this.registrar = registrar;
     this.clock = clock;
     this.circle = new Circle(charter.configured());
     circle.follow(state);
@@ -82,7 +83,15 @@ final class Understudy implements Decider<HubState> {
     }
     // The other hub ends its round on this word, and all of this hub's voters must know by then.
     if (effects.sharedVersion() >= state.version()) sharedLatest = state.latestAttempt().round();
-    Signal.Call call = new Signal.Call(state.epoch(), sharedLatest, effects.level(), circle.edition(), registrar.isWhole(state), registrar.agenda().unlessEmpty(), 0);
+    Signal.Call call =
+        new Signal.Call(
+            state.epoch(),
+            sharedLatest,
+            effects.level(),
+            circle.edition(),
+            registrar.isWhole(state),
+            registrar.agenda().unlessEmpty(),
+            0);
     if (calls.due(call, nowMillis)) {
       circle.banks().forEach(bank -> effects.signal(bank, call.at(nowMillis)));
     }
@@ -131,7 +140,8 @@ final class Understudy implements Decider<HubState> {
     long joined = all.stream().mapToLong(Signal.Answer::joined).max().orElseThrow();
     long taken = all.stream().mapToLong(answer -> answer.fence().taken()).max().orElseThrow();
     long doubted = all.stream().mapToLong(Signal.Answer::doubted).max().orElseThrow();
-    if (answers.entrySet().stream().noneMatch(bank -> circle.isWitness(bank.getKey(), bank.getValue().joined()))) {
+    if (answers.entrySet().stream()
+        .noneMatch(bank -> circle.isWitness(bank.getKey(), bank.getValue().joined()))) {
       doubted = state.attempt().round();
     }
     return Optional.of(new HubEvent.TookOver(state.epoch(), joined, taken + 1, doubted));
@@ -153,7 +163,11 @@ final class Understudy implements Decider<HubState> {
 
   /** Banks that have all joined since the last publication cannot tell of it. */
   private boolean mayLackWhatLeaversHad(HubState state) {
-    return answers.values().stream().allMatch(answer -> answer.held().equals(Held.NONE) && answer.fence().taken() > state.latestAttempt().round() && circle.edition().changes() > 0);
+    return answers.values().stream()
+        .allMatch(answer ->
+            answer.held().equals(Held.NONE)
+                && answer.fence().taken() > state.latestAttempt().round()
+                && circle.edition().changes() > 0);
   }
 
   private SortedMap<Integer, Signal.Answer> heard(long nowMillis) {
@@ -170,16 +184,28 @@ final class Understudy implements Decider<HubState> {
     heard.values().forEach(answer -> unreachable.addAll(answer.unreachable()));
     // A promotion must not stop rounds that the other hub could run.
     List<Integer> unheard = circle.where(bank -> !heard.containsKey(bank));
-    boolean promotable = unreachable.containsAll(unheard) || unreachable.contains(charter.hub().other().site());
+    boolean promotable =
+        unreachable.containsAll(unheard) || unreachable.contains(charter.hub().other().site());
     unreachable.addAll(unheard);
     unreachable.remove(charter.site());
     boolean stale =
         !unreachable.isEmpty()
             || state.office().duty() == Office.Duty.TAKING_OVER
-            || isBehind(state) || mayLackWhatLeaversHad(state) || heard.values().stream().anyMatch(Signal.Answer::stale);
+            || isBehind(state)
+            || mayLackWhatLeaversHad(state)
+            || heard.values().stream().anyMatch(Signal.Answer::stale);
     boolean refused = heard.values().stream().anyMatch(Signal.Answer::refused);
     return new Health(
-        stale, refused, null, List.copyOf(unreachable), "", false, 0, promotable, List.of(), Agenda.NONE);
+        stale,
+        refused,
+        null,
+        List.copyOf(unreachable),
+        "",
+        false,
+        0,
+        promotable,
+        List.of(),
+        Agenda.NONE);
   }
 
   @Override

@@ -40,6 +40,4 @@ public record Register(@Nullable Membership members, List<Motion> motions, boole
         motions.filter(motion -> members == null || members.isOpen(motion)).toList(),
         introduced);
   }
-
-  
 }

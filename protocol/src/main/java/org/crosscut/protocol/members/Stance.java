@@ -16,4 +16,5 @@ public record Stance(
     List<Motion> motions,
     int level,
     @Nullable Long confirms,
-    @Nullable Boolean seconded, @Nullable Boolean rivalled) {}
+    @Nullable Boolean seconded,
+    @Nullable Boolean rivalled) {}

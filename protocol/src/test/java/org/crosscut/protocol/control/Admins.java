@@ -2,13 +2,10 @@ package org.crosscut.protocol.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.crosscut.protocol.members.Contact;
 import org.crosscut.protocol.members.Membership;
@@ -20,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * also holds every log to the promise "Members".
  */
 final class Admins {
-  
 
   private final Simulation world;
   private final Words words = new Words();
@@ -152,11 +148,15 @@ final class Admins {
 
   /** As the runbook says, a hub that lists no bank which is still a member is made again. */
   void remakeStrandedHubs() {
-    assertTrue(world.hubs.stream().filter(hub -> hub.health().nextRound() > 0).count() < 2, "OnePublisher");
+    assertTrue(
+        world.hubs.stream().filter(hub -> hub.health().nextRound() > 0).count() < 2,
+        "OnePublisher");
     for (SimulatedHub hub : world.hubs) {
       if (hub.members().numbers().stream().allMatch(this::hasLeft)) {
         hub.listed = all().banks().size();
-        world.banks.stream().filter(bank -> hasLeft(bank.site)).forEach(bank -> bank.leaders.clear());
+        world.banks.stream()
+            .filter(bank -> hasLeft(bank.site))
+            .forEach(bank -> bank.leaders.clear());
         world.time.after(1000, hub::wipe);
       }
     }

@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
-/** A calm consortium that has published round 1, with two applicants, for faults that are staged. */
+/**
+ * A calm consortium that has published round 1, with two applicants, for faults that are staged.
+ */
 final class Scene {
   final Simulation world;
   final Admins admins;

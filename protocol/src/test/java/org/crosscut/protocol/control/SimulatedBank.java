@@ -1,8 +1,7 @@
 package org.crosscut.protocol.control;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.crosscut.protocol.members.Membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** A bank whose upload says who made it from what, and whose labels repeat what the hub merged. */
@@ -41,7 +41,8 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     if (doubt.overrule() == null) {
       time.every(
           2000,
-          () -> state.unacceptedLoss().ifPresent(l -> commit(new BankEvent.LossAccepted(l.round()))));
+          () ->
+              state.unacceptedLoss().ifPresent(l -> commit(new BankEvent.LossAccepted(l.round()))));
     }
     doubt = new BankEvent.Doubted("overrule at " + time.now(), null);
     restore(backup);

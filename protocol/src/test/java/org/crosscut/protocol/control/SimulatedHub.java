@@ -30,6 +30,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   int offersWithdrawn;
 
   final HubSite identity;
+
   /** How many banks its settings list. */
   int listed;
 

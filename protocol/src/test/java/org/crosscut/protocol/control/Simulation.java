@@ -128,7 +128,11 @@ final class Simulation {
 
   Charter charter(int site, int keptClusterings) {
     List<String> listed =
-        names.subList(0, site < names.size() ? Math.max(founders, site + 1) : hubs.get(site - names.size()).listed);
+        names.subList(
+            0,
+            site < names.size()
+                ? Math.max(founders, site + 1)
+                : hubs.get(site - names.size()).listed);
     return new Charter(
         Membership.configured(listed),
         onLinks(site),

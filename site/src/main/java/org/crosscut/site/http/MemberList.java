@@ -1,14 +1,14 @@
 package org.crosscut.site.http;
 
-import org.jspecify.annotations.Nullable;
-import org.crosscut.protocol.members.Agenda;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
 import org.crosscut.site.NodeConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to {@code GET /v1/members}, and to a motion.
@@ -18,7 +18,8 @@ import org.crosscut.site.NodeConfig;
  * @param motions what this bank's admin has asked for, and has yet to happen
  * @param impasse why some change waits for an operator, if one does
  */
-public record MemberList(List<Bank> banks, int changes, List<Asked> motions, @Nullable String impasse) {
+public record MemberList(
+    List<Bank> banks, int changes, List<Asked> motions, @Nullable String impasse) {
   /** One bank. */
   public record Bank(String name, int number, boolean left) {}
 
@@ -38,8 +39,13 @@ public record MemberList(List<Bank> banks, int changes, List<Asked> motions, @Nu
             .toList(),
         members.changes(),
         motions.stream()
-            .map(motion -> new Asked(motion.name(), motion.admits() ? "admit" : "leave", agenda.awaited().get(motion.name())))
-            .toList(), agenda.impasse());
+            .map(motion ->
+                new Asked(
+                    motion.name(),
+                    motion.admits() ? "admit" : "leave",
+                    agenda.awaited().get(motion.name())))
+            .toList(),
+        agenda.impasse());
   }
 
   /** The names of the present members. */

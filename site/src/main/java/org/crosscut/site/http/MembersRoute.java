@@ -1,7 +1,7 @@
 package org.crosscut.site.http;
 
-import org.crosscut.protocol.members.Agenda;
 import java.util.Optional;
+import org.crosscut.protocol.members.Agenda;
 import org.crosscut.site.node.Voter;
 
 /** Tells who the members are at this site, and reports it if another site lists others. */
@@ -10,7 +10,7 @@ public final class MembersRoute {
 
   static void add(Api api, Voter<?, ?, ?> voter) {
     voter.node().troubles().watch("banks", () -> discord(voter));
- voter.node().troubles().watch("banks", () -> impasse(voter));
+    voter.node().troubles().watch("banks", () -> impasse(voter));
     api.get(
         "/v1/members",
         Api.ANY_TOKEN,

@@ -1,6 +1,5 @@
 package org.crosscut.site.node;
 
-import org.crosscut.protocol.members.Agenda;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.crosscut.protocol.control.Health;
+import org.crosscut.protocol.members.Agenda;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -95,7 +95,17 @@ class LeaseSimulationTest {
                       known,
                       0,
                       0,
-                      new Health(false, false, null, List.of(), "", false, 0, false, List.of(), Agenda.NONE),
+                      new Health(
+                          false,
+                          false,
+                          null,
+                          List.of(),
+                          "",
+                          false,
+                          0,
+                          false,
+                          List.of(),
+                          Agenda.NONE),
                       List.of())
                   .answer(
                       Optional.of(follower.served).filter(_ -> follower.serving),
