@@ -107,7 +107,7 @@ class WithoutIdsTest extends Loading {
 
   @Test
   void forgottenNamesDoNotCostAKilledLoadItsRest() {
-    load(file("", "a,old,a,2,1"));
+    load(file(DATED, "a,old,a,2,1,2020-03-01"));
     banks.forgetNames(0);
     Path file = file("", rows(0, 10));
     banks.ignoreBatchesAt(0);
