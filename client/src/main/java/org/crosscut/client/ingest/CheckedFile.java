@@ -47,7 +47,7 @@ final class CheckedFile implements AutoCloseable {
    * @param rows how many of each {@link Kind}
    * @param digest of all, in any order
    * @param ownedDigest of the owned ones
-   * @param lastingDigest of all, as if every bank were a member
+   * @param lastingDigest of all and of their standing, as if every bank were a member
    * @param days their booking days
    */
   record Content(
@@ -162,12 +162,14 @@ final class CheckedFile implements AutoCloseable {
     long[] counts = new long[Kind.values().length];
     long digest = 0;
     long ownedDigest = 0;
+    long unpaid = 0;
     IntSet booked = new IntOpenHashSet();
     for (int batch = 0; batch < spools[bank].batches(); batch++) {
       for (Spool.Cursor row = spools[bank].rows(batch, notes()); row.next(); ) {
         counts[row.kind.ordinal()]++;
         digest += row.digest;
         booked.add(row.day);
+        unpaid += row.kind == Kind.NO_PAYMENT ? row.digest : 0;
         ownedDigest += row.kind == Kind.OWNED ? row.digest : 0;
       }
     }
@@ -176,7 +178,7 @@ final class CheckedFile implements AutoCloseable {
         Arrays.stream(counts).boxed().toList(),
         digest,
         ownedDigest,
-        digest + onJoining[bank],
+        digest + unpaid + onJoining[bank],
         booked);
   }
 

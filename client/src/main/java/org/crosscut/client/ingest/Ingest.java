@@ -225,7 +225,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   private static Verdict refuseIfOld(Verdict verdict, List<Share> shares, Order order) {
-    if (!verdict.isRepeat()) {
+    if (verdict.file.hasIds() || !verdict.isRepeat()) {
       OldFileSearch.refuseIfLoaded(verdict.file.input, shares, order);
     }
     return verdict;

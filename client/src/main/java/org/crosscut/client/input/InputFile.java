@@ -236,8 +236,14 @@ public final class InputFile {
   }
 
   Summary readPostings(Consumer<Posting> sink) {
+    return readPostings(sink, false);
+  }
+
+  /** {@code besideSaved} keeps the rows before a changeover that may correct saved ones. */
+  Summary readPostings(Consumer<Posting> sink, boolean besideSaved) {
     return withTable(table -> {
       RowReader reader = readerOf(table);
+      if (besideSaved) reader.keepEarlierCorrections();
       long[] rows = {0};
       forEachRow(
           table,

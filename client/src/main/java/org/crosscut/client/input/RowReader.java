@@ -44,6 +44,7 @@ final class RowReader {
   private final Table table;
   private final Layout layout;
   private final Meaning meaning;
+  private final BankNames names;
   private final InputOptions options;
   private final Profile profile;
   private final @Nullable String holder;
@@ -72,6 +73,7 @@ final class RowReader {
     this.table = table;
     this.options = options;
     this.holder = holder;
+    this.names = names;
     this.bankIndex = bankIndex;
     layout = table.layout();
     profile = options.profile();
@@ -221,9 +223,16 @@ final class RowReader {
         transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
   }
 
-  /** Whether the file speaks for this bank, so that what the bank pays in it is no mirror. */
+  /** Whether what this bank pays is no mirror: the file speaks for it, or it never was a member. */
   private boolean pays(int bank, String name) {
-    return bank != OUTSIDER && (holder == null || holder.equals(name));
+    return bank == OUTSIDER
+        ? names.named(name).kind() != BankNames.Kind.MEMBER
+        : holder == null || holder.equals(name);
+  }
+
+  /** See {@link Meaning#keepCorrectionsBeforeChangeover}. */
+  void keepEarlierCorrections() {
+    meaning.keepCorrectionsBeforeChangeover(options.correct());
   }
 
   private void requireOutsiders(String bank, String amount) {

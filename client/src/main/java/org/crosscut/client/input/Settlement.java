@@ -194,7 +194,7 @@ public final class Settlement implements AutoCloseable {
     try (Reports reports = new Reports(file, banks, this::addReported);
         Relay<Posting> relay =
             new Relay<>(hasIds() && file.isMessage() ? reports::add : this::add)) {
-      summary = file.readPostings(relay.andThen(sink));
+      summary = file.readPostings(relay.andThen(sink), lines != null);
       relay.finish();
       reports.flush();
     }

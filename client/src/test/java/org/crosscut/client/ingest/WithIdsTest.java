@@ -252,6 +252,30 @@ class WithIdsTest extends Loading {
   }
 
   @Test
+  void aChangeoverLeavesOutNoCorrectionOfASavedRow() {
+    String columns = WITH_IDS + ",op";
+    load(file(WITH_IDS, "a,1,b,2,5,2027-03-01,T1", "a,1,b,2,6,2027-03-01,T2"));
+    Path changes =
+        file(
+            columns,
+            "a,1,b,2,5,2027-03-01,T1,d",
+            "a,1,b,2,1,2027-03-01,T2,u",
+            "a,1,b,2,9,2027-03-01,T3,u",
+            "a,1,b,2,9,2027-03-01,T4,c");
+    load(changes, "--changeover 2027-03-02");
+    assertSaved(1);
+  }
+
+  @Test
+  void aReceiptFromANonMemberNeedsAnIdLikeAnyOnlyCopy() {
+    assertRefused(
+        file(",txn_id", "a,1,a,2,5,T1", "x,1,a,2,5,"),
+        "--outsiders --bank a",
+        "line 3",
+        "names no transfer");
+  }
+
+  @Test
   void mirrorsStopNoOwnedRow() {
     load(file(",uetr", "b,1,a,2,5,U1", "b,1,a,3,6,U1", "b,1,a,4,7,", "a,1,b,2,1,U1"), "--bank a");
     load(file(",uetr", "b,1,a,9,9,U1", "a,1,b,2,1,U2"), "--bank a");
