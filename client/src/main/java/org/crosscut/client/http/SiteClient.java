@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
@@ -46,10 +47,12 @@ public final class SiteClient implements AutoCloseable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(400);
+  private static final int UNAUTHORIZED = 401;
   private static final int UNAVAILABLE = 503;
 
   private final String site;
-  private final String token;
+  private final Certificate authority;
+  private volatile String token;
   private final VoterUrls urls;
   private final HttpClient http;
   private final Supplier<Optional<ClusterFile.Site>> reread;
@@ -62,7 +65,10 @@ public final class SiteClient implements AutoCloseable {
     this(folder, site, entry, () -> Optional.of(entry));
   }
 
-  /** {@code reread} gives the site's entry as it is now, and is asked when no node answers. */
+  /**
+   * {@code reread} gives the site's entry as it is now, and is asked when no node answers or the
+   * token is refused.
+   */
   SiteClient(
       Path folder,
       String site,
@@ -72,33 +78,42 @@ public final class SiteClient implements AutoCloseable {
     this.site = site;
     token = entry.token();
     urls = new VoterUrls(entry);
+    Path certificate = folder.resolve(entry.ca());
+    SSLContext tls;
+    try (InputStream pem = Files.newInputStream(certificate)) {
+      authority = CertificateFactory.getInstance("X.509").generateCertificate(pem);
+      tls = trusting(authority);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new Failure("cannot read the certificate " + certificate + " (" + e + ").", e);
+    }
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(CONNECT_TIMEOUT)
-            .sslContext(trusting(folder.resolve(entry.ca())))
+            .sslContext(tls)
             .build();
   }
 
-  private static SSLContext trusting(Path certificate) {
-    try (InputStream pem = Files.newInputStream(certificate)) {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      store.setCertificateEntry(
-          "site", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (IOException | GeneralSecurityException e) {
-      throw new Failure("cannot read the certificate " + certificate + " (" + e + ").", e);
-    }
+  private static SSLContext trusting(Certificate authority)
+      throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    store.setCertificateEntry("site", authority);
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context;
   }
 
   public String site() {
     return site;
+  }
+
+  /** Tells the site from its namesake in another consortium, and outlasts a restore. */
+  public byte[] publicKey() {
+    return authority.getPublicKey().getEncoded();
   }
 
   /** The names of the nodes that answer HTTP. */
@@ -252,11 +267,23 @@ public final class SiteClient implements AutoCloseable {
     }
   }
 
+  /** A token that is refused may have been rotated since it was read. */
   private Reply exchange(String node, Request request, @Nullable Download file) throws IOException {
+    String used = token;
+    Reply reply = exchange(node, request, file, used);
+    if (reply.status() != UNAUTHORIZED) return reply;
+    String listed = reread.get().map(ClusterFile.Site::token).orElse("");
+    if (listed.isBlank() || listed.equals(used)) return reply;
+    token = listed;
+    return exchange(node, request, file, listed);
+  }
+
+  private Reply exchange(String node, Request request, @Nullable Download file, String bearer)
+      throws IOException {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(urls.of(node) + request.path()))
             .timeout(request.timeout())
-            .header("Authorization", "Bearer " + token);
+            .header("Authorization", "Bearer " + bearer);
     request.headers().forEach(builder::header);
     if (request.body() != null) {
       builder.method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
