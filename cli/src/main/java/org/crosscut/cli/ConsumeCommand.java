@@ -94,7 +94,7 @@ final class ConsumeCommand extends FolderAction {
 
   @Option(
       names = "--accept-loss",
-      description = "At the start, pass records that the topic has deleted unsaved.")
+      description = "At the start, pass the gaps that the last stop has named.")
   private boolean acceptLoss;
 
   @Option(
@@ -102,6 +102,17 @@ final class ConsumeCommand extends FolderAction {
       paramLabel = "ID",
       description = "Read the topic with this id, though an earlier one had its name.")
   private String newTopic = "";
+
+  @Option(
+      names = "--same-topic",
+      paramLabel = "ID",
+      description = "The topic with this id is the one that was read before its brokers gave ids.")
+  private String sameTopic = "";
+
+  @Option(
+      names = "--accept-profile",
+      description = "Read what a restored bank has lost by another profile than the first time.")
+  private boolean acceptProfile;
 
   @Option(
       names = "--header",
@@ -133,7 +144,7 @@ final class ConsumeCommand extends FolderAction {
   @Override
   void run(Terminal terminal) throws IOException {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "off");
-    FeedSettings settings = settings();
+    FeedSettings settings = settings(terminal);
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     try (ClusterClient cluster = client()) {
       if (!cluster.ownBanks().contains(bank)) {
@@ -160,7 +171,7 @@ final class ConsumeCommand extends FolderAction {
     }
   }
 
-  private FeedSettings settings() throws IOException {
+  private FeedSettings settings(Terminal terminal) throws IOException {
     if (resume && asNew) {
       throw new Failure("--resume and --as-new say opposite things of the same rows. Give one.");
     }
@@ -177,16 +188,19 @@ final class ConsumeCommand extends FolderAction {
     Map<String, String> client = new HashMap<>();
     given.forEach((name, value) -> client.put(name.toString(), value.toString()));
     client.put("bootstrap.servers", bootstrap);
+    if (client.remove("group.id") != null && group == null) {
+      terminal.note(
+          "The group.id of %s is not used. Only --group names another group.".formatted(config));
+    }
     Unchecked unchecked = asNew ? Unchecked.ADD : resume ? Unchecked.SKIP : Unchecked.REFUSE;
     return new FeedSettings(
         client,
         topic,
-        Objects.requireNonNullElse(group, client.getOrDefault("group.id", "crosscut-" + bank)),
+        Objects.requireNonNullElse(group, "crosscut-" + bank),
         Objects.requireNonNullElse(deadLetters, topic + ".dead-letters"),
         new FeedSettings.Reading(source, declared.profile(), header, correct, unchecked),
         stopAfter,
-        newTopic,
-        acceptLoss);
+        new FeedSettings.Consent(newTopic, sameTopic, acceptLoss, acceptProfile));
   }
 
   private static InetSocketAddress address(String text) {

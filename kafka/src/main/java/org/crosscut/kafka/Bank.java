@@ -1,15 +1,15 @@
 package org.crosscut.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.Reply;
@@ -21,83 +21,130 @@ import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Receipt;
 import org.crosscut.ledger.Refusal;
 import org.crosscut.ledger.Refused;
+import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.Terms.Unchecked;
+import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.Profile.DecimalMark;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A bank, as one source's feed sees it. Each call may throw {@link Unavailable}. Thread-safe. */
 final class Bank {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final int BATCHES_AT_ONCE = 4;
 
+  /** A voter takes 8 KiB of headers in all. */
+  private static final int MOST_PROFILE_CHARS = 7_000;
+
+  /** A batch with no rows has a header that every profile accepts. */
+  private static final byte[] NO_ROWS =
+      Stream.of(Column.values())
+          .map(Column::toString)
+          .collect(joining(",", "", "\n"))
+          .getBytes(UTF_8);
+
+  private static final String OWN_NAMES =
+      Stream.of(Column.values())
+          .map("\"%1$s\": \"%1$s\""::formatted)
+          .collect(joining(",", "{\"columns\": {", "}}"));
+
   private final SiteClient site;
   private final Reading reading;
-  private final Map<String, String> terms = new HashMap<>();
   private final Semaphore turns = new Semaphore(BATCHES_AT_ONCE);
-  private volatile String currency = "";
+  private final String ofNoRows;
+
+  /** A batch says how its amounts are written, since the stored profile may change meanwhile. */
+  private final String withPoint;
+
+  private final String withComma;
 
   Bank(SiteClient site, Reading reading) {
     this.site = site;
     this.reading = reading;
-    terms.put("Source", reading.source());
-    terms.put("Correct", String.valueOf(reading.correct()));
-    if (!reading.declared().equals(Profile.NONE)) {
-      terms.put("Profile", URLEncoder.encode(reading.declared().toJson(), UTF_8));
+    ofNoRows = profileHeader(OWN_NAMES);
+    withPoint = profileHeader("{\"columns\": {\"currency\": \"\"}, \"decimal\": \"point\"}");
+    withComma = profileHeader("{\"columns\": {\"currency\": \"\"}, \"decimal\": \"comma\"}");
+  }
+
+  private String profileHeader(String more) {
+    String json = reading.declared().with(Profile.parse(more)).toJson();
+    String header = URLEncoder.encode(JsonMapper.shared().readTree(json).toString(), UTF_8);
+    if (header.length() > MOST_PROFILE_CHARS) {
+      throw new Failure(
+          ("this profile is too long to go with each batch. Store it with 'crosscut declare DIR %s"
+                  + " --bank %s --profile FILE', and leave it out here.")
+              .formatted(reading.source(), name()));
     }
-    if (reading.unchecked() != Unchecked.REFUSE) {
-      terms.put("Unchecked", reading.unchecked().name().toLowerCase(Locale.ROOT));
-    }
+    return header;
   }
 
   String name() {
     return site.site();
   }
 
-  /** What it has saved of each partition of any topic. */
-  List<Load> partitions() {
-    return holdings().loads().stream().filter(load -> load.id().startsWith(Load.OF_TOPIC)).toList();
+  /** Tells it from other banks that read the topic, even those of its name. */
+  String identity() {
+    return name() + "/" + Position.digest(site.publicKey());
   }
 
-  /** Once batches name the bank's currency, it blames the row in another, and not the second. */
-  void learnCurrency() {
-    if (currency.isEmpty()) holdings();
+  /** Its streams of any topic. */
+  List<Load> streams() {
+    return send(Request.get("/v1/loads")).orFail().as(Holdings.class).loads().stream()
+        .filter(load -> load.id().startsWith(Load.OF_TOPIC))
+        .toList();
   }
 
-  private Holdings holdings() {
-    Holdings holdings = send(Request.get("/v1/loads")).orFail().as(Holdings.class);
-    currency = holdings.currency();
-    return holdings;
-  }
-
-  /** All that is declared about the records. */
-  Profile profile() {
-    Reply reply = send(Request.get("/v1/sources/" + URLEncoder.encode(reading.source(), UTF_8)));
-    Profile stored = reply.status() == 404 ? Profile.NONE : Profile.parse(reply.orFail().text());
-    return stored.with(reading.declared());
+  Rules rules() {
+    String source = reading.source();
+    Reply reply = send(Request.get("/v1/sources/" + URLEncoder.encode(source, UTF_8)));
+    if (reply.status() != 404) return Rules.of(Profile.parse(reply.orFail().text()), reading);
+    if (!source.equals(Terms.DEFAULT_SOURCE) && reading.declared().equals(Profile.NONE)) {
+      throw new Failure(
+          "no source is called %s at %s. Store its profile with 'crosscut declare'."
+              .formatted(source, name()));
+    }
+    return Rules.of(Profile.NONE, reading);
   }
 
   /**
    * @throws Refused if {@link #save} would
    */
-  void check(Load.Part offsets, byte[] csv) {
-    post(request(offsets, csv).withHeader("Dry-Run", "true"));
+  void check(Load.Part offsets, Batch batch, Profile readBy) {
+    post(request(offsets, batch, readBy).withHeader("Dry-Run", "true"));
   }
 
   /**
    * @throws Refused if nothing was saved
    */
-  Receipt save(Load.Part offsets, byte[] csv) {
-    return post(request(offsets, csv)).as(Receipt.class);
+  Receipt save(Load.Part offsets, Batch batch, Profile readBy) {
+    return post(request(offsets, batch, readBy)).as(Receipt.class);
   }
 
-  private Request request(Load.Part offsets, byte[] csv) {
-    Request request =
-        Request.transfers("consume-" + UUID.randomUUID(), csv)
-            .withHeader("Load", offsets.toString())
-            .withHeader("Currency", URLEncoder.encode(currency, UTF_8));
-    for (Map.Entry<String, String> term : terms.entrySet()) {
-      request = request.withHeader(term.getKey(), term.getValue());
+  /** Moves a stream on with no rows, and returns false if it was not at {@code from}. */
+  boolean pass(String stream, long from, long to, String note) {
+    try {
+      save(new Load.Part(stream, new Load.Rows(from, to - 1), note), Batch.EMPTY, Profile.NONE);
+      return true;
+    } catch (Refused refused) {
+      if (refused.refusal().cause().equals(Refusal.OFFSET)) return false;
+      throw new Failure(
+          "%s refuses the feed: %s.".formatted(name(), refused.refusal().detail()), refused);
     }
-    return request;
+  }
+
+  private Request request(Load.Part offsets, Batch batch, Profile readBy) {
+    boolean empty = batch.rows.isEmpty();
+    String ofRows = readBy.decimal() == DecimalMark.COMMA ? withComma : withPoint;
+    Request request =
+        Request.transfers("consume-" + UUID.randomUUID(), empty ? NO_ROWS : batch.csv)
+            .withHeader("Load", offsets.toString())
+            .withHeader("Currency", URLEncoder.encode(batch.currency, UTF_8))
+            .withHeader("Source", reading.source())
+            .withHeader("Correct", String.valueOf(reading.correct()))
+            .withHeader("Profile", empty ? ofNoRows : ofRows);
+    return reading.unchecked() == Unchecked.REFUSE
+        ? request
+        : request.withHeader("Unchecked", reading.unchecked().name().toLowerCase(Locale.ROOT));
   }
 
   private Reply post(Request request) {

@@ -1,34 +1,57 @@
 package org.crosscut.kafka;
 
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.LoneRows.Judged;
 import org.jspecify.annotations.Nullable;
 
-/** A record as it was read: a row, a bad record, or one that says nothing, as a tombstone does. */
+/** A record as it was read: a row, a bad record, or a header or blank that says nothing. */
 final class Item {
-  private static final String[] NO_VALUES = {};
-
   final ConsumerRecord<byte[], byte[]> record;
 
   /** Null unless it is a row. */
-  @Nullable Shape shape;
+  @Nullable Judged row;
 
-  /** One for each of the shape's names. */
-  String[] values = NO_VALUES;
+  /** The names of the row's values. */
+  List<String> header = List.of();
 
   /** Null unless it is bad. */
   @Nullable String problem;
+
+  /** Why the feed must stop before it, if it must. */
+  @Nullable String question;
 
   Item(ConsumerRecord<byte[], byte[]> record) {
     this.record = record;
   }
 
   void refuse(String why) {
-    shape = null;
+    row = null;
     problem = why;
   }
 
+  boolean hasId() {
+    return !facts().id().isEmpty();
+  }
+
+  /** Whether only its place in the topic puts it after the row that it may correct. */
+  boolean dependsOnOrder(boolean allCorrect) {
+    return hasId()
+        && facts().version() == Facts.NO_VERSION
+        && (allCorrect || facts().corrects() || !facts().payment());
+  }
+
+  private Facts facts() {
+    return row == null || row.facts() == null ? Facts.PLAIN : row.facts();
+  }
+
+  String currency() {
+    return row == null ? "" : row.currency();
+  }
+
   /** As Kafka's tools write it: {@code TOPIC-PARTITION@OFFSET}. */
-  String origin() {
+  String place() {
     return record.topic() + "-" + record.partition() + "@" + record.offset();
   }
 }

@@ -1,6 +1,7 @@
 package org.crosscut.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.nio.ByteBuffer;
@@ -8,18 +9,24 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.crosscut.client.Failure;
 import org.crosscut.client.input.CsvText;
+import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.LoneRows;
+import org.crosscut.ledger.rows.LoneRows.Judged;
 import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
+import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -30,10 +37,15 @@ import tools.jackson.core.json.JsonFactory;
 
 /**
  * Splits a record into named fields. It is a JSON object if it begins with a brace, and otherwise a
- * row of CSV, perhaps under its header. What the values mean is for the bank to judge.
+ * row of CSV, perhaps under its header. It is judged alone, and nested fields count only if they
+ * are declared.
  */
 final class RecordReader {
-  static final int MOST_FIELDS = 500;
+  private static final int MOST_FIELDS = 500;
+  private static final int MOST_SHAPES = 64;
+  private static final int MOST_PATHS = 4096;
+  private static final List<String> OWN_CURRENCY =
+      List.of("currency", "currencycode", "currencycd", "ccy");
   private static final int MOST_NAME_CHARS = 200;
   private static final int MOST_BYTES = 100_000;
   private static final String FIVE = "from_bank,from_account,to_bank,to_account,amount";
@@ -48,19 +60,49 @@ final class RecordReader {
     }
   }
 
+  /** How the records that have the same fields are read. */
+  private record Shape(Layout layout, LoneRows rows, BitSet used) {}
+
   private final Profile profile;
+  private final String bank;
   private final List<String> header;
-  private final boolean headerIsGiven;
   private final Map<List<String>, Shape> shapes = new HashMap<>();
+
+  /** The {@link #path} of each declared column, and of each object that holds one. */
+  private final Set<String> declared = new HashSet<>();
+
+  private final Set<String> holders = new HashSet<>();
+  private final Map<String, String> paths = new HashMap<>();
   private final List<String> names = new ArrayList<>();
   private final List<String> values = new ArrayList<>();
-  private final List<String> nested = new ArrayList<>();
+  private final BitSet compound = new BitSet();
   private final BitSet numbers = new BitSet();
 
-  RecordReader(Profile profile, @Nullable String header) {
+  RecordReader(Profile profile, @Nullable String header, String bank) {
     this.profile = profile;
+    this.bank = bank;
     this.header = CsvText.rows(Objects.requireNonNullElse(header, FIVE)).getFirst();
-    headerIsGiven = header != null;
+    profile.columns().values().forEach(name -> declare(path(name)));
+    String amount = path(profile.columns().getOrDefault(Column.AMOUNT, ""));
+    if (amount.contains(".") && !profile.columns().containsKey(Column.CURRENCY)) {
+      // An amount's own currency is part of it.
+      String holder = amount.substring(0, amount.lastIndexOf('.') + 1);
+      OWN_CURRENCY.forEach(name -> declared.add(holder + name));
+    }
+  }
+
+  private void declare(String path) {
+    declared.add(path);
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      holders.add(path.substring(0, dot));
+    }
+  }
+
+  /** A name as it is compared: simplified, but with its dots. */
+  private String path(String name) {
+    if (paths.size() == MOST_PATHS) paths.clear();
+    return paths.computeIfAbsent(
+        name, _ -> Stream.of(name.split("\\.", -1)).map(Row::simplify).collect(joining(".")));
   }
 
   Item read(ConsumerRecord<byte[], byte[]> record) {
@@ -68,25 +110,23 @@ final class RecordReader {
     names.clear();
     values.clear();
     numbers.clear();
-    nested.clear();
+    compound.clear();
     try {
-      if (record.value() != null && split(record.value(), item)) {
-        Shape shape = shape();
-        for (String name : nested) {
-          if (shape.needed.contains(name) || shape.columns.containsValue(name)) {
-            throw new BadRecord(
-                "the field %s is no single value. Name its part in --columns, as NAME.PART"
-                    .formatted(Misread.show(name)));
-          }
-        }
-        if (profile.decimal() == DecimalMark.COMMA && numbers.get(shape.amountField)) {
-          values.set(shape.amountField, values.get(shape.amountField).replace('.', ','));
-        }
-        item.shape = shape;
-        item.values = values.toArray(String[]::new);
+      if (record.value() == null) {
+        throw new BadRecord(
+            "it is a tombstone, which does not say what it takes back. If its payment is still saved,"
+                + " send that whole, with \"op\": \"delete\"");
       }
-    } catch (BadRecord | Misread bad) {
+      if (split(record.value(), item)) judge(item);
+    } catch (BadRecord bad) {
       item.refuse(String.valueOf(bad.getMessage()));
+    } catch (Misread bad) {
+      boolean ofColumn = bad.doubt() == Doubt.CURRENCY_COLUMN || bad.doubt() == Doubt.NO_CURRENCY;
+      item.refuse(
+          bad.getMessage()
+              + (ofColumn
+                  ? ". Name the currency's field with --columns currency=NAME, or none with currency="
+                  : ""));
     } catch (JacksonException bad) {
       item.refuse("the JSON is malformed: " + bad.getOriginalMessage());
     } catch (CsvParseException _) {
@@ -95,6 +135,28 @@ final class RecordReader {
       item.refuse("it is not UTF-8 text. Only JSON and CSV are read");
     }
     return item;
+  }
+
+  private void judge(Item item) {
+    Shape shape = shape();
+    compound.and(shape.used);
+    if (!compound.isEmpty()) {
+      throw new BadRecord(
+          "the field %s is no single value. Name its part in --columns, as NAME.PART"
+              .formatted(Misread.show(names.get(compound.nextSetBit(0)))));
+    }
+    int amount = shape.layout.field(Column.AMOUNT);
+    if (profile.decimal() == DecimalMark.COMMA && numbers.get(amount)) {
+      values.set(amount, values.get(amount).replace('.', ','));
+    }
+    Judged row = shape.rows.judge(values);
+    // The bank would take it for a blank line.
+    if (values.get(amount).isBlank() && row.values().stream().allMatch(String::isBlank)) {
+      if (profile.skip().contains(Skip.INCOMPLETE)) return;
+      throw new BadRecord("its banks, accounts and amount are all empty");
+    }
+    item.row = row;
+    item.header = shape.rows.header();
   }
 
   /** Fills the names and values, unless the record has no row. */
@@ -127,14 +189,30 @@ final class RecordReader {
         throw new BadRecord("a field's name has over " + MOST_NAME_CHARS + " characters");
       }
       JsonToken token = json.nextToken();
-      if (token == JsonToken.START_OBJECT) {
+      if (token == JsonToken.START_OBJECT && holders.contains(path(name))) {
         splitObject(json, name + ".");
+        continue;
+      }
+      if (token == JsonToken.VALUE_NULL && holders.contains(path(name))) {
+        addEmptyParts(path(name) + ".");
+        continue;
       }
       json.skipChildren();
+      if (!prefix.isEmpty() && !declared.contains(path(name))) continue;
       numbers.set(names.size(), token == JsonToken.VALUE_NUMBER_FLOAT);
+      compound.set(names.size(), token.isStructStart());
       names.add(name);
-      if (token.isStructStart()) nested.add(name);
       values.add(token.isStructStart() || token == JsonToken.VALUE_NULL ? "" : text(json));
+    }
+  }
+
+  /** The parts of an object that is null are null too. */
+  private void addEmptyParts(String holder) {
+    for (String name : profile.columns().values()) {
+      if (path(name).startsWith(holder) && !names.contains(name)) {
+        names.add(name);
+        values.add("");
+      }
     }
   }
 
@@ -176,11 +254,12 @@ final class RecordReader {
       if (!field.isEmpty() && Character.isDigit(field.charAt(0))) return false;
     }
     if (!namesColumns(row)) return false;
-    if (simplified(row).equals(simplified(header))) return true;
-    if (headerIsGiven) throw new BadRecord("it is a header, and not the one of --header");
-    throw new Failure(
-        "the record %s is a header. If the records after it have those columns, add --header '%s'."
-            .formatted(item.origin(), String.join(",", row).replaceAll("[\\p{Cntrl}']", "")));
+    if (!simplified(row).equals(simplified(header))) {
+      item.question =
+          "the record %s is a header. If the records after it have those columns, go on with --header '%s'."
+              .formatted(item.place(), String.join(",", row).replaceAll("[\\p{Cntrl}']", ""));
+    }
+    return true;
   }
 
   private static List<String> simplified(List<String> row) {
@@ -192,9 +271,14 @@ final class RecordReader {
     if (shape == null) {
       if (names.size() > MOST_FIELDS) throw new BadRecord("it has over " + MOST_FIELDS + " fields");
       if (Set.copyOf(names).size() < names.size()) throw new BadRecord("it has a field twice");
-      if (shapes.size() == MOST_FIELDS) shapes.clear();
-      shape = new Shape(new Layout(List.copyOf(names), 1, profile, Medium.BATCH, true));
-      shapes.put(shape.names, shape);
+      if (shapes.size() == MOST_SHAPES) shapes.clear();
+      Layout layout = new Layout(List.copyOf(names), 1, profile, Medium.BATCH, true);
+      LoneRows rows = new LoneRows(layout, bank);
+      BitSet used = new BitSet();
+      rows.header().forEach(name -> used.set(names.indexOf(name)));
+      if (layout.has(Column.CURRENCY)) used.set(layout.field(Column.CURRENCY));
+      shape = new Shape(layout, rows, used);
+      shapes.put(layout.header(), shape);
     }
     return shape;
   }

@@ -1,21 +1,21 @@
 package org.crosscut.kafka;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
+import org.crosscut.kafka.Position.Landmark;
 import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Refusal;
 import org.crosscut.ledger.Refused;
-import org.crosscut.ledger.rows.Column;
-import org.crosscut.ledger.rows.Profile;
 
 /**
- * Saves one partition's records in order, one batch at a time. A bad record is among the dead
- * letters before any batch passes its offset, so a kill may repeat a letter and never loses one.
+ * Saves each partition's records in order, one batch at a time. A bad record is among the dead
+ * letters before any batch passes its offset. Each partition may have a thread of its own.
  */
 final class Saver {
   private static final int MOST_ROWS = 6_000;
@@ -23,46 +23,63 @@ final class Saver {
   /** The bank names one bad row in each reply, so batches are small where there are some. */
   private static final int ROWS_NEAR_BAD = 256;
 
-  private final String stream;
+  /** How far a partition's records were saved. */
+  sealed interface Outcome {}
+
+  record Saved() implements Outcome {}
+
+  /** The bank goes on at another offset, or by another profile. */
+  record OutOfStep() implements Outcome {}
+
+  /** Up to a correction that the {@link Order} does not yet allow. */
+  record Waits(ConsumerRecord<byte[], byte[]> correction) implements Outcome {}
+
   private final FeedSettings settings;
   private final Bank bank;
-  private final Consumer<List<Item>> deadLetters;
+  private final History history;
+  private final DeadLetters deadLetters;
+  private final Group group;
+  private final Order order;
   private final Tally tally;
-
-  /** The first row goes alone, since it may fix the currency by which the others are judged. */
-  private int mostRows = 1;
-
-  private int badInARow;
-
-  /** The first offset that the bank is not known to have. */
-  volatile long next;
+  private final Map<Integer, Integer> mostRows = new ConcurrentHashMap<>();
+  private volatile int badInAll;
 
   Saver(
-      String stream,
       FeedSettings settings,
       Bank bank,
-      Consumer<List<Item>> deadLetters,
+      History history,
+      DeadLetters deadLetters,
+      Group group,
+      Order order,
       Tally tally) {
-    this.stream = stream;
     this.settings = settings;
     this.bank = bank;
+    this.history = history;
     this.deadLetters = deadLetters;
+    this.group = group;
+    this.order = order;
     this.tally = tally;
   }
 
+  /** Goes on counting the bad records in a row, which a restart must not forget. */
+  void goOnAfter(Position newest) {
+    badInAll = newest.badInAll();
+  }
+
   /**
-   * @param records all that there are from {@link #next} up to {@code end}
-   * @return false if the bank goes on at another offset, and so the rest was not saved
+   * @param records all that there are from the partition's position up to {@code end}
    */
-  boolean save(List<ConsumerRecord<byte[], byte[]>> records, long end, Profile profile) {
-    RecordReader reader = new RecordReader(profile, settings.reading().header());
+  Outcome save(int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
+    RecordReader reader =
+        new RecordReader(rules.profile(), settings.reading().header(), bank.name());
     Future<List<Item>> ahead = readAside(reader, records, 0);
     for (int to = MOST_ROWS; to < records.size(); to += MOST_ROWS) {
       List<Item> items = Tasks.result(ahead);
       ahead = readAside(reader, records, to);
-      if (!saveItems(items, records.get(to).offset(), profile)) return false;
+      Outcome outcome = saveAllowed(partition, items, records.get(to).offset(), rules);
+      if (!(outcome instanceof Saved)) return outcome;
     }
-    return saveItems(Tasks.result(ahead), end, profile);
+    return saveAllowed(partition, Tasks.result(ahead), end, rules);
   }
 
   /** The next batch's records are split while the bank saves this one. */
@@ -73,86 +90,130 @@ final class Saver {
         () -> some.stream().map(reader::read).toList(), Thread::startVirtualThread);
   }
 
-  private boolean saveItems(List<Item> items, long end, Profile profile) {
-    for (int done = 0; next < end; ) {
-      Batch batch = new Batch(items.subList(done, items.size()), mostRows, profile);
+  private Outcome saveAllowed(int partition, List<Item> items, long end, Rules rules) {
+    for (int at = 0; at < items.size(); at++) {
+      Item item = items.get(at);
+      long offset = item.record.offset();
+      if (deadLetters.has(partition, offset)) {
+        item.refuse("it is among the dead letters");
+      } else if (item.question != null
+          || (item.dependsOnOrder(settings.reading().correct()) && !order.allows(item.record))) {
+        if (!saveItems(partition, items.subList(0, at), offset, rules)) return new OutOfStep();
+        if (item.question != null) throw new Failure(item.question);
+        return new Waits(item.record);
+      }
+    }
+    return saveItems(partition, items, end, rules) ? new Saved() : new OutOfStep();
+  }
+
+  private boolean saveItems(int partition, List<Item> items, long end, Rules rules) {
+    for (int done = 0; history.of(partition).next() < end; ) {
+      int rows = mostRows.getOrDefault(partition, ROWS_NEAR_BAD);
+      Batch batch = new Batch(items.subList(done, items.size()), rows);
       int after = done + batch.items.size();
+      long to = after == items.size() ? end : items.get(after).record.offset();
+      List<Item> bad = batch.items.stream().filter(item -> item.problem != null).toList();
       try {
-        save(batch, after == items.size() ? end : items.get(after).record.offset());
+        if (bad.isEmpty()) {
+          saveBatch(partition, batch, bad, to, rules);
+        } else {
+          // In turns, so that the bad records of all partitions make one run.
+          synchronized (this) {
+            saveBatch(partition, batch, bad, to, rules);
+          }
+        }
+        mostRows.put(partition, Math.min(2 * rows, bad.isEmpty() ? MOST_ROWS : ROWS_NEAR_BAD));
         done = after;
       } catch (Refused refused) {
-        if (refused.refusal().cause().equals(Refusal.OFFSET)) return false;
-        blame(batch, refused.refusal());
+        if (refused.refusal().cause().equals(Refusal.OFFSET) || !bank.rules().equals(rules))
+          return false;
+        mostRows.put(
+            partition, Math.max(blame(batch, refused.refusal()), Math.min(rows, ROWS_NEAR_BAD)));
       }
-      if (batch.namesCurrency()) bank.learnCurrency();
     }
     return true;
   }
 
-  private void save(Batch batch, long end) {
-    Load.Part offsets = new Load.Part(stream, new Load.Rows(next, end - 1), settings.topic());
-    int badAtTheEnd = requireFewBad(batch);
-    List<Item> bad = batch.items.stream().filter(item -> item.problem != null).toList();
+  private void saveBatch(int partition, Batch batch, List<Item> bad, long end, Rules rules) {
+    Position from = history.of(partition);
+    Position to = after(from, batch, end);
+    Load.Part offsets =
+        new Load.Part(
+            Streams.ofPartition(history.topicId, partition),
+            new Load.Rows(from.next(), end - 1),
+            to.note(settings.topic()));
     if (!bad.isEmpty()) {
-      // So no letter is sent for each further bad row, nor by a consumer that has been overtaken.
-      bank.check(offsets, batch.csv);
-      deadLetters.accept(bad);
+      // So no letter is sent by a consumer that has been overtaken.
+      bank.check(offsets, batch, rules.profile());
+      deadLetters.send(bad);
     }
     tally.add(
-        bank.save(offsets, batch.csv),
+        bank.save(offsets, batch, rules.profile()),
         bad.size(),
         batch.items.size() - batch.rows.size() - bad.size());
-    next = end;
-    badInARow = badAtTheEnd;
-    mostRows = Math.min(2 * mostRows, bad.isEmpty() ? MOST_ROWS : ROWS_NEAR_BAD);
+    history.advance(partition, to);
+    if (!bad.isEmpty() || !batch.rows.isEmpty()) badInAll = to.badInAll();
+    deadLetters.passed(bad);
+    long lastLetter = bad.isEmpty() ? -1 : bad.getLast().record.offset();
+    group.change(partition, trail -> trail.with(from.next(), end, lastLetter, rules));
   }
 
-  /** Returns how many records in a row are bad at the batch's end. */
-  private int requireFewBad(Batch batch) {
-    int run = badInARow;
+  /**
+   * @throws Failure if too many records in a row are bad. No profile would mend a tombstone.
+   */
+  private Position after(Position from, Batch batch, long end) {
+    int here = from.badHere();
+    int inAll = badInAll;
     for (Item item : batch.items) {
-      if (item.shape != null) {
-        run = 0;
-      } else if (item.problem != null && ++run >= settings.mostBadInARow()) {
-        throw new Failure(
-            ("%,d records in a row cannot be saved, up to %s: %s. Mend the source's profile, or"
-                    + " send them all to %s with a higher --stop-after.")
-                .formatted(run, item.origin(), item.problem, settings.deadLetters()));
+      if (item.row != null) {
+        here = 0;
+        inAll = 0;
+      } else if (item.problem != null && item.record.value() != null) {
+        int run = Math.max(++here, ++inAll);
+        if (run >= settings.mostBadInARow()
+            && !deadLetters.has(item.record.partition(), item.record.offset())) {
+          throw new Failure(
+              ("%,d records in a row cannot be saved, up to %s: %s. Mend the source's profile, or"
+                      + " send them all to %s with a higher --stop-after.")
+                  .formatted(run, item.place(), item.problem, settings.deadLetters()));
+        }
       }
     }
-    return run;
+    Landmark last =
+        batch.items.isEmpty()
+            ? from.last()
+            : Landmark.of(history.cluster, batch.items.getLast().record);
+    return new Position(end, last, here, inAll);
   }
 
-  private void blame(Batch batch, Refusal refusal) {
-    String why = refusal.detail().replaceFirst("^line \\d+: ", "");
+  /** Makes a bad record of the row that the bank has refused, and returns its index. */
+  private int blame(Batch batch, Refusal refusal) {
+    String why = inOptions(refusal.detail().replaceFirst("^line \\d+: ", ""));
     if (refusal.line() == 0 || batch.rows.isEmpty()) {
       throw new Failure("%s refuses the feed: %s.".formatted(bank.name(), why));
     }
-    int row = batch.rowAt(refusal.line());
-    if (row < 0 && batch.rows.size() > 1) {
-      // The header is at fault, and any of the rows may have brought the field.
-      mostRows = batch.rows.size() / 2;
-      return;
-    }
-    Item item = batch.rows.get(Math.max(0, row));
-    why = inOptions(why);
+    int row =
+        refusal.cause().equals(Refusal.CURRENCY) && !batch.currency.isEmpty()
+            ? batch.firstRowWithCurrency()
+            : batch.rowAt(refusal.line());
+    Item item = batch.rows.get(row);
     if (refusal.cause().equals(Refusal.OTHER_WAY) && !isOddOneOut(item, refusal)) {
-      throw new Failure("the record %s is refused: %s.".formatted(item.origin(), why));
+      throw new Failure("the record %s is refused: %s.".formatted(item.place(), why));
     }
     item.refuse(why);
-    mostRows = Math.max(row, Math.min(mostRows, ROWS_NEAR_BAD));
+    return row;
   }
 
   /** A record that lacks the id which its own source's other rows have stops no feed. */
   private boolean isOddOneOut(Item item, Refusal refusal) {
-    return item.shape != null
-        && !item.shape.columns.containsKey(Column.TRANSACTION_ID)
+    return !item.hasId()
         && refusal.way().startsWith("ids")
         && refusal.source().equals(settings.reading().source());
   }
 
   private static String inOptions(String advice) {
     return advice
+        .replace("an earlier row has", "a saved transfer has")
         .replaceAll("([Ss]end the header )?Unchecked: add", "use --as-new")
         .replace("Unchecked: skip", "--resume")
         .replaceAll("[Ss]end the header Outsiders: true", "add --outsiders")

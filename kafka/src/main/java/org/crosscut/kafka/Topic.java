@@ -1,5 +1,6 @@
 package org.crosscut.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -7,22 +8,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.crosscut.base.Unavailable;
 import org.crosscut.client.Tasks;
 
-/** What the brokers say of a topic now. Thread-safe. */
+/**
+ * What the brokers say of a topic now. Offsets leave out partitions with no leader. Thread-safe.
+ */
 final class Topic implements AutoCloseable {
+  /** What brokers before Kafka 2.8 give as every topic's id. */
+  static final String NO_ID = Uuid.ZERO_UUID.toString();
+
   private static final int PATIENCE_MILLIS = 15_000;
 
-  private final String name;
+  final String name;
   private final Admin admin;
 
   Topic(String name, FeedSettings settings) {
@@ -34,7 +50,22 @@ final class Topic implements AutoCloseable {
 
   /** A topic that is made anew has another. */
   String id() {
-    return describe().topicId().toString();
+    Uuid id = describe().topicId();
+    return id == null ? NO_ID : id.toString();
+  }
+
+  /** A digest of its brokers' id. */
+  String cluster() {
+    return Position.digest(
+        String.valueOf(Tasks.result(admin.describeCluster().clusterId())).getBytes(UTF_8));
+  }
+
+  int partitions() {
+    return describe().partitions().size();
+  }
+
+  TopicPartition partition(int number) {
+    return new TopicPartition(name, number);
   }
 
   private TopicDescription describe() {
@@ -46,36 +77,111 @@ final class Topic implements AutoCloseable {
 
   /** By partition, the first offset that it still keeps. */
   Map<Integer, Long> starts() {
-    return offsets(OffsetSpec.earliest());
+    return list(
+        OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED, ListOffsetsResultInfo::offset);
   }
 
-  /** By partition, the offset after the last that is committed. */
+  /** By partition, the offset after the last that is acknowledged. */
   Map<Integer, Long> ends() {
-    return offsets(OffsetSpec.latest());
+    return list(
+        OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED, ListOffsetsResultInfo::offset);
   }
 
-  private Map<Integer, Long> offsets(OffsetSpec which) {
-    Map<TopicPartition, OffsetSpec> wanted =
-        describe().partitions().stream()
-            .collect(toMap(each -> new TopicPartition(name, each.partition()), _ -> which));
-    Map<Integer, Long> offsets = new TreeMap<>();
-    var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
-    Tasks.result(admin.listOffsets(wanted, committed).all())
-        .forEach((partition, found) -> offsets.put(partition.partition(), found.offset()));
+  /** The same, or the first offset of a transaction that is open. */
+  Map<Integer, Long> readableEnds() {
+    return list(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED, ListOffsetsResultInfo::offset);
+  }
+
+  /** By partition, the newest leader epoch in its log. */
+  Map<Integer, Long> epochs() {
+    return list(
+        OffsetSpec.latest(),
+        IsolationLevel.READ_UNCOMMITTED,
+        end -> end.leaderEpoch().orElse(Position.NO_EPOCH));
+  }
+
+  /** Returns the offsets, unless some partition's are missing. */
+  Map<Integer, Long> everywhere(Map<Integer, Long> offsets) {
+    if (offsets.size() < partitions()) {
+      throw new Unavailable("a partition of " + name + " has no leader.");
+    }
     return offsets;
   }
 
-  /** Makes it with the brokers' defaults. One that exists needs no right to make topics. */
-  void makeIfMissing() {
+  /** By partition that has any records, the time of the first. */
+  Map<Integer, Long> firstTimes() {
+    return list(
+        OffsetSpec.forTimestamp(0),
+        IsolationLevel.READ_UNCOMMITTED,
+        ListOffsetsResultInfo::timestamp);
+  }
+
+  /** By partition, the offset before which all records are older than that. */
+  Map<Integer, Long> offsetsAt(long millis) {
+    Map<Integer, Long> offsets = ends();
+    offsets.putAll(
+        list(
+            OffsetSpec.forTimestamp(millis),
+            IsolationLevel.READ_UNCOMMITTED,
+            ListOffsetsResultInfo::offset));
+    return offsets;
+  }
+
+  private Map<Integer, Long> list(
+      OffsetSpec which, IsolationLevel level, ToLongFunction<ListOffsetsResultInfo> part) {
+    Map<TopicPartition, OffsetSpec> wanted =
+        describe().partitions().stream()
+            .filter(each -> each.leader() != null && !each.leader().isEmpty())
+            .collect(toMap(each -> partition(each.partition()), _ -> which));
+    Map<Integer, Long> answers = new TreeMap<>();
+    Tasks.result(admin.listOffsets(wanted, new ListOffsetsOptions(level)).all())
+        .forEach((partition, found) -> answers.put(partition.partition(), part.applyAsLong(found)));
+    answers.values().removeIf(answer -> answer < 0);
+    return answers;
+  }
+
+  /** By partition, what a group has committed. The brokers drop that with the topic. */
+  Map<Integer, OffsetAndMetadata> commits(String group) {
+    Map<Integer, OffsetAndMetadata> commits = new TreeMap<>();
+    Tasks.result(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+        .forEach((each, commit) -> {
+          if (commit != null && each.topic().equals(name)) commits.put(each.partition(), commit);
+        });
+    return commits;
+  }
+
+  /** Whether a record may be missing from its middle. That holds if the brokers do not say. */
+  boolean mayBeCompacted() {
+    try {
+      var settings =
+          admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, name)));
+      ConfigEntry policy =
+          Tasks.result(settings.all()).values().iterator().next().get("cleanup.policy");
+      return policy == null || !"delete".equals(policy.value());
+    } catch (AuthorizationException _) {
+      return true;
+    }
+  }
+
+  boolean exists() {
     try {
       describe();
+      return true;
     } catch (UnknownTopicOrPartitionException _) {
-      try {
-        NewTopic topic = new NewTopic(name, Optional.empty(), Optional.empty());
-        Tasks.result(admin.createTopics(List.of(topic)).all());
-      } catch (TopicExistsException _) {
-        // Another consumer was quicker.
-      }
+      return false;
+    }
+  }
+
+  /** Makes it with these settings or, if the brokers forbid them, with their defaults. */
+  void make(Map<String, String> settings) {
+    try {
+      NewTopic topic = new NewTopic(name, Optional.empty(), Optional.empty()).configs(settings);
+      Tasks.result(admin.createTopics(List.of(topic)).all());
+    } catch (TopicExistsException _) {
+      // Another consumer was quicker.
+    } catch (PolicyViolationException | InvalidConfigurationException forbidden) {
+      if (settings.isEmpty()) throw forbidden;
+      make(Map.of());
     }
   }
 

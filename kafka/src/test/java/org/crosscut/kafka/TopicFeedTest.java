@@ -72,6 +72,8 @@ class TopicFeedTest {
     int stopAfter = 100;
     String newTopic = "";
     boolean acceptLoss;
+    boolean acceptProfile;
+    String sameTopic = "";
 
     Command(String topic, int partitions) {
       this.topic = topic;
@@ -90,8 +92,7 @@ class TopicFeedTest {
               topic + ".dead",
               reading,
               stopAfter,
-              newTopic,
-              acceptLoss),
+              new FeedSettings.Consent(newTopic, sameTopic, acceptLoss, acceptProfile)),
           Reporter.SILENT);
     }
 

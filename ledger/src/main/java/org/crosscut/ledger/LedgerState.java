@@ -203,7 +203,7 @@ final class LedgerState implements AutoCloseable {
       sources.declare(batch.sender().source(), batch.sender().disjointFrom());
     }
     if (batch.part() != null) {
-      loads.add(batch.part(), position, stamp);
+      loads.add(batch.part(), position, stamp, batch.guarded());
       if (receipt.outside() > 0 && decision instanceof ByOffset) {
         loads.addOutsiders(batch.part().id(), batch.banks(), batch.part().rows().last());
       }

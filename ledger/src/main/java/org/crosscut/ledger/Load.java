@@ -15,7 +15,8 @@ import org.crosscut.base.codec.ByteWriter;
  * </pre>
  *
  * @param id chosen by the sender
- * @param note the sender's own; the bank does not read it
+ * @param note the sender's own; the bank does not read it. It is that of the first batch, but of a
+ *     topic's latest.
  * @param beganMillis when its first batch was logged
  * @param position in the log, of its latest batch
  * @param saved ascending, with a gap between each two. A file's run from 1 to the rows it has
@@ -108,6 +109,10 @@ public record Load(String id, String note, long beganMillis, long position, List
     }
     ranges.add((int) ranges.stream().filter(rows -> rows.first < more.first).count(), joined);
     return new Load(id, note, beganMillis, atPosition, List.copyOf(ranges));
+  }
+
+  Load withNote(String latest) {
+    return new Load(id, latest, beganMillis, position, saved);
   }
 
   static Load read(ByteReader in) {

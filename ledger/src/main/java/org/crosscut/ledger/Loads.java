@@ -138,9 +138,11 @@ final class Loads {
     }
   }
 
-  void add(Load.Part part, long position, Stamp stamp) {
+  void add(Load.Part part, long position, Stamp stamp, boolean guarded) {
     Load empty = new Load(part.id(), part.note(), stamp.dateMillis(), 0, List.of());
-    addStream(streams.getOrDefault(part.id(), empty).with(part.rows(), position));
+    Load stream = streams.getOrDefault(part.id(), empty).with(part.rows(), position);
+    boolean renews = guarded && part.isOfTopic() && !part.note().isEmpty();
+    addStream(renews ? stream.withNote(part.note()) : stream);
   }
 
   /** Forgets the streams that have had no batch since. */

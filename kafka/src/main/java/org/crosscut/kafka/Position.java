@@ -1,0 +1,97 @@
+package org.crosscut.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.crosscut.base.files.ContentName;
+import org.crosscut.ledger.Load;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a partition goes on, and in which history. The bank saves it with each batch, as its
+ * stream's note: {@code TOPIC;next=N;bad=N,N[;cluster=C;last=N;epoch=N;digest=D]}.
+ *
+ * @param next the first offset that the bank does not have
+ * @param last the last record before that. Release 0.5 noted none.
+ * @param badHere how many records of the partition, up to here, are bad in a row
+ * @param badInAll the same, for the records of all partitions in the order of their saving
+ */
+record Position(long next, @Nullable Landmark last, int badHere, int badInAll) {
+  static final Position START = new Position(0, null, 0, 0);
+  static final int NO_EPOCH = -1;
+
+  private static final Pattern NOTE =
+      Pattern.compile(
+          "[^;]*;next=(\\d{1,18});bad=(\\d{1,9}),(\\d{1,9})"
+              + "(?:;cluster=(\\w+);last=(\\d{1,18});epoch=(-?\\d{1,9});digest=(\\w+))?(?:;.*)?");
+
+  /**
+   * A record by which a history is known. Epochs alone repeat when brokers' disks go back.
+   *
+   * @param cluster a digest of its brokers' id
+   */
+  record Landmark(String cluster, long offset, int epoch, String digest) {
+    static Landmark of(String cluster, ConsumerRecord<byte[], byte[]> record) {
+      String all =
+          record.timestamp()
+              + " "
+              + Position.digest(record.key())
+              + " "
+              + Position.digest(record.value());
+      return new Landmark(
+          cluster,
+          record.offset(),
+          record.leaderEpoch().orElse(NO_EPOCH),
+          Position.digest(all.getBytes(UTF_8)));
+    }
+  }
+
+  static String digest(byte @Nullable [] bytes) {
+    return bytes == null ? "" : ContentName.of(bytes).substring(0, 16);
+  }
+
+  /** Below level 3, a bank keeps a stream's first note, which says nothing of a later offset. */
+  static Position of(Load stream) {
+    Matcher note = NOTE.matcher(stream.note());
+    if (!note.matches() || Long.parseLong(note.group(1)) != stream.next()) return at(stream.next());
+    Landmark last =
+        note.group(4) == null
+            ? null
+            : new Landmark(
+                note.group(4),
+                Long.parseLong(note.group(5)),
+                Integer.parseInt(note.group(6)),
+                note.group(7));
+    return new Position(
+        stream.next(), last, Integer.parseInt(note.group(2)), Integer.parseInt(note.group(3)));
+  }
+
+  static Position at(long next) {
+    return new Position(next, null, 0, 0);
+  }
+
+  static String topicOf(Load stream) {
+    return stream.note().split(";", 2)[0];
+  }
+
+  Position after(@Nullable Landmark landmark) {
+    return new Position(next, landmark, badHere, badInAll);
+  }
+
+  String note(String topic) {
+    String place = topic + ";next=" + next + ";bad=" + badHere + "," + badInAll;
+    return last == null
+        ? place
+        : place
+            + ";cluster="
+            + last.cluster
+            + ";last="
+            + last.offset
+            + ";epoch="
+            + last.epoch
+            + ";digest="
+            + last.digest;
+  }
+}
