@@ -121,8 +121,8 @@ final class Pump implements AutoCloseable {
     if (unsure || wentBack) {
       waiting.clear();
       deadLetters.recall(wentBack);
- }
- return !wentBack;
+    }
+    return !wentBack;
   }
 
   private List<Run> fetch() {

@@ -118,6 +118,21 @@ final class Broker implements AutoCloseable {
     server = start();
   }
 
+  /** Restarts it, and keeps a copy of its disk. */
+  void backUp() throws IOException, InterruptedException {
+    close();
+    Scene.copy(folder.resolve("log"), folder.resolve("copy"));
+    server = start();
+  }
+
+  /** Restarts it on that copy. Its epochs go back too. */
+  void goBack() throws IOException {
+    close();
+    Utils.delete(folder.resolve("log").toFile());
+    Files.move(folder.resolve("copy"), folder.resolve("log"));
+    server = start();
+  }
+
   Map<String, String> plain() {
     return Map.of("bootstrap.servers", "127.0.0.1:" + plainPort);
   }

@@ -1,11 +1,13 @@
 package org.crosscut.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
@@ -32,14 +35,15 @@ import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A broker, and the real processes of the bank "a" and a hub. */
+/** A broker, and the real processes of the banks "a" and "b" and a hub. */
 final class Scene implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(120);
 
   final Broker broker;
   final LocalCluster cluster;
   final Admin admin;
-  private final Producer<String, String> producer;
+  private final Path folder;
+  private Producer<String, String> producer;
 
   /** What the bank owns. */
   record Books(long rows, long cents) {
@@ -49,8 +53,9 @@ final class Scene implements AutoCloseable {
   }
 
   Scene(Path folder) throws IOException, InterruptedException {
+    this.folder = folder;
     cluster = LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED);
-    cluster.up(ClusterSpec.of(List.of("a"), 1).forSmallGraphs(), Reporter.SILENT);
+    cluster.up(ClusterSpec.of(List.of("a", "b"), 1).forSmallGraphs(), Reporter.SILENT);
     broker = new Broker(folder.resolve("broker"));
     admin = Admin.create(new HashMap<String, Object>(broker.plain()));
     producer = producer(Map.of());
@@ -66,15 +71,68 @@ final class Scene implements AutoCloseable {
     return cluster.client().site("a");
   }
 
+  static void copy(Path from, Path to) throws IOException, InterruptedException {
+    assertEquals(
+        0, new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start().waitFor());
+  }
+
+  void backUpBank() throws IOException, InterruptedException {
+    cluster.stop("a-1");
+    copy(cluster.data("a-1"), folder.resolve("backup"));
+    cluster.launch("a-1");
+  }
+
+  void restoreBank() throws IOException {
+    cluster.stop("a-1");
+    Utils.delete(cluster.data("a-1").toFile());
+    Files.move(folder.resolve("backup"), cluster.data("a-1"));
+    cluster.launch("a-1");
+  }
+
+  void restoreBroker() throws IOException {
+    producer.close(Duration.ZERO);
+    broker.goBack();
+    producer = producer(Map.of());
+  }
+
+  void declare(String source, String profile) {
+    bank()
+        .send(Request.putJson("/v1/sources/" + source, profile.replace('\'', '"')), PATIENCE)
+        .orFail();
+  }
+
+  void drop(String topic) {
+    Tasks.result(admin.deleteTopics(List.of(topic)).all());
+    assertTrue(
+        Tasks.await(PATIENCE, () -> !Tasks.result(admin.listTopics().names()).contains(topic)));
+  }
+
   Books books() {
-    JsonNode totals = bank().send(Request.get("/v1/reconciliation"), PATIENCE).orFail().json();
+    return books("a");
+  }
+
+  Books books(String bank) {
+    JsonNode totals =
+        cluster
+            .client()
+            .site(bank)
+            .send(Request.get("/v1/reconciliation"), PATIENCE)
+            .orFail()
+            .json();
     return new Books(
         totals.findValue("owned_rows").asLong(),
         totals.findValue("owned_amount").asDecimal().movePointRight(2).longValueExact());
   }
 
   void make(String topic, int partitions) {
-    Tasks.result(admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all());
+    make(topic, partitions, Map.of());
+  }
+
+  void make(String topic, int partitions, Map<String, String> settings) {
+    Tasks.result(
+        admin
+            .createTopics(List.of(new NewTopic(topic, partitions, (short) 1).configs(settings)))
+            .all());
     assertTrue(
         Tasks.await(PATIENCE, () -> Tasks.result(admin.listTopics().names()).contains(topic)));
     Tasks.result(
@@ -99,9 +157,24 @@ final class Scene implements AutoCloseable {
     sent.forEach(Tasks::result);
   }
 
-  /** By each record's origin, its reason and then its value. */
+  /** By each record's place, its reason and then its value. */
   Map<String, String> deadLetters(String topic) {
     Map<String, String> letters = new TreeMap<>();
+    letters(topic)
+        .forEach(letter ->
+            letters.put(
+                header(letter, DeadLetters.ORIGIN).split("/", 2)[0],
+                header(letter, DeadLetters.REASON) + "\n" + letter.value()));
+    return letters;
+  }
+
+  /** One for each letter. */
+  List<String> origins(String topic) {
+    return letters(topic).stream().map(letter -> header(letter, DeadLetters.ORIGIN)).toList();
+  }
+
+  private List<ConsumerRecord<String, String>> letters(String topic) {
+    List<ConsumerRecord<String, String>> letters = new ArrayList<>();
     if (!Tasks.result(admin.listTopics().names()).contains(topic + ".dead")) return letters;
     List<TopicPartition> only = List.of(new TopicPartition(topic + ".dead", 0));
     try (var consumer =
@@ -113,12 +186,7 @@ final class Scene implements AutoCloseable {
       consumer.seekToBeginning(only);
       long end = consumer.endOffsets(only).values().iterator().next();
       while (consumer.position(only.getFirst()) < end) {
-        consumer
-            .poll(Duration.ofSeconds(1))
-            .forEach(letter ->
-                letters.put(
-                    header(letter, DeadLetters.ORIGIN),
-                    header(letter, DeadLetters.REASON) + "\n" + letter.value()));
+        consumer.poll(Duration.ofSeconds(1)).forEach(letters::add);
       }
     }
     return letters;

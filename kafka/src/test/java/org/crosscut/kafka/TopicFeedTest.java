@@ -12,8 +12,6 @@ import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,131 +20,17 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.TopicPartition;
 import org.crosscut.client.Failure;
-import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
 import org.crosscut.kafka.Scene.Books;
 import org.crosscut.ledger.Terms.Unchecked;
-import org.crosscut.ledger.rows.Profile;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Against a real broker and a real bank. Each test has a topic of its own. */
-@Timeout(300)
-class TopicFeedTest {
-  private static final String EURO = "a,x,a,y,1";
-
-  @SuppressWarnings("NullAway.Init")
-  private static Scene scene;
-
-  private final Books before = scene.books();
-
-  @BeforeAll
-  static void start(@TempDir Path folder) throws Exception {
-    scene = new Scene(folder);
-  }
-
-  @AfterAll
-  static void stop() {
-    scene.close();
-  }
-
-  /** The options of one command. */
-  private static final class Command {
-    final String topic;
-    Map<String, String> client = scene.broker.plain();
-    String group = "";
-    String source = "default";
-    String profile = "{}";
-    @Nullable String header;
-    Unchecked unchecked = Unchecked.REFUSE;
-    int stopAfter = 100;
-    String newTopic = "";
-    boolean acceptLoss;
-    boolean acceptProfile;
-    String sameTopic = "";
-
-    Command(String topic, int partitions) {
-      this.topic = topic;
-      if (partitions > 0) scene.make(topic, partitions);
-    }
-
-    TopicFeed feed() {
-      var reading =
-          new FeedSettings.Reading(source, Profile.parse(profile), header, false, unchecked);
-      return new TopicFeed(
-          scene.bank(),
-          new FeedSettings(
-              client,
-              topic,
-              topic + group,
-              topic + ".dead",
-              reading,
-              stopAfter,
-              new FeedSettings.Consent(newTopic, sameTopic, acceptLoss, acceptProfile)),
-          Reporter.SILENT);
-    }
-
-    String once() {
-      try (TopicFeed feed = feed()) {
-        feed.run(true);
-        return feed.tally().toString();
-      }
-    }
-
-    String refused(String cause) {
-      String message = String.valueOf(assertThrows(Failure.class, this::once).getMessage());
-      assertTrue(message.contains(cause), message);
-      return message;
-    }
-
-    void send(String... values) {
-      scene.send(topic, 0, List.of(values));
-    }
-
-    void deleteBefore(long offset) {
-      Tasks.result(
-          scene
-              .admin
-              .deleteRecords(
-                  Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
-              .all());
-    }
-  }
-
-  private record Running(TopicFeed feed, CompletableFuture<?> end) implements AutoCloseable {
-    Running(TopicFeed feed) {
-      this(
-          feed,
-          CompletableFuture.runAsync(() -> feed.run(false), Thread.ofPlatform().daemon()::start));
-    }
-
-    @Override
-    public void close() {
-      feed.stop();
-      try (feed) {
-        Tasks.result(end);
-      }
-    }
-  }
-
-  private static String json(String more) {
-    return ("{'from_bank':'a','from_account':'x','to_bank':'a','to_account':'y'," + more + "}")
-        .replace('\'', '"');
-  }
-
-  private static void awaitRows(Books books) {
-    assertTrue(Tasks.await(Scene.PATIENCE, () -> scene.books().rows() >= books.rows()));
-  }
+/** Outages, rivals, and the stops that ask an operator. */
+class TopicFeedTest extends OnABroker {
 
   @Test
   void eachBadRecordIsADeadLetterWithItsReasonAndStopsNoOther() {
@@ -180,8 +64,8 @@ class TopicFeedTest {
           records.addAll(good);
           records.add(bad);
         });
-    Collections.addAll(records, null, json("'amount':5,'status':'pending'"), records.getFirst());
-    Command command = new Command("mixed", 1);
+    Collections.addAll(records, "", json("'amount':5,'status':'pending'"), records.getFirst());
+    Command command = new Command(scene, "mixed", 1);
     scene.send("mixed", 0, records);
 
     assertEquals("57 records saved, 1 repeated, 2 skipped, 14 dead letters", command.once());
@@ -200,7 +84,7 @@ class TopicFeedTest {
   @Test
   void rivalsRebalancesAndOutagesCountNothingTwiceThoughRowsHaveNoIds() throws IOException {
     Random random = new Random(37);
-    Command command = new Command("busy", 3);
+    Command command = new Command(scene, "busy", 3);
     Books expected = before;
     Set<String> bad = new TreeSet<>();
     List<Running> consumers = new ArrayList<>();
@@ -209,7 +93,7 @@ class TopicFeedTest {
       command.group = wave == 1 ? "rival" : "";
       if (wave < 3) {
         consumers.add(new Running(command.feed()));
-        assertTrue(Tasks.await(Scene.PATIENCE, () -> !consumers.getLast().feed.lag().isEmpty()));
+        assertTrue(Tasks.await(Scene.PATIENCE, () -> !consumers.getLast().feed().lag().isEmpty()));
       }
       for (int partition = 0; partition < 3; partition++) {
         List<String> records = new ArrayList<>();
@@ -235,23 +119,15 @@ class TopicFeedTest {
   }
 
   @Test
-  void anIdleFeedReadsAgainWhatARestoredBankHasLost(@TempDir Path aside) throws Exception {
-    Command command = new Command("restored", 1);
-    Path data = scene.cluster.data("a-1");
-    Path backup = aside.resolve("backup");
+  void anIdleFeedReadsAgainWhatARestoredBankHasLost() throws Exception {
+    Command command = new Command(scene, "restored", 1);
     command.send(EURO);
     try (Running _ = new Running(command.feed())) {
       awaitRows(before.plus(1, 0));
-      scene.cluster.stop("a-1");
-      assertEquals(
-          0, new ProcessBuilder("cp", "-a", data.toString(), backup.toString()).start().waitFor());
-      scene.cluster.launch("a-1");
+      scene.backUpBank();
       command.send(EURO, EURO);
       awaitRows(before.plus(3, 0));
-      scene.cluster.stop("a-1");
-      Files.move(data, aside.resolve("lost"));
-      Files.move(backup, data);
-      scene.cluster.launch("a-1");
+      scene.restoreBank();
       awaitRows(before.plus(3, 0));
     }
     assertEquals(before.plus(3, 300), scene.books());
@@ -259,7 +135,7 @@ class TopicFeedTest {
 
   @Test
   void abortedRecordsAreLeftOutAndTheMarkersOfTransactionsAreNoLoss() {
-    Command command = new Command("transactions", 1);
+    Command command = new Command(scene, "transactions", 1);
     try (Producer<String, String> producer = scene.producer(Map.of("transactional.id", "t"))) {
       producer.initTransactions();
       for (int at = 0; at < 4; at++) {
@@ -295,7 +171,7 @@ class TopicFeedTest {
 
   @Test
   void recordsThatWereDeletedUnsavedStopTheFeedUntilTheLossIsAccepted() {
-    Command command = new Command("short", 1);
+    Command command = new Command(scene, "short", 1);
     command.source = "german";
     command.header = "from_bank,Von,to_bank,An,Betrag";
     String profile =
@@ -317,26 +193,27 @@ class TopicFeedTest {
 
   @Test
   void aTopicThatIsMadeAnewIsReadFromItsStartOnItsUsersWord() {
-    Command command = new Command("twice", 1);
-    command.send(EURO, EURO);
+    Command command = new Command(scene, "twice", 1);
+    command.send("junk", EURO, EURO);
     Running running = new Running(command.feed());
     awaitRows(before.plus(2, 0));
     Tasks.result(scene.admin.deleteTopics(List.of("twice")).all());
     scene.make("twice", 1);
-    command.send(EURO, EURO, EURO);
-    assertThrows(Failure.class, () -> Tasks.result(running.end));
-    running.feed.close();
+    command.send("other junk", EURO, EURO, EURO);
+    assertThrows(Failure.class, () -> Tasks.result(running.end()));
+    running.feed().close();
     assertEquals(before.plus(2, 200), scene.books());
     command.newTopic = command.refused("made anew").replaceFirst(".*--new-topic=", "");
     command.once();
     command.newTopic = "";
     command.once();
+    assertEquals(2, Set.copyOf(scene.origins("twice")).size());
     assertEquals(before.plus(5, 500), scene.books());
   }
 
   @Test
   void whatIsWrongWithAllRecordsStopsTheFeedAndPassesNone() {
-    Command command = new Command("misnamed", 1);
+    Command command = new Command(scene, "misnamed", 1);
     scene.send(
         command.topic, 0, Collections.nCopies(150, json("'sum':1,'booking_date':'2027-01-02'")));
     command.refused("100 records in a row");
@@ -356,7 +233,7 @@ class TopicFeedTest {
 
   @Test
   void aRecordThatLacksTheIdWhichItsSourcesOthersHaveStopsNoFeed() {
-    Command command = new Command("named", 1);
+    Command command = new Command(scene, "named", 1);
     command.source = "named";
     command.profile = "{\"outsiders\": true}";
     String dated = "'amount':1,'booking_date':'2027-01-03'";
@@ -366,18 +243,22 @@ class TopicFeedTest {
 
   @Test
   void aFileThatIsPipedIntoATopicIsNotReadByAnotherHeader() {
-    Command command = new Command("piped", 1);
+    Command command = new Command(scene, "piped", 1);
     String header = "to_bank,to_account,from_bank,from_account,amount";
-    command.send(header, EURO);
+    String usual = "from_bank,from_account,to_bank,to_account,amount";
+    command.send(usual, "a,x,b,y,1", header, "b,y,a,x,10", usual, "a,x,b,y,100");
     command.refused("--header '" + header);
     command.header = header;
+    command.refused("--header '" + usual);
+    command.header = usual;
     assertEquals("1 records saved, 0 repeated, 1 skipped, 0 dead letters", command.once());
+    assertEquals(before.plus(3, 11_100), scene.books());
   }
 
   @Test
   void saslOverTlsServesRecordsAndLettersAndAWrongPasswordIsNamed() {
-    new Command("absent", 0).refused("there is no topic absent");
-    Command command = new Command("guarded", 1);
+    new Command(scene, "absent", 0).refused("there is no topic absent");
+    Command command = new Command(scene, "guarded", 1);
     command.send(EURO, "junk");
     command.client = scene.broker.secure("wrong");
     command.refused("Invalid username or password");
@@ -389,11 +270,11 @@ class TopicFeedTest {
 
   @Test
   void theLagRisesWhileTheBankIsDown() {
-    Command command = new Command("watched", 1);
+    Command command = new Command(scene, "watched", 1);
     command.send(EURO);
     try (Running running = new Running(command.feed());
         MetricsServer server =
-            new MetricsServer(running.feed, new InetSocketAddress("127.0.0.1", 0))) {
+            new MetricsServer(running.feed(), new InetSocketAddress("127.0.0.1", 0))) {
       awaitSample(server, "crosscut_consume_records_total{outcome=\"saved\"} 1.0");
       scene.cluster.pause("a-1");
       try {

@@ -1,6 +1,7 @@
 package org.crosscut.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.net.tls.KeyFolders;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +63,31 @@ class SiteClientTest {
     }
 
     assertEquals("one\ntwo\n", Files.readString(folder.resolve("labels")));
+  }
+
+  @Test
+  void aRefusedTokenIsReadAgain() throws IOException {
+    KeyFolders.Node keys = new KeyFolders.Node("a-1", List.of(), folder.resolve("keys"));
+    KeyFolders.create(List.of(new KeyFolders.Site("a", folder, List.of(keys))));
+    List<ClusterFile.Node> nodes =
+        List.of(
+            serve(
+                "a-1",
+                call -> {
+                  boolean known =
+                      "Bearer new".equals(call.getRequestHeaders().getFirst("Authorization"));
+                  call.sendResponseHeaders(known ? 200 : 401, -1);
+                  call.close();
+                }));
+    var listed =
+        new AtomicReference<>(new ClusterFile.Site("ca.pem", "old", Map.of(), nodes, List.of()));
+    try (SiteClient client =
+        new SiteClient(
+            folder, "a", requireNonNull(listed.get()), () -> Optional.ofNullable(listed.get()))) {
+      assertEquals(401, client.send(Request.get("/")).status());
+      listed.set(new ClusterFile.Site("ca.pem", "new", Map.of(), nodes, List.of()));
+      assertEquals(200, client.send(Request.get("/")).status());
+    }
   }
 
   private ClusterFile.Node serve(String name, HttpHandler handler) throws IOException {

@@ -1,0 +1,188 @@
+package org.crosscut.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.Request;
+import org.crosscut.kafka.Scene.Books;
+import org.crosscut.ledger.Load;
+import org.junit.jupiter.api.Test;
+
+/** A position holds only in the history in which it was saved. */
+class HistoryTest extends OnABroker {
+  /** Saves offsets as release 0.5 did. */
+  private static void saveAsBefore(String topic, String stream, int last) {
+    byte[] none = "from_bank,from_account,to_bank,to_account,amount\n".getBytes(UTF_8);
+    scene
+        .bank()
+        .send(
+            Request.transfers(stream, none)
+                .withHeader("Load", Load.OF_TOPIC + stream + " 0 " + last + " " + topic))
+        .orFail();
+  }
+
+  private static String idOf(Command command) {
+    try (Topic topic = new Topic(command.topic, command.settings())) {
+      return topic.id();
+    }
+  }
+
+  @Test
+  void aTruncatedPartitionStaysStoppedThoughItHasGrownAgain() throws Exception {
+    Command unseen = new Command(scene, "unseen", 2);
+    Command early = new Command(scene, "early", 1);
+    Command sound = new Command(scene, "sound", 1);
+    List.of(unseen, early, sound).forEach(each -> each.send(EURO));
+    sound.once();
+    sound.deleteBefore(1);
+    scene.broker.backUp();
+    unseen.send(EURO, EURO);
+    scene.send("unseen", 1, List.of(EURO));
+    unseen.once();
+    early.send(EURO, EURO);
+    saveAsBefore("early", idOf(early) + ":0", 2);
+    scene.restoreBroker();
+
+    early.refused("early-0 has lost records");
+    List.of(unseen, early, sound).forEach(each -> each.send(EURO, EURO, EURO));
+    scene.send("unseen", 1, List.of(EURO));
+    early.refused("early-0 has lost records");
+    unseen.acceptLoss = true;
+    assertTrue(unseen.refused("unseen-0 has lost records").contains("unseen-1 has lost records"));
+    assertEquals(before.plus(5, 500), scene.books());
+    assertTrue(unseen.once().startsWith("1 records saved"));
+    assertTrue(sound.once().startsWith("3 records saved"));
+  }
+
+  @Test
+  void positionsOfTheEarlierReleaseGoOn() {
+    Command command = new Command(scene, "kept", 1);
+    command.send(EURO, EURO, EURO);
+    saveAsBefore("kept", idOf(command) + ":0", 1);
+    saveAsBefore("kept", idOf(command) + ":kept-0", 0);
+    assertTrue(command.once().startsWith("1 records saved"));
+  }
+
+  @Test
+  void aTopicThatHadNoIdGoesOnWhereItsGroupOrItsUserSaysSo() throws Exception {
+    scene.backUpBank();
+    Command committed = new Command(scene, "upgraded", 1);
+    Command doubted = new Command(scene, "doubted", 1);
+    saveAsBefore("doubted", Topic.NO_ID + ":0", 1);
+    List.of(committed, doubted).forEach(each -> each.send(EURO, EURO, EURO));
+    Tasks.result(
+        scene
+            .admin
+            .alterConsumerGroupOffsets(
+                "upgraded", Map.of(new TopicPartition("upgraded", 0), new OffsetAndMetadata(2)))
+            .all());
+    assertTrue(committed.once().startsWith("1 records saved"));
+    doubted.refused("--same-topic=" + idOf(doubted));
+    doubted.sameTopic = idOf(doubted);
+    assertTrue(doubted.once().startsWith("1 records saved"));
+    scene.restoreBank();
+  }
+
+  @Test
+  void aFeedThatMovesBackToAnEarlierTopicStops() {
+    Command command = new Command(scene, "moved", 1);
+    command.send(EURO);
+    command.once();
+    saveAsBefore("moved", "B".repeat(22) + ":0", 0);
+    command.send(EURO);
+    command.refused("--new-topic=" + idOf(command));
+    command.newTopic = idOf(command);
+    command.once();
+    assertEquals(before.plus(2, 200), scene.books());
+  }
+
+  @Test
+  void everyGapIsNamedBeforeItIsPassedThoughTheTopicWasEmpty() {
+    Command command = new Command(scene, "gaps", 3);
+    command.once();
+    for (int partition = 0; partition < 3; partition++) {
+      scene.send("gaps", partition, List.of(EURO, EURO));
+    }
+    command.deleteBefore(0, 1);
+    command.deleteBefore(1, 1);
+    assertTrue(command.refused("gaps-0 has deleted").contains("gaps-1 has deleted"));
+    command.deleteBefore(2, 1);
+    command.acceptLoss = true;
+    command.refused("gaps-2 has deleted");
+    command.once();
+    assertEquals(before.plus(3, 300), scene.books());
+  }
+
+  @Test
+  void aRestoredBankGetsWhatItHadAndNothingElse() throws Exception {
+    Command resent = new Command(scene, "resent", 1);
+    Command signed = new Command(scene, "signed", 1);
+    Command expired = new Command(scene, "expired", 1);
+    signed.source = "signed";
+    scene.declare("signed", "{}");
+    scene.backUpBank();
+    resent.send("a,x,BIC,y,1");
+    resent.once();
+    resent.send("a,x,BIC,y,1");
+    resent.profile = "{\"bank_names\": {\"BIC\": \"b\"}}";
+    resent.once();
+    signed.send("a,x,b,y,30", "a,x,b,y,-10");
+    signed.once();
+    scene.declare("signed", "{'minus':'out'}");
+    signed.send("a,x,b,y,-100");
+    signed.once();
+    Books right = scene.books();
+    assertEquals(before.plus(4, 12_100), right);
+    expired.send(EURO, EURO);
+    expired.once();
+    expired.deleteBefore(1);
+    scene.restoreBank();
+
+    assertEquals(before, scene.books());
+    expired.refused("expired-0 has deleted the offsets 0 to 0");
+    resent.once();
+    assertEquals(1, scene.origins("resent").size());
+    signed.refused("signed-0@2 on, which were first read by another profile");
+    scene.declare("signed", "{'minus':'out','literal_ids':true}");
+    signed.refused("--accept-profile");
+    signed.acceptProfile = true;
+    signed.once();
+    assertEquals(right, scene.books());
+  }
+
+  @Test
+  void twoBanksInOneGroupEachSaveTheWholeTopic() {
+    Command command = new Command(scene, "shared", 2);
+    try (Running _ = new Running(command.feed())) {
+      command.bank = "b";
+      try (Running _ = new Running(command.feed())) {
+        assertTrue(Tasks.await(Scene.PATIENCE, () -> sharers("shared") == 2));
+        scene.send("shared", 0, List.of("a,x,b,y,1", "b,y,a,x,1"));
+        scene.send("shared", 1, List.of("a,x,b,y,1", "b,y,a,x,1"));
+        awaitRows(before.plus(2, 0));
+        assertTrue(Tasks.await(Scene.PATIENCE, () -> scene.books("b").rows() == 2));
+      }
+    }
+    assertEquals(before.plus(2, 200), scene.books());
+  }
+
+  private static long sharers(String group) {
+    try {
+      return Tasks.result(scene.admin.describeConsumerGroups(List.of(group)).all())
+          .values()
+          .stream()
+          .flatMap(each -> each.members().stream())
+          .filter(member -> member.assignment().topicPartitions().size() == 1)
+          .count();
+    } catch (GroupIdNotFoundException _) {
+      return 0;
+    }
+  }
+}
