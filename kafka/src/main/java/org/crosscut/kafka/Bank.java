@@ -98,12 +98,23 @@ final class Bank {
     String source = reading.source();
     Reply reply = send(Request.get("/v1/sources/" + URLEncoder.encode(source, UTF_8)));
     if (reply.status() != 404) return Rules.of(Profile.parse(reply.orFail().text()), reading);
-    if (!source.equals(Terms.DEFAULT_SOURCE) && reading.declared().equals(Profile.NONE)) {
+    if (!source.equals(Terms.DEFAULT_SOURCE) && !takesUndeclared()) {
       throw new Failure(
           "no source is called %s at %s. Store its profile with 'crosscut declare'."
               .formatted(source, name()));
     }
     return Rules.of(Profile.NONE, reading);
+  }
+
+  /** Asked with the options alone, since what each batch adds to them would pass for a profile. */
+  private boolean takesUndeclared() {
+    Reply reply =
+        send(
+            Request.transfers("consume", NO_ROWS)
+                .withHeader("Dry-Run", "true")
+                .withHeader("Source", reading.source())
+                .withHeader("Profile", profileHeader("{}")));
+    return reply.status() != 400 || !reply.detail().startsWith("no source is called");
   }
 
   /**

@@ -4,8 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.crosscut.client.input.RowText;
+import org.crosscut.ledger.rows.Change;
+import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.LoneRows.Judged;
 
 /** Consecutive records of one partition, whose rows have one header and currency, as CSV. */
@@ -15,6 +19,8 @@ final class Batch {
 
   /** Only passes offsets. */
   static final Batch EMPTY = new Batch(List.of(), 0);
+
+  private record Image(String id, long version) {}
 
   /** All that it spans, rows or not. */
   final List<Item> items;
@@ -31,6 +37,7 @@ final class Batch {
   Batch(List<Item> waiting, int mostRows) {
     RowText text = new RowText();
     String named = "";
+    Map<Image, Boolean> deletes = new HashMap<>();
     int count = 0;
     for (; count < waiting.size(); count++) {
       Item item = waiting.get(count);
@@ -40,6 +47,7 @@ final class Batch {
         writeLine(item.header, text);
       } else if (rows.size() >= mostRows
           || text.length > MOST_BYTES
+          || meetsDelete(item.facts(), deletes)
           || !item.header.equals(rows.getFirst().header)
           || !(named.isEmpty() || row.currency().isEmpty() || named.equals(row.currency()))) {
         break;
@@ -52,6 +60,16 @@ final class Batch {
     items = waiting.subList(0, count);
     currency = named;
     csv = Arrays.copyOf(text.bytes, text.length);
+  }
+
+  /**
+   * The bank reads a delete and a row of the same id and version together, if one batch has both.
+   */
+  private static boolean meetsDelete(Facts facts, Map<Image, Boolean> deletes) {
+    if (facts.change() == Change.NONE) return false;
+    boolean isDelete = facts.change() == Change.DELETE;
+    Boolean earlier = deletes.put(new Image(facts.id(), facts.version()), isDelete);
+    return earlier != null && earlier != isDelete;
   }
 
   private static void writeLine(List<String> cells, RowText text) {

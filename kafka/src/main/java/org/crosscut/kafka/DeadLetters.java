@@ -99,7 +99,7 @@ final class DeadLetters implements AutoCloseable {
       if (!id.equals(recalledId)) recalled.clear();
       recalledId = id;
       Map<Integer, Long> starts = topic.starts();
-      Map<Integer, Long> ends = topic.everywhere(topic.ends());
+      Map<Integer, Long> ends = topic.everywhere(topic.readableEnds());
       Map<TopicPartition, Stretch> unread = new HashMap<>();
       ends.forEach((partition, end) -> {
         long from =

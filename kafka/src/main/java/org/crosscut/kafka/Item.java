@@ -42,7 +42,7 @@ final class Item {
         && (allCorrect || facts().corrects() || !facts().payment());
   }
 
-  private Facts facts() {
+  Facts facts() {
     return row == null || row.facts() == null ? Facts.PLAIN : row.facts();
   }
 

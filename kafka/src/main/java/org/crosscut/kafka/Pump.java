@@ -9,12 +9,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.kafka.Fetcher.Run;
 import org.crosscut.kafka.Saver.Outcome;
+import org.crosscut.kafka.Scanner.Stretch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,15 +72,41 @@ final class Pump implements AutoCloseable {
 
   /** Only here does the operator's consent count. */
   void begin() {
-    lastRules = bank.rules();
+    Rules rules = bank.rules();
+    lastRules = rules;
     history.begin();
     history.survey(settings.consent().loss());
+    requireNoHeaderAhead(rules);
     if (settings.consent().profile()) {
       group.recall();
       group
           .trails()
           .keySet()
           .forEach(each -> group.change(each, trail -> trail.before(next(each))));
+    }
+  }
+
+  /** A file that is piped into several partitions has its header in only one. */
+  private void requireNoHeaderAhead(Rules rules) {
+    Map<TopicPartition, Stretch> firsts = new HashMap<>();
+    topic
+        .readableEnds()
+        .forEach((partition, end) -> {
+          long next = next(partition);
+          if (next < end)
+            firsts.put(
+                topic.partition(partition), new Stretch(new OffsetAndMetadata(next), next + 1));
+        });
+    if (firsts.size() < 2) return;
+    RecordReader reader =
+        new RecordReader(rules.profile(), settings.reading().header(), bank.name());
+    try (Scanner scanner = new Scanner(settings, 1)) {
+      scanner.scan(
+          firsts,
+          record -> {
+            String question = reader.read(record).question;
+            if (question != null) throw new Failure(question);
+          });
     }
   }
 

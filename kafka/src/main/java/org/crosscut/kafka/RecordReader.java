@@ -65,6 +65,7 @@ final class RecordReader {
 
   private final Profile profile;
   private final String bank;
+  private final String amountPath;
   private final List<String> header;
   private final Map<List<String>, Shape> shapes = new HashMap<>();
 
@@ -83,10 +84,10 @@ final class RecordReader {
     this.bank = bank;
     this.header = CsvText.rows(Objects.requireNonNullElse(header, FIVE)).getFirst();
     profile.columns().values().forEach(name -> declare(path(name)));
-    String amount = path(profile.columns().getOrDefault(Column.AMOUNT, ""));
-    if (amount.contains(".") && !profile.columns().containsKey(Column.CURRENCY)) {
+    amountPath = path(profile.columns().getOrDefault(Column.AMOUNT, ""));
+    if (amountPath.contains(".") && !profile.columns().containsKey(Column.CURRENCY)) {
       // An amount's own currency is part of it.
-      String holder = amount.substring(0, amount.lastIndexOf('.') + 1);
+      String holder = amountPath.substring(0, amountPath.lastIndexOf('.') + 1);
       OWN_CURRENCY.forEach(name -> declared.add(holder + name));
     }
   }
@@ -150,6 +151,7 @@ final class RecordReader {
       values.set(amount, values.get(amount).replace('.', ','));
     }
     Judged row = shape.rows.judge(values);
+    if (row == null) return;
     // The bank would take it for a blank line.
     if (values.get(amount).isBlank() && row.values().stream().allMatch(String::isBlank)) {
       if (profile.skip().contains(Skip.INCOMPLETE)) return;
@@ -193,7 +195,9 @@ final class RecordReader {
         splitObject(json, name + ".");
         continue;
       }
-      if (token == JsonToken.VALUE_NULL && holders.contains(path(name))) {
+      if (token == JsonToken.VALUE_NULL
+          && holders.contains(path(name))
+          && !amountPath.startsWith(path(name) + ".")) {
         addEmptyParts(path(name) + ".");
         continue;
       }

@@ -58,12 +58,14 @@ public final class TopicFeed implements AutoCloseable {
    */
   public void run(boolean once) {
     try {
-      consume(once);
+      try {
+        consume(once);
+      } finally {
+        Pump pump = started;
+        if (pump != null) pump.close();
+      }
     } catch (KafkaException | Unavailable e) {
       throw new Failure(explain(e), e);
-    } finally {
-      Pump pump = started;
-      if (pump != null) pump.close();
     }
   }
 

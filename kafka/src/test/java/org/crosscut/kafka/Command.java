@@ -20,7 +20,7 @@ final class Command {
   private final Scene scene;
   final String topic;
   final List<String> notes = new CopyOnWriteArrayList<>();
-  Map<String, String> client = scene.broker.plain();
+  Map<String, String> client;
   String bank = "a";
   String group = "";
   String source = "default";
@@ -35,6 +35,7 @@ final class Command {
 
   Command(Scene scene, String topic, int partitions) {
     this.scene = scene;
+    client = scene.broker.plain();
     this.topic = topic;
     if (partitions > 0) scene.make(topic, partitions);
   }

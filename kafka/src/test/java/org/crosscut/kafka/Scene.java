@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,8 +121,17 @@ final class Scene implements AutoCloseable {
             .orFail()
             .json();
     return new Books(
-        totals.findValue("owned_rows").asLong(),
-        totals.findValue("owned_amount").asDecimal().movePointRight(2).longValueExact());
+        totals
+            .path("peers")
+            .valueStream()
+            .mapToLong(peer -> peer.path("owned_rows").asLong())
+            .sum(),
+        totals
+            .path("peers")
+            .valueStream()
+            .mapToLong(
+                peer -> peer.path("owned_amount").asDecimal().movePointRight(2).longValueExact())
+            .sum());
   }
 
   void make(String topic, int partitions) {

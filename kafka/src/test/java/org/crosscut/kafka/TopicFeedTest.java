@@ -160,7 +160,7 @@ class TopicFeedTest extends OnABroker {
                   .path("loads")
                   .valueStream()
                   .anyMatch(load ->
-                      load.path("note").asString().equals(command.topic)
+                      load.path("note").asString().startsWith(command.topic + ";")
                           && load.at("/saved/0/last").asInt() == 11);
             }));
     command.deleteBefore(12);
@@ -253,6 +253,31 @@ class TopicFeedTest extends OnABroker {
     command.header = usual;
     assertEquals("1 records saved, 0 repeated, 1 skipped, 0 dead letters", command.once());
     assertEquals(before.plus(3, 11_100), scene.books());
+  }
+
+  @Test
+  void aHeaderInOnePartitionStopsTheOthersToo() {
+    Command command = new Command(scene, "scattered", 2);
+    command.send("to_bank,to_account,from_bank,from_account,amount");
+    scene.send("scattered", 1, List.of(EURO));
+    command.refused("--header");
+    assertEquals(before, scene.books());
+  }
+
+  @Test
+  void aFeedThatStartsInAnOutageWaits() {
+    Command command = new Command(scene, "early", 1);
+    command.send(EURO);
+    scene.cluster.kill("a-1");
+    try (Running running = new Running(command.feed())) {
+      try {
+        assertTrue(
+            Tasks.await(Scene.PATIENCE, () -> running.end().isDone() || !command.notes.isEmpty()));
+      } finally {
+        scene.cluster.launch("a-1");
+      }
+      awaitRows(before.plus(1, 0));
+    }
   }
 
   @Test

@@ -86,6 +86,13 @@ final class Feed {
     }
   }
 
+  /** Whether a value may say that its row is deleted, where no other rows can tell. */
+  static boolean mayDelete(String name, String value) {
+    return value.equalsIgnoreCase("d")
+        ? NAMES_A_CHANGE.test(Row.simplify(name))
+        : DELETES.contains(value.toLowerCase(Locale.ROOT));
+  }
+
   /** Snowflake writes an update as a delete and an insert, and flags both. */
   Change changeOf(Row row) {
     if (!suspects.isEmpty()) suspects.removeIf(suspect -> !suspect.see(row));

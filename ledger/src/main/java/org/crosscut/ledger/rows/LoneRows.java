@@ -99,7 +99,7 @@ public final class LoneRows {
             .distinct()
             .toList();
     banks = new BankNames(profile, members, Medium.BATCH);
-    meaning = new Meaning(layout, banks, holder);
+    meaning = new Meaning(layout, banks, holder).eachAlone();
     List<String> names = layout.header();
     kept =
         IntStream.range(0, names.size())
@@ -126,11 +126,13 @@ public final class LoneRows {
   }
 
   /**
+   * @return null for the image from before an update, which is no news
    * @throws Misread if the row cannot be saved. The bank may still refuse one that passes.
    */
-  public Judged judge(List<String> values) {
+  public @Nullable Judged judge(List<String> values) {
     Row row = new Fields(values);
     Facts facts = factsOf(row);
+    if (facts != null && facts.change() == Change.OLD_IMAGE) return null;
     String currency = "";
     if (facts != null) {
       if (verdicts.size() == MOST_VERDICTS) verdicts.clear();
@@ -216,6 +218,7 @@ public final class LoneRows {
       boolean telling =
           isCurrency
               || field == currencyField
+              || Feed.mayDelete(layout.header().get(field), value)
               || Direction.mark(value, meaningsOfYes[field]) != null;
       clues.add(telling || name.isEmpty() ? value : "?");
     }
@@ -246,6 +249,9 @@ public final class LoneRows {
           && !values.get(field).strip().equalsIgnoreCase("i")
           && !NAMES_NO_SIDE.test(Row.simplify(layout.header().get(field)))) {
         spelledOut.set(field, mark.pairs() == 0 ? "cr" : "credit");
+      } else if (field != direction
+          && Feed.mayDelete(layout.header().get(field), values.get(field).strip())) {
+        spelledOut.set(field, "delete");
       }
     }
     Row row = new Fields(spelledOut);
@@ -259,7 +265,7 @@ public final class LoneRows {
   }
 
   private String currencyOf(Row row, int copies) {
-    Meaning alone = new Meaning(layout, banks, holder);
+    Meaning alone = new Meaning(layout, banks, holder).eachAlone();
     Currencies named = new Currencies();
     named.see(layout.currencyOfHeading(), 1);
     named.see(row.bare(layout.currencyField()), row.line());

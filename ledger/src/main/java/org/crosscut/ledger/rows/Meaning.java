@@ -75,6 +75,7 @@ public final class Meaning {
   private LeftOut leftOut = LeftOut.NO_PAYMENT;
   private boolean keepsCorrections;
   private boolean allCorrect;
+  private boolean alone;
   private boolean hasBlankSide;
   private long firstBlankMark;
 
@@ -97,6 +98,12 @@ public final class Meaning {
     feed = new Feed(layout, standings);
     watchForCredits();
     requireWhatIsDeclared();
+  }
+
+  /** Has it bring no rows of a change stream together, and so keep none. */
+  Meaning eachAlone() {
+    alone = true;
+    return this;
   }
 
   private void watchForCredits() {
@@ -245,7 +252,7 @@ public final class Meaning {
             change,
             medium == Medium.FILE ? feed.order.position(row) : null);
     leftOut = LeftOut.OLD_IMAGE;
-    return medium == Medium.FILE
+    return medium == Medium.FILE || alone
         ? facts
         : feed.inBatch(row, facts, () -> nameBesideId(row, facts, sign));
   }
