@@ -1,5 +1,6 @@
 package org.crosscut.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,9 +15,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.crosscut.client.Tasks;
 import org.crosscut.kafka.Scene.Books;
+import org.crosscut.ledger.Load;
+import org.crosscut.ledger.rows.Profile;
 import org.junit.jupiter.api.Test;
 
 /** A record means the same in any batch, and each is accounted for. */
@@ -30,6 +34,7 @@ class RecordsTest extends OnABroker {
           ",'type':'D'",
           ",'country':'IN'",
           ",'rating':'C'",
+          ",'event':'booking'",
           ",'direction':'D'",
           ",'direction':null",
           ",'transaction':{'id':'one for all'}",
@@ -47,6 +52,8 @@ class RecordsTest extends OnABroker {
           ",'unit':'TRY'",
           ",'type':'C'",
           ",'leg':'CR'",
+          ",'event':'D'",
+          ",'event':'removed'",
           ",'direction':'C'",
           ",'status':'odd'",
           ",'pending':{'boolean':true}",
@@ -110,6 +117,21 @@ class RecordsTest extends OnABroker {
         json("'money':{'value':1000,'currency':'JPY'}" + rest.formatted("booked")));
     assertEquals("2 records saved, 0 repeated, 1 skipped, 1 dead letters", command.once());
     assertEquals(before.plus(2, 1100), scene.books());
+  }
+
+  @Test
+  void aBatchKeepsItsDecimalMarkThoughTheProfileChanges() {
+    Command command = new Command(scene, "marks", 0);
+    command.source = "marks";
+    scene.declare("marks", "{}");
+    Bank bank = new Bank(scene.bank(), command.settings().reading());
+    Profile earlier = bank.rules().profile();
+    var record =
+        new ConsumerRecord<>("marks", 0, 0, new byte[0], json("'amount':1.250").getBytes(UTF_8));
+    Batch batch = new Batch(List.of(new RecordReader(earlier, null, "a").read(record)), 1);
+    scene.declare("marks", "{'decimal':'comma'}");
+    bank.save(Load.Part.parse("marks 0 0"), batch, earlier);
+    assertEquals(before.plus(1, 125), scene.books());
   }
 
   @Test

@@ -1,0 +1,10 @@
+# A bank restored from before its feed passed lost records (CA18)
+
+**Found by** a tester of clients. 60 of 100 were only noted, with exit 0.
+
+**Cause.** A bank that knew no stream passed for a first start.
+
+**Fix.** A start is the first only if the group has no offsets in this topic either. Brokers drop an idle group's offsets, after seven days by default, and the two cases
+then look alike again.
+
+**Test.** `HistoryTest.aRestoredBankGetsWhatItHadAndNothingElse`.
