@@ -98,8 +98,7 @@ final class Pump implements AutoCloseable {
                 topic.partition(partition), new Stretch(new OffsetAndMetadata(next), next + 1));
         });
     if (firsts.size() < 2) return;
-    RecordReader reader =
-        new RecordReader(rules.profile(), settings.reading().header(), bank.name());
+    RecordReader reader = new RecordReader(rules.profile(), settings.reading(), bank.name());
     try (Scanner scanner = new Scanner(settings, 1)) {
       scanner.scan(
           firsts,

@@ -28,7 +28,6 @@ import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.Row;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -65,6 +64,7 @@ final class RecordReader {
 
   private final Profile profile;
   private final String bank;
+  private final boolean allCorrect;
   private final String amountPath;
   private final List<String> header;
   private final Map<List<String>, Shape> shapes = new HashMap<>();
@@ -79,10 +79,11 @@ final class RecordReader {
   private final BitSet compound = new BitSet();
   private final BitSet numbers = new BitSet();
 
-  RecordReader(Profile profile, @Nullable String header, String bank) {
+  RecordReader(Profile profile, FeedSettings.Reading reading, String bank) {
+    allCorrect = reading.correct();
     this.profile = profile;
     this.bank = bank;
-    this.header = CsvText.rows(Objects.requireNonNullElse(header, FIVE)).getFirst();
+    header = CsvText.rows(Objects.requireNonNullElse(reading.header(), FIVE)).getFirst();
     profile.columns().values().forEach(name -> declare(path(name)));
     amountPath = path(profile.columns().getOrDefault(Column.AMOUNT, ""));
     if (amountPath.contains(".") && !profile.columns().containsKey(Column.CURRENCY)) {
@@ -277,7 +278,7 @@ final class RecordReader {
       if (Set.copyOf(names).size() < names.size()) throw new BadRecord("it has a field twice");
       if (shapes.size() == MOST_SHAPES) shapes.clear();
       Layout layout = new Layout(List.copyOf(names), 1, profile, Medium.BATCH, true);
-      LoneRows rows = new LoneRows(layout, bank);
+      LoneRows rows = new LoneRows(layout, bank, allCorrect);
       BitSet used = new BitSet();
       rows.header().forEach(name -> used.set(names.indexOf(name)));
       if (layout.has(Column.CURRENCY)) used.set(layout.field(Column.CURRENCY));

@@ -70,8 +70,7 @@ final class Saver {
    * @param records all that there are from the partition's position up to {@code end}
    */
   Outcome save(int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
-    RecordReader reader =
-        new RecordReader(rules.profile(), settings.reading().header(), bank.name());
+    RecordReader reader = new RecordReader(rules.profile(), settings.reading(), bank.name());
     Future<List<Item>> ahead = readAside(reader, records, 0);
     for (int to = MOST_ROWS; to < records.size(); to += MOST_ROWS) {
       List<Item> items = Tasks.result(ahead);
@@ -189,7 +188,7 @@ final class Saver {
   /** Makes a bad record of the row that the bank has refused, and returns its index. */
   private int blame(Batch batch, Refusal refusal) {
     String why = inOptions(refusal.detail().replaceFirst("^line \\d+: ", ""));
-    if (refusal.line() == 0 || batch.rows.isEmpty()) {
+    if (refusal.line() == 0 || refusal.cause().equals(Refusal.LEVEL) || batch.rows.isEmpty()) {
       throw new Failure("%s refuses the feed: %s.".formatted(bank.name(), why));
     }
     int row =

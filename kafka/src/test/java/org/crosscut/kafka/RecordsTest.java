@@ -128,7 +128,9 @@ class RecordsTest extends OnABroker {
     Profile earlier = bank.rules().profile();
     var record =
         new ConsumerRecord<>("marks", 0, 0, new byte[0], json("'amount':1.250").getBytes(UTF_8));
-    Batch batch = new Batch(List.of(new RecordReader(earlier, null, "a").read(record)), 1);
+    Batch batch =
+        new Batch(
+            List.of(new RecordReader(earlier, command.settings().reading(), "a").read(record)), 1);
     scene.declare("marks", "{'decimal':'comma'}");
     bank.save(Load.Part.parse("marks 0 0"), batch, earlier);
     assertEquals(before.plus(1, 125), scene.books());

@@ -72,6 +72,7 @@ public final class LoneRows {
   private final Layout layout;
   private final Profile profile;
   private final String holder;
+  private final boolean allCorrect;
   private final BankNames banks;
   private final Meaning meaning;
   private final int[] kept;
@@ -86,9 +87,11 @@ public final class LoneRows {
 
   /**
    * @param holder the bank whose rows they are
+   * @param allCorrect whether the sender has said that every row corrects
    * @throws Misread if no row of that layout can be read
    */
-  public LoneRows(Layout layout, String holder) {
+  public LoneRows(Layout layout, String holder, boolean allCorrect) {
+    this.allCorrect = allCorrect;
     this.layout = layout;
     this.holder = holder;
     profile = layout.profile();
@@ -99,7 +102,7 @@ public final class LoneRows {
             .distinct()
             .toList();
     banks = new BankNames(profile, members, Medium.BATCH);
-    meaning = new Meaning(layout, banks, holder).eachAlone();
+    meaning = newMeaning();
     List<String> names = layout.header();
     kept =
         IntStream.range(0, names.size())
@@ -118,6 +121,12 @@ public final class LoneRows {
             : IntStream.of(layout.unusedNamed(NAMES_ITS_CURRENCY))
                 .findFirst()
                 .orElse(Layout.ABSENT);
+  }
+
+  private Meaning newMeaning() {
+    Meaning fresh = new Meaning(layout, banks, holder).eachAlone();
+    fresh.keepCorrectionsBeforeChangeover(allCorrect);
+    return fresh;
   }
 
   /** The names of the fields that are kept. None names a currency. */
@@ -265,7 +274,7 @@ public final class LoneRows {
   }
 
   private String currencyOf(Row row, int copies) {
-    Meaning alone = new Meaning(layout, banks, holder).eachAlone();
+    Meaning alone = newMeaning();
     Currencies named = new Currencies();
     named.see(layout.currencyOfHeading(), 1);
     named.see(row.bare(layout.currencyField()), row.line());
