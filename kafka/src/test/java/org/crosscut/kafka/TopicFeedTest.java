@@ -235,7 +235,7 @@ class TopicFeedTest extends OnABroker {
   void aRecordThatLacksTheIdWhichItsSourcesOthersHaveStopsNoFeed() {
     Command command = new Command(scene, "named", 1);
     command.source = "named";
-    command.profile = "{\"outsiders\": true}";
+    scene.declare("named", "{}");
     String dated = "'amount':1,'booking_date':'2027-01-03'";
     command.send(json(dated + ",'uetr':'u1'"), json(dated), json(dated + ",'uetr':'u2'"));
     assertEquals("2 records saved, 0 repeated, 0 skipped, 1 dead letters", command.once());
