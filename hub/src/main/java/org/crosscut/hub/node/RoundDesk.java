@@ -308,7 +308,7 @@ final class RoundDesk {
 
   /** Whether this voter may not have heard of the latest rounds. */
   boolean mayBeBehind() {
-    return !voter.ready();
+    return !voter.ready() || voter.bulletin().filter(told -> told.health().behind()).isPresent();
   }
 
   /** How the round with this id stands. */

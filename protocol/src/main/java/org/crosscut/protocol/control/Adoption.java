@@ -25,6 +25,7 @@ final class Adoption {
   private final Pacer asking = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final BitSet lacking = new BitSet();
   private Directive.@Nullable Commit copy;
+  private long newestRound;
   private int turn;
   private long answeredMillis;
 
@@ -61,18 +62,26 @@ final class Adoption {
       if (best.equals(own)) files.forget();
       return Optional.empty();
     }
+    if (copy != null && best.round() != newestRound && copy.manifest().id() < best.round()) {
+      // The banks may no longer keep it.
+      copy = null;
+    }
+    newestRound = best.round();
+    // Rounds wait for a hub that publishes, so it takes only the newest.
+    boolean inTurn = !state.office().publishes();
     Directive.Commit known = copy;
-    if (known == null || Held.of(known.manifest()).compareTo(best) < 0) {
+    Held offered = known == null ? Held.NONE : Held.of(known.manifest());
+    if (known == null || (inTurn ? offered.compareTo(own) <= 0 : offered.compareTo(best) < 0)) {
       source(byBank, bank -> best.equals(byBank.get(bank)), nowMillis)
           .filter(bank -> asking.due(List.of(bank, best), nowMillis))
-          .ifPresent(bank -> effects.signal(bank, new Signal.Wanted()));
+          .ifPresent(bank -> effects.signal(bank, new Signal.Wanted(inTurn ? own.round() : 0)));
       return Optional.empty();
     }
     long round = known.manifest().id();
     Custody custody = round == own.round() ? Custody.STORED : files.custody(known.outcome());
     if (custody == Custody.ABSENT) {
       IntPredicate mayHaveIt =
-          bank -> !lacking.get(bank) && byBank.getOrDefault(bank, Held.NONE).round() == round;
+          bank -> !lacking.get(bank) && byBank.getOrDefault(bank, Held.NONE).round() >= round;
       Optional<Integer> source = source(byBank, mayHaveIt, nowMillis);
       source.ifPresent(bank ->
           download

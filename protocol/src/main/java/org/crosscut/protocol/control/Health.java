@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextRound at the publishing hub, the number that it may now give a round, or else 0
  * @param promotable at the other hub, whether it may take over on an operator's word
  * @param disagreeing the sites that list other members than this one
+ * @param behind at a hub, whether the banks have a clustering that it lacks, or it cannot tell yet
  */
 public record Health(
     boolean stale,
@@ -27,7 +28,8 @@ public record Health(
     long nextRound,
     boolean promotable,
     List<Integer> disagreeing,
-    Agenda agenda) {
+    Agenda agenda,
+    boolean behind) {
   /** That of a bank that has left. */
   static final Health DEPARTED =
       new Health(true, false, null, List.of(), "", false, 0, false, List.of(), Agenda.NONE);
@@ -35,6 +37,31 @@ public record Health(
   /** A leader of release 0.5 tells of no agenda. */
   public Health {
     agenda = Objects.requireNonNullElse(agenda, Agenda.NONE);
+  }
+
+  public Health(
+      boolean stale,
+      boolean refused,
+      @Nullable String refusal,
+      List<Integer> unreachable,
+      String stage,
+      boolean standbyLost,
+      long nextRound,
+      boolean promotable,
+      List<Integer> disagreeing,
+      Agenda agenda) {
+    this(
+        stale,
+        refused,
+        refusal,
+        unreachable,
+        stage,
+        standbyLost,
+        nextRound,
+        promotable,
+        disagreeing,
+        agenda,
+        false);
   }
 
   /** That of a hub whose log lacks the banks' epoch. */
@@ -49,10 +76,12 @@ public record Health(
         0,
         false,
         disagreeing,
-        Agenda.NONE);
+        Agenda.NONE,
+        behind);
   }
 
-  Health staleUnless(boolean fresh) {
+  /** With how recent a hub's knowledge of the banks is. */
+  Health dated(boolean fresh, boolean lagging) {
     return new Health(
         stale || !fresh,
         refused,
@@ -63,7 +92,8 @@ public record Health(
         nextRound,
         promotable,
         disagreeing,
-        agenda);
+        agenda,
+        lagging);
   }
 
   /** With what a hub knows of the members. No round opens while they are changing. */
@@ -78,6 +108,7 @@ public record Health(
         settled ? nextRound : 0,
         promotable,
         banks,
-        told);
+        told,
+        behind);
   }
 }

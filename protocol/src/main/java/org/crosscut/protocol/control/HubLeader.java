@@ -154,7 +154,9 @@ public final class HubLeader implements Decider<HubState> {
                 registrar.isSettled() && !lacksKeys(state),
                 registrar.disagreeing(nowMillis),
                 registrar.agenda())
-            .staleUnless(echoes.areFresh(registrar.circle().banks(), nowMillis));
+            .dated(
+                echoes.areFresh(registrar.circle().banks(), nowMillis),
+                registrar.mayLackAClustering(state, nowMillis));
     return banksEpoch > state.epoch() ? health.overtaken() : health;
   }
 

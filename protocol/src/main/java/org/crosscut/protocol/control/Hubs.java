@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.members.Membership;
@@ -32,7 +33,7 @@ final class Hubs {
     long calledMillis;
     Signal.@Nullable Call call;
     Signal.@Nullable Fetch fetch;
-    boolean wanted;
+    Signal.@Nullable Wanted wanted;
 
     Line(int site, long nowMillis) {
       this.site = site;
@@ -99,7 +100,7 @@ final class Hubs {
         line.call = call;
         line.calledMillis = nowMillis;
       }
-      case Signal.Wanted _ -> line.wanted = true;
+      case Signal.Wanted wanted -> line.wanted = wanted;
       case Signal.Fetch fetch -> line.fetch = fetch;
       default -> {}
     }
@@ -124,24 +125,37 @@ final class Hubs {
         && members.equals(call.members());
   }
 
-  /** Gives either hub what it has asked for of the newest clustering, and nothing else. */
+  /** Gives either hub what it has asked for of the clusterings, and nothing else. */
   void supply(BankState state) {
     for (Line line : List.of(hub, standby)) {
-      Clustering latest = state.latest().orElse(null);
-      String outcome = latest == null ? null : latest.files().outcome();
-      if (latest != null && outcome != null && line.wanted) {
-        String own = charter.configured().nameOf(charter.site());
-        Manifest rounded = latest.manifest().withCut(own, latest.manifest().cutOf(own).rounded());
-        effects.signal(
-            line.site,
-            new Signal.Copy(new Directive.Commit(rounded, outcome, state.publishedBy(), false)));
+      if (line.wanted != null) {
+        copy(state, line.wanted.after()).ifPresent(copy -> effects.signal(line.site, copy));
       }
-      if (line.fetch != null && line.fetch.outcome().equals(outcome)) {
-        files.supply(line.site, line.fetch, false);
+      Signal.Fetch fetch = line.fetch;
+      if (fetch != null
+          && state.clusterings().stream()
+              .anyMatch(kept -> fetch.outcome().equals(kept.files().outcome()))) {
+        files.supply(line.site, fetch, false);
       }
-      line.wanted = false;
+      line.wanted = null;
       line.fetch = null;
     }
+  }
+
+  /** A running round has room for only one copy under its bound, so it gives the newest. */
+  private Optional<Signal.Copy> copy(BankState state, long after) {
+    long newest = state.latestAttempt().round();
+    long least = after == 0 || state.open() ? newest : Math.min(newest, after + 1);
+    String own = charter.configured().nameOf(charter.site());
+    return state.clusterings().stream()
+        .filter(kept -> kept.manifest().id() >= least && kept.files().outcome() != null)
+        .findFirst()
+        .map(kept -> {
+          Manifest rounded = kept.manifest().withCut(own, kept.manifest().cutOf(own).rounded());
+          Attempts by =
+              rounded.id() == newest ? state.publishedBy() : Attempts.behind(List.of(kept));
+          return new Signal.Copy(new Directive.Commit(rounded, kept.outcome(), by, false));
+        });
   }
 
   /** Tells each hub that does not publish how the bank stands: at once if that is news. */

@@ -104,6 +104,17 @@ final class Registrar {
     return mandate.isWhole(state);
   }
 
+  /** An empty log cannot tell a new consortium from an old one until it has heard a bank. */
+  boolean mayLackAClustering(HubState state, long nowMillis) {
+    return stances.where(_ -> true).isEmpty()
+        ? !isWhole(state)
+        : !stances
+            .inReach(
+                nowMillis,
+                heard -> heard.latest() > state.committed().map(c -> c.manifest().id()).orElse(0L))
+            .isEmpty();
+  }
+
   void step(HubState state, long nowMillis) {
     Membership own = circle.members();
     Membership all = own.merged(known);
@@ -121,7 +132,10 @@ final class Registrar {
       if (pacer.due(gist, nowMillis)) tell(bank, own);
     }
     mandate.step(state, nowMillis);
-    if (state.current() == null && state.office().duty() != Office.Duty.STANDING_BY) {
+    if (state.current() == null
+        && state.office().duty() != Office.Duty.STANDING_BY
+        && !(entrusted.isEmpty()
+            && stances.where(heard -> !heard.stance().motions().isEmpty()).isEmpty())) {
       count(state, nowMillis);
     } else {
       poll = null;

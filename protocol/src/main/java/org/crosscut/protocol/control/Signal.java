@@ -143,8 +143,12 @@ public sealed interface Signal
     }
   }
 
-  /** From a hub that lacks a bank's newest clustering. */
-  record Wanted() implements Signal {}
+  /**
+   * From a hub that lacks a bank's newest clustering.
+   *
+   * @param after the round of its own, if it wants each one since then in turn, or else 0
+   */
+  record Wanted(long after) implements Signal {}
 
   /** The bank's answer, with its own amount rounded as at the hub that published it. */
   record Copy(Directive.Commit commit) implements Signal {}

@@ -182,10 +182,9 @@ final class Understudy implements Decider<HubState> {
     SortedMap<Integer, Signal.Answer> heard = heard(nowMillis);
     TreeSet<Integer> unreachable = new TreeSet<>();
     heard.values().forEach(answer -> unreachable.addAll(answer.unreachable()));
-    // A promotion must not stop rounds that the other hub could run.
+    // A promotion must not stop rounds that the other hub could run, now or once it is back.
     List<Integer> unheard = circle.where(bank -> !heard.containsKey(bank));
-    boolean promotable =
-        unreachable.containsAll(unheard) || unreachable.contains(charter.hub().other().site());
+    boolean promotable = unreachable.containsAll(unheard);
     unreachable.addAll(unheard);
     unreachable.remove(charter.site());
     boolean stale =

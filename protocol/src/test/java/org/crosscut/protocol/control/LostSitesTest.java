@@ -218,6 +218,40 @@ class LostSitesTest {
   }
 
   @Test
+  void theHubsOwnOutageDoesNotEither() {
+    Scene scene = new Scene(2, 2);
+    scene.part(1, scene.standby.site);
+    scene.cut(scene.hub.site);
+    scene.pass(15);
+
+    assertFalse(scene.standby.promote());
+  }
+
+  @Test
+  void aStandbyThatWasCutOffCopiesEachClusteringThatItMissed() {
+    Scene scene = new Scene(2, 2);
+    scene.cut(scene.standby.site);
+    for (int round = 2; round <= 3; round++) {
+      scene.hub.request();
+      scene.pass(20);
+    }
+    scene.heal(scene.standby.site);
+    scene.pass(10);
+
+    assertEquals(3, scene.standby.state.clusterings().size());
+    assertEquals(scene.hub.state.clusterings(), scene.standby.state.clusterings());
+  }
+
+  @Test
+  void aRebuiltHubKnowsThatItIsBehindUntilItHasTheBanksClustering() {
+    Scene scene = new Scene(2, 1);
+    scene.hub.wipe();
+    scene.until(() -> !scene.hub.health().behind());
+
+    assertEquals(1, scene.hub.state.latestAttempt().round());
+  }
+
+  @Test
   void aTakeoverIsNotGivenAsTheCauseOfAnEarlierRefusal() {
     Scene scene = new Scene(2, 2);
     scene.hub.request();

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -170,7 +171,8 @@ class StandbyTest {
     world.time.runFor(60_000);
     assertEquals(0, standby.state.epoch());
 
-    assertTrue(standby.promote());
+    assertFalse(standby.promote());
+    standby.commit(HubEvent.NewEpoch.claim(HubSite.STANDBY, 0, Instant.EPOCH));
     for (int second = 0; second < 60; second++) {
       world.hubs.forEach(SimulatedHub::request);
       world.time.runFor(1_000);

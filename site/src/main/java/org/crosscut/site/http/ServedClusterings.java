@@ -110,11 +110,15 @@ public final class ServedClusterings {
     if (FALLBACK.isBound()) return true;
     SiteState state = served();
     if (id.equals("latest")) {
-      return voter.isOvertaken(state);
+      return voter.isOvertaken(state) || lagsTheBanks();
     }
-    return !voter.ready()
+    return (!voter.ready() || lagsTheBanks())
         && id.matches("\\d{1,18}")
         && Long.parseLong(id) > state.latestAttempt().round();
+  }
+
+  private boolean lagsTheBanks() {
+    return voter.bulletin().filter(told -> told.health().behind()).isPresent();
   }
 
   private SiteState served() {
@@ -131,7 +135,7 @@ public final class ServedClusterings {
 
   /** The clusterings that this voter can serve, oldest first. */
   List<Clustering> kept(Context request) {
-    sayIfBehind(request, !voter.ready());
+    sayIfBehind(request, !voter.ready() || lagsTheBanks());
     return served().clusterings();
   }
 
