@@ -177,10 +177,12 @@ class ThreeNodesASiteTest {
   @Test
   @Order(5)
   void aRotatedTokenStopsWorkingWithoutARestart() {
-    try (ClusterClient before = ClusterClient.open(folder())) {
-      SiteClient hub = before.hub();
+    try (ClusterClient before = ClusterClient.open(folder());
+        SiteClient hub = new SiteClient(folder(), "hub", before.file().site("hub"))) {
+      SiteClient following = before.hub();
       succeed("rotate-token", folder(), "hub", "--grace", 0);
       assertTrue(Tasks.await(PATIENCE, () -> hub.send(Request.get("/v1/status")).status() == 401));
+      assertEquals(200, following.send(Request.get("/v1/status")).status());
       succeed("status", folder());
     }
   }
