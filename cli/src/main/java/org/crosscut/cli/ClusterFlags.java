@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import org.crosscut.cluster.OwnSettings;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -89,6 +90,13 @@ final class ClusterFlags {
         small || old.small(),
         old.apart(),
         standby || old.standby());
+  }
+
+  OwnSettings applyToNode(OwnSettings old) {
+    return old.with(
+        requireNonNullElse(audit, old.audit()),
+        requireNonNullElse(capture, old.capture()),
+        policy.applyTo(old.policy()));
   }
 
   private static Size resize(Size old, @Nullable Integer voters, @Nullable Integer workers) {

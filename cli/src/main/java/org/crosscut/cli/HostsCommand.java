@@ -1,5 +1,9 @@
 package org.crosscut.cli;
 
+import java.util.Map;
+import java.util.TreeMap;
+import org.crosscut.client.Failure;
+import org.crosscut.client.http.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,8 +94,31 @@ final class HostsCommand extends FolderAction {
     }
   }
 
-  private static void addStandby(ClusterFolder made, Topology topology, Terminal terminal) {
-    if (NewStandby.onHosts(made, topology)) {
+  /** Adding a standby changes no setting, so an option must not seem to. */
+  private void requireAsAsked(NodeConfig node) {
+    Map<String, Boolean> differs = new TreeMap<>();
+    differs.put("policy", !policy.applyTo(node.policy()).equals(node.policy()));
+    differs.put("bind", bind != null && !bind.equals(node.bind()));
+    differs.put("data", data != null && !Path.of(data, node.name()).equals(Path.of(node.data())));
+    differs.put("audit", audit && !node.audit());
+    differs.put("capture", capture && !node.capture());
+    differs.values().removeIf(each -> !each);
+    if (!differs.isEmpty()) {
+      throw new Failure(
+          ("%s has another %s than these options give, and nothing was changed. 'hosts' changes no"
+                  + " setting in an existing folder: edit each node.json, or leave the options out.")
+              .formatted(node.name(), String.join(" and ", differs.keySet())));
+    }
+  }
+
+  private void addStandby(ClusterFolder made, Topology topology, Terminal terminal) {
+    boolean known = ClusterFile.read(folder).hubs().contains(NodeConfig.STANDBY);
+    boolean own = NewStandby.onHosts(made, topology, site, this::requireAsAsked);
+    if (known) {
+      terminal.print("%s has its standby already, so no node.json was changed.", folder);
+      return;
+    }
+    if (own) {
       printNodes(made, topology.members(NodeConfig.STANDBY), terminal);
     } else {
       terminal.print("Added the standby's addresses. Give its standby.pem to 'crosscut trust'.");

@@ -1,5 +1,7 @@
 package org.crosscut.cli;
 
+import java.util.function.UnaryOperator;
+import org.crosscut.cluster.OwnSettings;
 import java.util.Optional;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.RoundRequest;
@@ -14,8 +16,12 @@ final class Steps {
   private Steps() {}
 
   static void up(LocalCluster cluster, ClusterSpec spec, Terminal terminal) {
+    up(cluster, spec, UnaryOperator.identity(), terminal);
+  }
+
+  static void up(LocalCluster cluster, ClusterSpec spec, UnaryOperator<OwnSettings> options, Terminal terminal) {
     long start = System.nanoTime();
-    cluster.up(spec, terminal);
+    cluster.up(spec, options, terminal);
     terminal.print(
         "%s and %s are up: %d nodes, in %.1f s.",
         spec.banks().size() == 1 ? "1 bank" : spec.banks().size() + " banks",

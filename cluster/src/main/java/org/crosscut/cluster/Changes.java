@@ -24,8 +24,12 @@ final class Changes {
       throw new Failure("this cluster has a standby, which it cannot lose.");
     }
     if (running && !old.equals(wanted)) {
-      throw new Failure("the cluster is running with other options. Run 'crosscut down' first.");
+      throw whileRunning();
     }
+  }
+
+  static Failure whileRunning() {
+    return new Failure("the cluster is running with other options. Run 'crosscut down' first.");
   }
 
   private static String describe(ClusterSpec.Size size) {

@@ -71,7 +71,13 @@ public record ClusterFolder(Path path) {
       @Nullable Address link,
       boolean audit,
       boolean capture,
-      Policy policy) {}
+      Policy policy) {
+    /** What a new node begins with. */
+    OwnSettings of(String node) {
+      String data = dataRoot == null ? "data" : dataRoot + "/" + node;
+      return new OwnSettings(data, "keys", bind, audit, capture, policy);
+    }
+  }
 
   public boolean isMade() {
     return Files.exists(path.resolve(ClusterFile.NAME)) && !isUnfinished();
@@ -94,7 +100,7 @@ public record ClusterFolder(Path path) {
     for (String site : own) {
       tokens.put(site, makeSecrets(site, topology));
     }
-    write(topology, settings, tokens);
+    write(topology, settings, Map.of(), tokens);
     SiteKeys.trust(this, List.of());
   }
 
@@ -182,11 +188,11 @@ public record ClusterFolder(Path path) {
     return SiteTokens.create(voterKeys);
   }
 
-  /** Writes the configuration again, with the same keys and tokens. */
-  void reconfigure(Topology topology, Settings settings) {
+  /** Writes the configuration again, with the same keys and tokens, and these nodes' own settings. */
+  void reconfigure(Topology topology, Settings settings, Map<String, OwnSettings> kept) {
     Map<String, SiteTokens> tokens = new LinkedHashMap<>();
     ClusterFile.read(path).sites().forEach((name, site) -> tokens.put(name, SiteTokens.of(site)));
-    write(topology, settings, tokens);
+    write(topology, settings, kept, tokens);
   }
 
   /** Runs a change to the folder or its processes while no other command does. */
@@ -251,10 +257,10 @@ public record ClusterFolder(Path path) {
   }
 
   /** Only the sites with tokens get configuration, but cluster.json lists all. */
-  private void write(Topology topology, Settings settings, Map<String, SiteTokens> tokens) {
+  private void write(Topology topology, Settings settings, Map<String, OwnSettings> kept, Map<String, SiteTokens> tokens) {
     Map<String, ClusterFile.Site> sites = new LinkedHashMap<>();
     for (String site : topology.sites().keySet()) {
-      sites.put(site, writeSite(site, topology, settings, tokens.get(site)));
+      sites.put(site, writeSite(site, topology, settings, kept, tokens.get(site)));
     }
     String linkFolder = path.resolve(Link.NAME).toString();
     var link =
@@ -265,10 +271,16 @@ public record ClusterFolder(Path path) {
   /** Configures a site's nodes if it has tokens here, and returns its entry in cluster.json. */
   ClusterFile.Site writeSite(
       String site, Topology topology, Settings settings, @Nullable SiteTokens tokens) {
+    return writeSite(site, topology, settings, Map.of(), tokens);
+  }
+
+  private ClusterFile.Site writeSite(
+      String site, Topology topology, Settings settings, Map<String, OwnSettings> kept, @Nullable SiteTokens tokens) {
     List<ClusterFile.Node> voters = new ArrayList<>();
     List<ClusterFile.Node> workers = new ArrayList<>();
     for (Member member : topology.members(site)) {
-      NodeConfig config = configOf(site, member, topology, settings);
+      OwnSettings chosen = kept.getOrDefault(member.name(), settings.of(member.name()));
+      NodeConfig config = configOf(site, member, topology, settings.link, chosen);
       if (tokens != null) {
         Folders.writeJson(config(member.name()), config);
       }
@@ -280,23 +292,18 @@ public record ClusterFolder(Path path) {
     return new ClusterFile.Site(ca, own.operator(), own.byRole(), voters, workers);
   }
 
-  private NodeConfig configOf(String site, Member member, Topology topology, Settings settings) {
+  private NodeConfig configOf(String site, Member member, Topology topology, @Nullable Address link, OwnSettings own) {
     Map<String, List<Address>> gateways = topology.gateways();
     gateways.remove(site);
     return new NodeConfig(
         NodeConfig.VERSION,
         site,
         member.name(),
-        settings.dataRoot == null ? "data" : settings.dataRoot + "/" + member.name(),
-        "keys",
-        settings.bind,
+own.data(), own.keys(), own.bind(),
         listedBanks(site).orElse(topology.banks()),
         topology.members(site),
         gateways,
-        settings.link,
-        settings.audit,
-        settings.capture,
-        settings.policy,
+link, own.audit(), own.capture(), own.policy(),
         new VoterFiles(this, site).voting());
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.cluster;
 
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -120,6 +121,11 @@ public final class LocalCluster implements AutoCloseable {
    * @param spec may differ from an existing cluster's only in what {@link Changes} allows
    */
   public void up(ClusterSpec spec, Reporter reporter) {
+    up(spec, OwnSettings.change(spec().orElse(spec), spec), reporter);
+  }
+
+  /** The same, where {@code options} alone says what changes in an existing node's own settings. */
+  public void up(ClusterSpec spec, UnaryOperator<OwnSettings> options, Reporter reporter) {
     OpenFiles.check(spec);
     createFolder();
     List<String> started = new ArrayList<>();
@@ -128,7 +134,7 @@ public final class LocalCluster implements AutoCloseable {
       folder.locked(() -> {
         requireOpen();
         LocalSetup setup = new LocalSetup(this, folder, repeatable);
-        setup.prepare(spec, claim, reporter);
+        setup.prepare(spec, options, claim, reporter);
         setup.spawnAll(started, reporter);
       });
       closeClient();

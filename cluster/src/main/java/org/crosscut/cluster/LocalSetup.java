@@ -1,5 +1,8 @@
 package org.crosscut.cluster;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -24,8 +27,7 @@ record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable
   private static final Duration START_LIMIT = Duration.ofSeconds(30);
 
   /** Writes the configuration, unless processes are running on it, and claims its ports. */
-  void prepare(ClusterSpec spec, List<PortBlock> claims, Reporter reporter) {
-
+  void prepare(ClusterSpec spec, UnaryOperator<OwnSettings> options, List<PortBlock> claims, Reporter reporter) {
     if (!folder.isMade()) {
       claims.add(LocalSettings.makeCluster(folder, spec));
       if (repeatable) {
@@ -43,7 +45,11 @@ record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable
         old.presentSpec(),
         spec.banks().equals(old.spec().banks()) ? spec.withBanks(old.presentSpec().banks()) : spec,
         running);
+    Map<String, OwnSettings> before = OwnSettings.in(folder, old.shared());
+    Map<String, OwnSettings> own = new LinkedHashMap<>(before);
+    own.replaceAll((_, each) -> options.apply(each));
     if (running) {
+      if (!own.equals(before)) throw Changes.whileRunning();
       return;
     }
     LocalSettings settings = old.reclaim(spec.withBanks(old.spec().banks()), claims);
@@ -53,8 +59,13 @@ record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable
     if (spec.standby() && !old.spec().standby()) {
       NewStandby.add(folder, settings.topology(), settings.banks(), true);
     }
-    folder.reconfigure(settings.topology(), settings.shared());
+    folder.reconfigure(settings.topology(), settings.shared(), own);
     settings.write(folder.path());
+    List<String> edited =
+        own.keySet().stream().filter(node -> !settings.shared().of(node).equals(own.get(node))).toList();
+    if (!edited.isEmpty()) {
+      reporter.note("Kept the edits in the node.json of " + String.join(", ", edited) + ".");
+    }
   }
 
   /**

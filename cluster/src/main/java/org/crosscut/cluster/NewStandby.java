@@ -1,5 +1,7 @@
 package org.crosscut.cluster;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,23 +29,30 @@ public final class NewStandby {
    * its own operator makes them, and its certificate comes by {@link SiteKeys#trust}.
    *
    * @param topology from the cluster's list of hosts, with the standby's lines
+   * @param site the one that the operator takes the folder to be of, if any
+   * @param check may refuse a node's settings, before anything changes
    * @return whether its keys are here
    */
-  public static boolean onHosts(ClusterFolder folder, Topology topology) {
+  public static boolean onHosts(ClusterFolder folder, Topology topology, @Nullable String site, Consumer<NodeConfig> check) {
     ClusterFile file = ClusterFile.read(folder.path());
     if (file.link() != null) {
       throw new Failure(
           folder.path() + " is a local cluster, which gains a standby by 'up --standby'.");
     }
     if (!topology.banks().containsAll(file.banks())
-        || (file.sites().keySet().stream().allMatch(site -> folder.listedBanks(site).isEmpty())
+        || (file.sites().keySet().stream().allMatch(each -> folder.listedBanks(each).isEmpty())
             && !file.banks().equals(topology.banks()))) {
       throw new Failure(
           "the list has the banks %s, but this cluster's are %s."
               .formatted(topology.banks(), file.banks()));
     }
     boolean own =
-        file.sites().keySet().stream().allMatch(site -> Files.isDirectory(folder.authority(site)));
+        file.sites().keySet().stream().allMatch(each -> Files.isDirectory(folder.authority(each)));
+    if (site != null && !Files.isDirectory(folder.authority(site)) && !(own && site.equals(SITE))) {
+      throw new Failure(
+          "%s is not the folder of %s, which needs a new or empty one.".formatted(folder.path(), site));
+    }
+    NewWorkers.configs(folder, file.nodes()).forEach(check);
     folder.locked(() -> add(folder, topology, topology.banks(), own));
     return own;
   }

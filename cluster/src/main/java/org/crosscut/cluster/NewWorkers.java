@@ -164,6 +164,6 @@ public final class NewWorkers {
     return nodes.stream()
         .map(node -> folder.config(node.name()))
         .filter(Files::exists)
-        .map(file -> Folders.readJson(file, NodeConfig.class));
+        .map(OwnSettings::fileAt);
   }
 }

@@ -63,7 +63,7 @@ public final class Retirement {
     if (!Files.exists(file)) {
       return;
     }
-    NodeConfig config = Folders.readJson(file, NodeConfig.class);
+    NodeConfig config = OwnSettings.fileAt(file);
     var members = config.members().stream().filter(node -> !node.name().equals(worker)).toList();
     if (!members.equals(config.members())) {
       Folders.writeJson(file, NewWorkers.configOf(config, config.name(), config.data(), members));

@@ -99,7 +99,7 @@ record VoterFiles(ClusterFolder folder, String site) {
 
   /** Gives a voter its new address, and a certificate for that. */
   void move(Member voter) {
-    NodeConfig old = Folders.readJson(folder.config(voter.name()), NodeConfig.class);
+    NodeConfig old = OwnSettings.fileAt(folder.config(voter.name()));
     try {
       SiteKeys.issue(folder, site, voter);
     } catch (IOException e) {

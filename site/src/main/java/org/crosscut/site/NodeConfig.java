@@ -1,5 +1,8 @@
 package org.crosscut.site;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -73,6 +76,7 @@ public record NodeConfig(
    *
    * @param machine any name for what the node runs on, where its host does not tell
    */
+  @JsonIgnoreProperties("raft_port")
   public record Member(
       String name,
       String host,
@@ -214,26 +218,37 @@ public record NodeConfig(
 
   /** Reads the file, and makes its folders absolute. */
   public static NodeConfig read(Path file) {
+    NodeConfig read = readAsWritten(file);
+    Path beside = file.toAbsolutePath();
+    return new NodeConfig(
+        read.version,
+        read.site,
+        read.name,
+        beside.resolveSibling(read.data).normalize().toString(),
+        beside.resolveSibling(read.keys).normalize().toString(),
+        read.bind,
+        read.banks,
+        read.members,
+        read.gateways,
+        read.link,
+        read.audit,
+        read.capture,
+        read.policy,
+        read.voting);
+  }
+
+  /** People edit the file, so a misspelled or misplaced setting is refused and not passed over. */
+  public static NodeConfig readAsWritten(Path file) {
     try {
-      NodeConfig read = Json.read(Files.readAllBytes(file), NodeConfig.class);
-      Path beside = file.toAbsolutePath();
-      return new NodeConfig(
-          read.version,
-          read.site,
-          read.name,
-          beside.resolveSibling(read.data).normalize().toString(),
-          beside.resolveSibling(read.keys).normalize().toString(),
-          read.bind,
-          read.banks,
-          read.members,
-          read.gateways,
-          read.link,
-          read.audit,
-          read.capture,
-          read.policy,
-          read.voting);
+      return Json.MAPPER
+          .readerFor(NodeConfig.class)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(Files.readAllBytes(file));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the configuration " + file, e);
+    } catch (UnrecognizedPropertyException e) {
+      throw new IllegalArgumentException(
+          "%s: \"%s\" is no setting, or is in the wrong place".formatted(file, e.getPropertyName()), e);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + ": " + e.getOriginalMessage(), e);
     }
