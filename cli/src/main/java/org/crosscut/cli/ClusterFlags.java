@@ -1,12 +1,12 @@
 package org.crosscut.cli;
 
-import org.crosscut.cluster.OwnSettings;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.ClusterSpec.Size;
+import org.crosscut.cluster.OwnSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,14 +1,14 @@
 package org.crosscut.cli;
 
-import java.util.Map;
-import java.util.TreeMap;
-import org.crosscut.client.Failure;
-import org.crosscut.client.http.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import org.crosscut.client.Failure;
+import org.crosscut.client.http.ClusterFile;
 import org.crosscut.cluster.ClusterFolder;
 import org.crosscut.cluster.NewStandby;
 import org.crosscut.cluster.SiteKeys;

@@ -1,14 +1,14 @@
 package org.crosscut.cli;
 
-import java.util.function.UnaryOperator;
-import org.crosscut.cluster.OwnSettings;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.OwnSettings;
 import org.crosscut.protocol.Manifest;
 
 /** The steps that {@code run} and {@code demo} share with single commands, and what each says. */
@@ -19,7 +19,11 @@ final class Steps {
     up(cluster, spec, UnaryOperator.identity(), terminal);
   }
 
-  static void up(LocalCluster cluster, ClusterSpec spec, UnaryOperator<OwnSettings> options, Terminal terminal) {
+  static void up(
+      LocalCluster cluster,
+      ClusterSpec spec,
+      UnaryOperator<OwnSettings> options,
+      Terminal terminal) {
     long start = System.nanoTime();
     cluster.up(spec, options, terminal);
     terminal.print(

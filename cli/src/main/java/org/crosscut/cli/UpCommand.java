@@ -27,7 +27,11 @@ final class UpCommand extends FolderAction {
   @Override
   void run(Terminal terminal) {
     try (LocalCluster cluster = localCluster()) {
-      Steps.up(cluster, flags.applyTo(cluster.spec().orElseGet(this::newSpec)), flags::applyToNode, terminal);
+      Steps.up(
+          cluster,
+          flags.applyTo(cluster.spec().orElseGet(this::newSpec)),
+          flags::applyToNode,
+          terminal);
       terminal.print("Addresses and tokens are in %s.", folder.resolve(ClusterFile.NAME));
     }
   }

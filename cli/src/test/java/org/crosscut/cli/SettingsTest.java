@@ -22,7 +22,14 @@ class SettingsTest {
   @Test
   void upKeepsEditsAndAnOptionSetsOnlyItself() throws IOException {
     Path dir = scratch.resolve("cluster");
-    succeed("up", dir, "--banks=a", "--nodes-per-bank=1", "--hub-nodes=1", "--small", "--window-days=30");
+    succeed(
+        "up",
+        dir,
+        "--banks=a",
+        "--nodes-per-bank=1",
+        "--hub-nodes=1",
+        "--small",
+        "--window-days=30");
     try {
       Path file = new ClusterFolder(dir).config("a-1");
       edit(file, "P30D", "P365D");
@@ -51,11 +58,13 @@ class SettingsTest {
     Path dir = scratch.resolve("north");
     succeed("hosts", dir, list, "--site=north", "--keep=3");
     for (String option :
-        List.of("--no-flows", "--window-days=9", "--bind=::1", "--data=/d", "--audit", "--capture")) {
+        List.of(
+            "--no-flows", "--window-days=9", "--bind=::1", "--data=/d", "--audit", "--capture")) {
       refuse("nothing was changed", "hosts", dir, list, "--site=north", option);
     }
     refuse("not the folder of hub", "hosts", dir, list, "--site=hub");
-    assertContains(succeed("hosts", dir, list, "--site=north", "--keep=3"), "no node.json was changed");
+    assertContains(
+        succeed("hosts", dir, list, "--site=north", "--keep=3"), "no node.json was changed");
   }
 
   private static void edit(Path file, String old, String now) throws IOException {

@@ -188,7 +188,9 @@ public record ClusterFolder(Path path) {
     return SiteTokens.create(voterKeys);
   }
 
-  /** Writes the configuration again, with the same keys and tokens, and these nodes' own settings. */
+  /**
+   * Writes the configuration again, with the same keys and tokens, and these nodes' own settings.
+   */
   void reconfigure(Topology topology, Settings settings, Map<String, OwnSettings> kept) {
     Map<String, SiteTokens> tokens = new LinkedHashMap<>();
     ClusterFile.read(path).sites().forEach((name, site) -> tokens.put(name, SiteTokens.of(site)));
@@ -257,7 +259,11 @@ public record ClusterFolder(Path path) {
   }
 
   /** Only the sites with tokens get configuration, but cluster.json lists all. */
-  private void write(Topology topology, Settings settings, Map<String, OwnSettings> kept, Map<String, SiteTokens> tokens) {
+  private void write(
+      Topology topology,
+      Settings settings,
+      Map<String, OwnSettings> kept,
+      Map<String, SiteTokens> tokens) {
     Map<String, ClusterFile.Site> sites = new LinkedHashMap<>();
     for (String site : topology.sites().keySet()) {
       sites.put(site, writeSite(site, topology, settings, kept, tokens.get(site)));
@@ -275,7 +281,11 @@ public record ClusterFolder(Path path) {
   }
 
   private ClusterFile.Site writeSite(
-      String site, Topology topology, Settings settings, Map<String, OwnSettings> kept, @Nullable SiteTokens tokens) {
+      String site,
+      Topology topology,
+      Settings settings,
+      Map<String, OwnSettings> kept,
+      @Nullable SiteTokens tokens) {
     List<ClusterFile.Node> voters = new ArrayList<>();
     List<ClusterFile.Node> workers = new ArrayList<>();
     for (Member member : topology.members(site)) {
@@ -292,18 +302,24 @@ public record ClusterFolder(Path path) {
     return new ClusterFile.Site(ca, own.operator(), own.byRole(), voters, workers);
   }
 
-  private NodeConfig configOf(String site, Member member, Topology topology, @Nullable Address link, OwnSettings own) {
+  private NodeConfig configOf(
+      String site, Member member, Topology topology, @Nullable Address link, OwnSettings own) {
     Map<String, List<Address>> gateways = topology.gateways();
     gateways.remove(site);
     return new NodeConfig(
         NodeConfig.VERSION,
         site,
         member.name(),
-own.data(), own.keys(), own.bind(),
+        own.data(),
+        own.keys(),
+        own.bind(),
         listedBanks(site).orElse(topology.banks()),
         topology.members(site),
         gateways,
-link, own.audit(), own.capture(), own.policy(),
+        link,
+        own.audit(),
+        own.capture(),
+        own.policy(),
         new VoterFiles(this, site).voting());
   }
 

@@ -1,14 +1,14 @@
 package org.crosscut.cluster;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
@@ -27,7 +27,11 @@ record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable
   private static final Duration START_LIMIT = Duration.ofSeconds(30);
 
   /** Writes the configuration, unless processes are running on it, and claims its ports. */
-  void prepare(ClusterSpec spec, UnaryOperator<OwnSettings> options, List<PortBlock> claims, Reporter reporter) {
+  void prepare(
+      ClusterSpec spec,
+      UnaryOperator<OwnSettings> options,
+      List<PortBlock> claims,
+      Reporter reporter) {
     if (!folder.isMade()) {
       claims.add(LocalSettings.makeCluster(folder, spec));
       if (repeatable) {
@@ -62,7 +66,9 @@ record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable
     folder.reconfigure(settings.topology(), settings.shared(), own);
     settings.write(folder.path());
     List<String> edited =
-        own.keySet().stream().filter(node -> !settings.shared().of(node).equals(own.get(node))).toList();
+        own.keySet().stream()
+            .filter(node -> !settings.shared().of(node).equals(own.get(node)))
+            .toList();
     if (!edited.isEmpty()) {
       reporter.note("Kept the edits in the node.json of " + String.join(", ", edited) + ".");
     }

@@ -1,7 +1,5 @@
 package org.crosscut.cluster;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,11 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a cluster that has one hub a standby. It is listed in cluster.json last, so a command that
@@ -33,7 +33,8 @@ public final class NewStandby {
    * @param check may refuse a node's settings, before anything changes
    * @return whether its keys are here
    */
-  public static boolean onHosts(ClusterFolder folder, Topology topology, @Nullable String site, Consumer<NodeConfig> check) {
+  public static boolean onHosts(
+      ClusterFolder folder, Topology topology, @Nullable String site, Consumer<NodeConfig> check) {
     ClusterFile file = ClusterFile.read(folder.path());
     if (file.link() != null) {
       throw new Failure(
@@ -50,7 +51,8 @@ public final class NewStandby {
         file.sites().keySet().stream().allMatch(each -> Files.isDirectory(folder.authority(each)));
     if (site != null && !Files.isDirectory(folder.authority(site)) && !(own && site.equals(SITE))) {
       throw new Failure(
-          "%s is not the folder of %s, which needs a new or empty one.".formatted(folder.path(), site));
+          "%s is not the folder of %s, which needs a new or empty one."
+              .formatted(folder.path(), site));
     }
     NewWorkers.configs(folder, file.nodes()).forEach(check);
     folder.locked(() -> add(folder, topology, topology.banks(), own));

@@ -1,14 +1,14 @@
 package org.crosscut.cluster;
 
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.Failure;
+import org.crosscut.client.http.ClusterFile;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Policy;
 
@@ -29,10 +29,11 @@ public record OwnSettings(
     for (ClusterFile.Site site : ClusterFile.read(folder.path()).sites().values()) {
       List<String> nodes = site.all().map(ClusterFile.Node::name).toList();
       nodes.forEach(node -> read(folder, node).ifPresent(own -> all.put(node, own)));
-      Optional<OwnSettings> first = nodes.stream().filter(all::containsKey).findFirst().map(all::get);
+      Optional<OwnSettings> first =
+          nodes.stream().filter(all::containsKey).findFirst().map(all::get);
       for (String node : nodes) {
-        first.ifPresent(
-            like -> all.putIfAbsent(node, shared.of(node).with(like.audit, like.capture, like.policy)));
+        first.ifPresent(like ->
+            all.putIfAbsent(node, shared.of(node).with(like.audit, like.capture, like.policy)));
       }
     }
     return all;

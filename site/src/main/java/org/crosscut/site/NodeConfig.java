@@ -1,8 +1,6 @@
 package org.crosscut.site;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -22,6 +20,8 @@ import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /**
  * One node's configuration file: this record as JSON, version 1.
@@ -248,7 +248,8 @@ public record NodeConfig(
       throw new UncheckedIOException("cannot read the configuration " + file, e);
     } catch (UnrecognizedPropertyException e) {
       throw new IllegalArgumentException(
-          "%s: \"%s\" is no setting, or is in the wrong place".formatted(file, e.getPropertyName()), e);
+          "%s: \"%s\" is no setting, or is in the wrong place".formatted(file, e.getPropertyName()),
+          e);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + ": " + e.getOriginalMessage(), e);
     }

@@ -61,6 +61,108 @@ class AuditTest {
   }
 
   @Test
+  void noRouteChangesASiteWhoseAuditLogFails() throws IOException {
+    Caller bank = cluster.at("bank0");
+    String pinned = "/v1/cases/" + Published.CASE;
+    Request unpin = bank.afterReading(pinned, pinned + "/unpin", Map.of());
+    for (String site : Published.SITES) {
+      List<Request> changes = new ArrayList<>(changesAt(site));
+      if (site.equals("bank0")) changes.add(unpin);
+      changes.add(Request.postJson("/v1/level/hold", Map.of()));
+      Path file = Disk.list(cluster.cluster().data(site + "-1").resolve("audit/main")).getLast();
+      Path aside = Files.move(file, file.resolveSibling("aside"));
+      Path inTheWay = Files.createDirectory(file.resolveSibling("9".repeat(16) + ".jsonl"));
+      try {
+        for (Request change : changes) {
+          assertEquals(
+              "this node cannot write its audit log; ask another",
+              cluster.at(site).expect(503, change).detail());
+        }
+      } finally {
+        Files.move(aside, file);
+        Files.delete(inTheWay);
+      }
+      assertFalse(cluster.at(site).json("/v1/status").requiredAt("/level/held").asBoolean());
+    }
+    bank.expect(200, pinned);
+  }
+
+  @Test
+  void everyChangeHasALineBeforeItAndOneWithItsStatus() {
+    for (String site : Published.SITES) {
+      for (Request change : changesAt(site)) {
+        List<JsonNode> lines =
+            cluster.at(site).auditLines("main", () -> cluster.at(site).ask(change));
+        assertEquals(
+            List.of(false, true),
+            lines.stream().map(line -> line.has("status")).toList(),
+            change.path());
+      }
+    }
+  }
+
+  /** Another test holds the description to the routes that a node has. */
+  private List<Request> changesAt(String site) {
+    return cluster.description().operationsAt(site).stream()
+        .filter(call -> !call.method().equals("GET") && !call.path().equals("/v1/transfers"))
+        .map(Description.Operation::example)
+        .toList();
+  }
+
+  @Test
+  void linesNameTheirSubjectsByLastingNames() {
+    Caller bank = cluster.at("bank0");
+    String ring = bank.json(LATEST + "/candidates/1").required("id").asString();
+    Map<String, Request> calls =
+        Map.of(
+            ring,
+            Request.postJson(LATEST + "/candidates/1/dismiss", Map.of()),
+            "F1-1",
+            Request.get(LATEST + "/flows/1/evidence"),
+            "F9-9@9",
+            Request.postJson("/v1/cases/f9-9@9/unpin", Map.of()),
+            "nobody",
+            Request.postJson("/v1/members/leave", Map.of("bank", "nobody")),
+            "bank0-1",
+            Request.postJson("/v1/voters/remove", Map.of("node", "bank0-1")),
+            "2000000000",
+            Request.putJson("/v1/names", "{\"limit\": 2000000000}"),
+            Published.SOURCE,
+            Request.putJson("/v1/sources/" + Published.SOURCE, Published.PROFILE));
+    calls.forEach((subject, call) ->
+        assertEquals(
+            List.of(subject),
+            bank.auditLines("main", () -> bank.ask(call)).stream()
+                .map(line -> Caller.fields(line, "subject"))
+                .distinct()
+                .toList()));
+  }
+
+  @Test
+  void aRefusedTokenLeavesItsAddressOnAnyRoute() {
+    Runnable feed = () -> cluster.with("bank0", "old").expect(401, Published.batch("key"));
+    assertEquals(
+        "other_call POST /v1/transfers 127.0.0.1",
+        Caller.fields(
+            cluster.at("bank0").audited("anonymous", feed).getFirst(),
+            "action",
+            "subject",
+            "address"));
+  }
+
+  @Test
+  void repliesNameTheVotersThoughNoneWasAddedOrRemoved() {
+    assertEquals(
+        cluster.entry("bank0").nodes().getFirst().url(),
+        cluster
+            .at("bank0")
+            .get("/v1/status")
+            .headers()
+            .firstValue("Crosscut-Voters")
+            .orElseThrow());
+  }
+
+  @Test
   void callersWithoutATokenHaveATrailOfTheirOwn() {
     Runnable lookUp =
         () -> cluster.with("bank0", "guess").get(LATEST + "/accounts/" + "7".repeat(999));
@@ -88,6 +190,7 @@ class AuditTest {
       hub.get(LATEST + "/accounts/PLANTED");
       hub.get("/v1/clusterings/PLANTED/audit/sparsifier?account=PLANTED");
       hub.get("/v1/audit?after=PLANTED");
+      hub.ask(Request.postJson("/v1/voters/remove", Map.of("node", "PLANTED")));
       hub.ask(Request.postJson("/v1/rounds", Map.of("k", 2, "method", "PLANTED")));
     }
     String node = cluster.entry("hub").nodes().getFirst().name();

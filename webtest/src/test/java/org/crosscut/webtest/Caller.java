@@ -72,7 +72,7 @@ record Caller(SiteClient client, Description description) {
   }
 
   /** The entries that the action adds to a trail of the audit log, apart from reads of the log. */
-  List<JsonNode> audited(String trail, Runnable action) {
+  List<JsonNode> auditLines(String trail, Runnable action) {
     long before = json("/v1/audit?limit=0&trail=" + trail).path("last").asLong();
     action.run();
     return json("/v1/audit?trail=" + trail + "&after=" + before)
@@ -80,6 +80,11 @@ record Caller(SiteClient client, Description description) {
         .valueStream()
         .filter(entry -> !entry.path("action").asString().equals("read_audit_log"))
         .toList();
+  }
+
+  /** Of those, one for each call: that with its status. */
+  List<JsonNode> audited(String trail, Runnable action) {
+    return auditLines(trail, action).stream().filter(entry -> entry.has("status")).toList();
   }
 
   /** The audit log's steps of rounds, each as "action round by". */

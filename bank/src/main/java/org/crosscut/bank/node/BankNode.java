@@ -51,10 +51,10 @@ public final class BankNode {
       node.repeat("sweep", TIDY_EVERY, () -> sweep(voter, ledger));
       new VoterService(ledger, voter.files(), tables).serve(node);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
-      Api api = new Api(voter);
       FlowFiles flowFiles = new FlowFiles(voter.files());
       ServedClusterings servedClusterings =
           new ServedClusterings(voter, kept -> flowFiles.of(kept).watchedFlows());
+      Api api = new Api(voter, servedClusterings);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, role.desk());
       Decisions decisions = new Decisions(voter);

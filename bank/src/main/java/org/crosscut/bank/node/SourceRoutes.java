@@ -12,6 +12,7 @@ import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.Tokens.Role;
+import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.node.Voter;
@@ -26,9 +27,13 @@ record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake) {
     api.get("/v1/loads", Api.INGEST, request -> Api.json(request, current().holdings()));
     api.get("/v1/sources", INGEST_OR_ADMIN, this::list);
     api.get("/v1/sources/{source}", INGEST_OR_ADMIN, this::show);
-    api.put("/v1/sources/{source}", Api.INGEST, TransferRoutes.refusing(this::declare));
+    api.put(
+        "/v1/sources/{source}",
+        Api.INGEST,
+        Action.DECLARE_SOURCE,
+        TransferRoutes.refusing(this::declare));
     api.get("/v1/names", INGEST_OR_ADMIN, request -> Api.json(request, current().names()));
-    api.put("/v1/names", Api.ADMIN, TransferRoutes.refusing(this::limit));
+    api.put("/v1/names", Api.ADMIN, Action.LIMIT_NAMES, TransferRoutes.refusing(this::limit));
     api.metrics()
         .gauge(
             "ledger_names",
@@ -65,10 +70,10 @@ record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake) {
     Api.json(request, Json.MAPPER.readTree(intake.declare(request.pathParam("source"), json)));
   }
 
-  private void limit(Context request) throws IOException {
+  private void limit(Context request) {
     JsonNode limit;
     try {
-      limit = Json.MAPPER.readTree(TransferRoutes.body(request)).path("limit");
+      limit = Json.MAPPER.readTree(request.bodyAsBytes()).path("limit");
     } catch (JacksonException _) {
       throw new ApiError(400, "the body is not JSON");
     }

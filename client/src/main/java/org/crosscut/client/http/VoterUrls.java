@@ -3,6 +3,7 @@ package org.crosscut.client.http;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +14,7 @@ final class VoterUrls {
   private final Map<String, String> byName = new HashMap<>();
 
   private List<String> listed = List.of();
+  private List<String> first = List.of();
   private List<String> learned = List.of();
 
   VoterUrls(ClusterFile.Site entry) {
@@ -26,7 +28,15 @@ final class VoterUrls {
 
   /** Takes a reply's {@link org.crosscut.site.http.VoterList#HEADER}. */
   synchronized void learn(String header) {
-    learned = Stream.of(header.split(" ", -1)).filter(url -> url.startsWith("https://")).toList();
+    List<String> urls =
+        Stream.of(header.split(" ", -1)).filter(url -> url.startsWith("https://")).toList();
+    if (first.isEmpty()) first = urls;
+    // A client that goes through a proxy keeps to it, until the voters change.
+    if (listed.stream().map(this::of).anyMatch(urls::contains)
+        || !learned.isEmpty()
+        || !Set.copyOf(first).equals(Set.copyOf(urls))) {
+      learned = urls;
+    }
   }
 
   synchronized List<String> listed() {

@@ -37,8 +37,8 @@ public final class HubNode {
       marks.start(node, () -> !voter.log().identity().isEmpty());
       voter.recallSilence(diary.outages(Instant.now()));
       Jury jury = role.convene(voter);
-      Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
+      Api api = new Api(voter, servedClusterings);
       RoundDesk desk = new RoundDesk(voter, jury);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, Dismissals.NONE);

@@ -1,8 +1,10 @@
 package org.crosscut.site.audit;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Instant;
 import java.util.Locale;
+import org.crosscut.base.Levels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,21 +12,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param by the token's name, or {@code schedule}; absent if the caller had no valid token
  * @param address the caller's
- * @param status of the HTTP reply
+ * @param status of the HTTP reply; absent in the line that comes before a change
  * @param round which is also the id of its clustering
  * @param account as asked for; only a bank has calls that name one
  * @param candidate a rank
+ * @param subject the lasting name of the lead, case, bank, voter or source, or the value set
  * @param reason why a round was refused
  */
 public record AuditEntry(
     Instant at,
-    Action action,
+    @JsonAlias(AuditLine.NEWER_ACTION) Action action,
     @Nullable String by,
     @Nullable String address,
     @Nullable Integer status,
     @Nullable Long round,
     @Nullable String account,
     @Nullable Integer candidate,
+    @Nullable String subject,
     @Nullable String reason) {
 
   /** The calls that are recorded, and then the steps of a round. */
@@ -57,9 +61,21 @@ public record AuditEntry(
     RELEASE_LEVEL,
     ADD_VOTER,
     REMOVE_VOTER,
+    DECLARE_SOURCE,
+    LIMIT_NAMES,
+    /** One that is recorded only because its token was refused. */
+    OTHER_CALL,
     ROUND_BEGAN,
     ROUND_PUBLISHED,
     ROUND_REFUSED;
+
+    /** The level whose releases can all read it. */
+    int level() {
+      return switch (this) {
+        case DECLARE_SOURCE, LIMIT_NAMES, OTHER_CALL -> Levels.GUARDS;
+        default -> 0;
+      };
+    }
 
     @JsonValue
     public String label() {
@@ -70,6 +86,6 @@ public record AuditEntry(
   /** A step of a round, which no call stands behind. */
   public static AuditEntry ofRound(
       Instant at, Action step, String requestedBy, long round, @Nullable String reason) {
-    return new AuditEntry(at, step, requestedBy, null, null, round, null, null, reason);
+    return new AuditEntry(at, step, requestedBy, null, null, round, null, null, null, reason);
   }
 }

@@ -16,9 +16,14 @@ import org.crosscut.protocol.Json;
  * Rest = '"version":1,"number":' digits ',"entry":' {@link AuditEntry} '}'
  * </pre>
  *
+ * <p>Release 0.5 cannot start on an action that it does not know. So while a site may still go back
+ * to it, such a one is written as {@code newer_action}.
+ *
  * @param number counts a trail's lines from 1, so that a missing one shows
  */
 public record AuditLine(int version, long number, AuditEntry entry) {
+  static final String NEWER_ACTION = "newer_action";
+
   private static final int VERSION = 1;
   private static final int HEAD_CHARS = head("").length();
 
@@ -29,9 +34,12 @@ public record AuditLine(int version, long number, AuditEntry entry) {
     return new AuditLine(VERSION, number, entry);
   }
 
-  /** The line without its end. */
-  String encode() {
+  /** The line without its end, for a site at that level. */
+  String encode(int level) {
     String rest = new String(Json.write(this), UTF_8).substring(1);
+    if (entry.action().level() > level) {
+      rest = rest.replaceFirst("\"action\":", "\"" + NEWER_ACTION + "\":");
+    }
     return head(rest) + rest;
   }
 

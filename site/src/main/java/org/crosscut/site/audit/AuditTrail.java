@@ -2,11 +2,15 @@ package org.crosscut.site.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,29 +18,43 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.socket.Threads;
+import org.crosscut.site.DiskTurn;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Appends {@link AuditLine}s to the files of one folder, each named for its first line's number,
- * and deletes the oldest when there are too many and they are old enough. Nothing is ever
- * rewritten.
+ * and deletes the oldest when there are too many and they are old enough. No line is ever changed.
  *
  * <p>A line has reached the operating system when {@link #append} returns, so it outlives a crash
- * of the node. It is synced shortly after, off the caller's thread.
+ * of the node. It is synced shortly after, off the caller's thread, and kept in memory until then.
+ * What a failed sync has lost no later one saves. So those lines are written again, as a new file,
+ * and no other is taken before that.
  */
 public final class AuditTrail implements AutoCloseable {
+  /** A voter's trails, in its data folder. */
+  public static final List<String> FOLDERS = List.of("audit/main", "audit/anonymous");
+
   private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
   private static final String SUFFIX = ".jsonl";
   private static final Executor SHORTLY =
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Threads.POOL);
+
+  /** A disk that takes longer counts as one that fails. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** More than any trail takes for long, and few enough for JSON's readers to count exactly. */
+  private static final long LINES_A_MILLISECOND = 100;
 
   /**
    * Some consecutive lines.
@@ -46,16 +64,42 @@ public final class AuditTrail implements AutoCloseable {
    */
   public record Excerpt(List<AuditLine> lines, long last, int damaged) {}
 
+  private record Unsynced(String line, long writtenNanos) {}
+
+  /** Stands for the disk. */
+  interface Syncer {
+    void sync(FileOutputStream file) throws IOException;
+  }
+
   private final Path folder;
   private final long fileBytes;
   private final int filesKept;
   private final Duration leastAge;
+  private final Syncer syncer;
   private final AtomicBoolean syncDue = new AtomicBoolean();
-  private volatile @Nullable FileOutputStream out;
+  private final AtomicReference<@Nullable CompletableFuture<Void>> awaited =
+      new AtomicReference<>();
+  private final DiskTurn reading = new DiskTurn(PATIENCE);
   private volatile @Nullable String syncFailure;
+  private volatile boolean closed;
+  private volatile long last;
+
+  /** Guards the fields below. The monitor is for syncs, so that appends do not wait for them. */
+  private final DiskTurn writing = new DiskTurn(PATIENCE);
+
+  private final List<Unsynced> unsynced = new ArrayList<>();
+
+  /**
+   * A file stays open until it is synced, since only then is the system sure to tell its errors.
+   */
+  private final List<FileOutputStream> opened = new ArrayList<>();
+
+  private @Nullable FileOutputStream out;
   private @Nullable Path openFile;
   private long written;
-  private volatile long last;
+
+  /** Whether the file may end in a part of a line. */
+  private boolean torn;
 
   /**
    * Keeps {@code filesKept} files and all that are younger than {@code leastAge}, and begins a new
@@ -63,12 +107,30 @@ public final class AuditTrail implements AutoCloseable {
    */
   public AuditTrail(Path folder, long fileBytes, int filesKept, Duration leastAge)
       throws IOException {
+    this(folder, fileBytes, filesKept, leastAge, file -> file.getFD().sync());
+  }
+
+  AuditTrail(Path folder, long fileBytes, int filesKept, Duration leastAge, Syncer syncer)
+      throws IOException {
+    this.syncer = syncer;
     this.leastAge = leastAge;
     this.folder = folder;
     this.fileBytes = fileBytes;
     this.filesKept = filesKept;
-    List<Path> files = files();
+    List<Path> files = filesIn(folder);
     if (!files.isEmpty()) last = highestIn(files.getLast());
+  }
+
+  /**
+   * Has a trail that is an old copy go on beyond every number that it may have given since. The gap
+   * tells that lines are lost, and a reader that goes by numbers misses no new one.
+   */
+  public static void skipLostLines(Path folder) throws IOException {
+    List<Path> files = filesIn(folder);
+    long first = System.currentTimeMillis() * LINES_A_MILLISECOND;
+    if (files.isEmpty() || highestIn(files.getLast()) < first) {
+      Disk.write(fileFrom(folder, first), new byte[0]);
+    }
   }
 
   /** Damage at the file's end may hide lines that a reader has had. Their numbers are skipped. */
@@ -86,55 +148,111 @@ public final class AuditTrail implements AutoCloseable {
     return highest + damagedChars / AuditLine.LEAST_CHARS;
   }
 
-  /** Returns the length of the line. */
-  public synchronized int append(AuditEntry entry) throws IOException {
-    byte[] line = (AuditLine.of(last + 1, entry).encode() + "\n").getBytes(UTF_8);
+  /** Returns the length of the line, which every release of a site at that level can read. */
+  public int append(AuditEntry entry, int level) throws IOException {
+    take(writing);
     try {
-      // Lines in a file that has been deleted would be no record.
-      if (written >= fileBytes || (openFile != null && Files.notExists(openFile))) {
-        close();
+      requireSynced();
+      if (!unsynced.isEmpty()
+          && System.nanoTime() - unsynced.getFirst().writtenNanos > PATIENCE.toNanos()) {
+        throw hanging();
       }
-      FileOutputStream open = out;
-      (open == null ? open() : open).write(line);
+      long number = last + 1;
+      String text = AuditLine.of(number, entry).encode(level) + "\n";
+      byte[] line = text.getBytes(UTF_8);
+      write(line);
+      last = number;
+      unsynced.add(new Unsynced(text, System.nanoTime()));
+      return line.length;
+    } finally {
+      writing.end();
+      syncShortly();
+    }
+  }
+
+  private void write(byte[] line) throws IOException {
+    // Lines in a file that has been deleted would be no record.
+    if (written >= fileBytes || (openFile != null && Files.notExists(openFile))) out = null;
+    FileOutputStream file = out == null ? open() : out;
+    if (torn) file.write('\n');
+    torn = false;
+    try {
+      file.write(line);
     } catch (IOException e) {
-      // Part of the line may have been written. Opening the file again ends it.
-      close();
+      torn = true;
       throw e;
     }
     written += line.length;
-    last = last + 1;
-    syncShortly();
-    return line.length;
   }
 
-  /** Why the newest lines may not be on the disk, from a failed sync until one succeeds. */
+  /** Returns once every line so far is on the disk. */
+  public void awaitSynced() throws IOException {
+    CompletableFuture<Void> mine = new CompletableFuture<>();
+    CompletableFuture<Void> shared = awaited.compareAndExchange(null, mine);
+    if (shared == null) Threads.POOL.execute(this::sync);
+    try {
+      (shared == null ? mine : shared).get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (TimeoutException e) {
+      throw hanging();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  /** Why the newest lines may not be on the disk, from a failed sync until they are. */
   public Optional<String> trouble() {
     return Optional.ofNullable(syncFailure).map(cause -> "cannot sync the audit log: " + cause);
   }
 
+  private void requireSynced() throws IOException {
+    String failure = syncFailure;
+    if (failure != null) throw new IOException("a sync has failed with " + failure);
+  }
+
+  private static void take(DiskTurn turn) throws IOException {
+    if (!turn.take()) throw hanging();
+  }
+
+  private static IOException hanging() {
+    return new IOException("the disk has not answered for " + PATIENCE.toSeconds() + " s");
+  }
+
   private void syncShortly() {
-    if (syncDue.compareAndSet(false, true)) {
+    if (!closed && syncDue.compareAndSet(false, true)) {
       SHORTLY.execute(this::sync);
     }
   }
 
   /** Up to {@code limit} lines with numbers above {@code after}, oldest first. */
   public Excerpt read(long after, int limit) throws IOException {
-    long newest = last;
-    List<Path> files = files();
+    take(reading);
+    try {
+      return readUpTo(last, after, limit);
+    } finally {
+      reading.end();
+    }
+  }
+
+  private Excerpt readUpTo(long newest, long after, int limit) throws IOException {
+    List<Path> files = filesIn(folder);
     List<AuditLine> found = new ArrayList<>();
     int damaged = 0;
     long reached = 0;
     for (int i = 0; i < files.size(); i++) {
-      if (i + 1 < files.size() && firstOf(files.get(i + 1)) <= after + 1) {
-        continue;
-      }
+      // After a failed sync, the next file has this one's last lines again.
+      long end = i + 1 < files.size() ? firstOf(files.get(i + 1)) - 1 : Long.MAX_VALUE;
+      if (end <= after) continue;
       for (String text : linesOf(files.get(i))) {
         if (found.size() == limit || reached >= newest) {
           return new Excerpt(found, newest, damaged);
         }
+        if (reached >= end) break;
         Optional<AuditLine> line = AuditLine.decode(text);
         damaged += line.isEmpty() && reached >= after ? 1 : 0;
+        if (line.filter(whole -> whole.number() > end).isPresent()) break;
         reached = line.map(AuditLine::number).orElse(reached);
         line.filter(whole -> whole.number() > after).ifPresent(found::add);
       }
@@ -144,7 +262,7 @@ public final class AuditTrail implements AutoCloseable {
 
   /** The newest entry that is wanted, of those still kept. */
   public Optional<AuditEntry> newest(Predicate<AuditEntry> wanted) throws IOException {
-    for (Path file : files().reversed()) {
+    for (Path file : filesIn(folder).reversed()) {
       Optional<AuditLine> line = lastOf(file, wanted);
       if (line.isPresent()) {
         return line.map(AuditLine::entry);
@@ -154,50 +272,101 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   private FileOutputStream open() throws IOException {
-    List<Path> files = new ArrayList<>(files());
+    List<Path> files = new ArrayList<>(filesIn(folder));
+    if (openFile == null && !files.isEmpty()) writeAgain(files.getLast());
     if (files.isEmpty() || Files.size(files.getLast()) >= fileBytes) {
-      files.add(
-          Disk.createFolder(folder)
-              .resolve(String.format(Locale.ROOT, "%016d", last + 1) + SUFFIX));
+      files.add(fileFrom(folder, last + 1));
     }
     for (Path old : files.subList(0, Math.max(0, files.size() - filesKept))) {
       Instant written = Files.getLastModifiedTime(old).toInstant();
       if (Duration.between(written, Instant.now()).abs().compareTo(leastAge) < 0) break;
       Files.deleteIfExists(old);
     }
-    FileOutputStream opened = new FileOutputStream(files.getLast().toFile(), true);
-    out = opened;
-    openFile = files.getLast();
-    Disk.sync(folder);
-    byte[] held = Disk.salvage(files.getLast());
+    Path newest = files.getLast();
+    if (Files.notExists(newest)) Disk.write(newest, new byte[0]);
+    byte[] held = Disk.salvage(newest);
+    FileOutputStream file = new FileOutputStream(newest.toFile(), true);
+    opened.add(file);
+    out = file;
+    openFile = newest;
     written = held.length;
-    if (held.length > 0 && held[held.length - 1] != '\n') {
-      opened.write('\n');
-    }
-    return opened;
+    torn = held.length > 0 && held[held.length - 1] != '\n';
+    return file;
   }
 
-  private void sync() {
-    syncDue.set(false);
-    if (out == null) {
-      syncFailure = null;
+  /** In place. A sync may have failed before this process began, which nothing tells any more. */
+  private static void writeAgain(Path file) throws IOException {
+    byte[] held;
+    try {
+      held = Files.readAllBytes(file);
+    } catch (IOException badSector) {
+      LOG.warn("cannot read all of {}: {}", file, badSector.toString());
       return;
     }
+    Disk.sync(Files.write(file, held, StandardOpenOption.WRITE));
+  }
+
+  private synchronized void sync() {
+    syncDue.set(false);
+    CompletableFuture<Void> waiting = awaited.getAndSet(null);
     try {
-      // Through a handle of its own, so that appends do not wait. Closing syncs the older files.
-      List<Path> files = files();
-      if (!files.isEmpty()) Disk.sync(files.getLast());
-      syncFailure = null;
+      if (closed) throw new ClosedChannelException();
+      syncOrMend();
+      if (waiting != null) waiting.complete(null);
     } catch (IOException e) {
       if (syncFailure == null) {
         LOG.error("cannot sync the audit log in {}: {}", folder, e.toString());
       }
       syncFailure = e.toString();
+      if (waiting != null) waiting.completeExceptionally(e);
       syncShortly();
     }
   }
 
-  private List<Path> files() throws IOException {
+  private void syncOrMend() throws IOException {
+    if (syncFailure != null) mend();
+    take(writing);
+    List<FileOutputStream> files = List.copyOf(opened);
+    List<FileOutputStream> finished = files.stream().filter(file -> !file.equals(out)).toList();
+    int lines = unsynced.size();
+    writing.end();
+    for (FileOutputStream file : files) syncer.sync(file);
+    take(writing);
+    unsynced.subList(0, lines).clear();
+    opened.removeAll(finished);
+    writing.end();
+    for (FileOutputStream file : finished) file.close();
+  }
+
+  private void mend() throws IOException {
+    take(writing);
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    unsynced.forEach(each -> lines.writeBytes(each.line.getBytes(UTF_8)));
+    long first = last + 1 - unsynced.size();
+    out = null;
+    writing.end();
+    // No line is taken meanwhile.
+    Disk.write(fileFrom(folder, first), lines.toByteArray());
+    closeFiles();
+    syncFailure = null;
+  }
+
+  private void closeFiles() throws IOException {
+    take(writing);
+    try {
+      out = null;
+      unsynced.clear();
+      while (!opened.isEmpty()) opened.removeLast().close();
+    } finally {
+      writing.end();
+    }
+  }
+
+  private static Path fileFrom(Path folder, long first) throws IOException {
+    return Disk.createFolder(folder).resolve(String.format(Locale.ROOT, "%016d", first) + SUFFIX);
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
     return Disk.list(folder).stream()
         .filter(file -> file.getFileName().toString().matches("\\d{16}\\" + SUFFIX))
         .toList();
@@ -217,20 +386,21 @@ public final class AuditTrail implements AutoCloseable {
 
   private static List<String> linesOf(Path file) throws IOException {
     try {
-      return new String(Disk.salvage(file), UTF_8).lines().toList();
+      return new String(Disk.salvage(file), UTF_8).lines().filter(line -> !line.isEmpty()).toList();
     } catch (NoSuchFileException rotatedAway) {
       return List.of();
     }
   }
 
-  /** Syncs and closes the newest file. A later append opens it again. */
+  /** Syncs and closes the files. */
   @Override
   public synchronized void close() throws IOException {
-    try (FileOutputStream open = out) {
-      out = null;
-      if (open != null) {
-        open.getFD().sync();
-      }
+    if (closed) return;
+    closed = true;
+    try {
+      syncOrMend();
+    } finally {
+      closeFiles();
     }
   }
 }

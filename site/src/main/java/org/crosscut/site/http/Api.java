@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.Tokens.Role;
@@ -27,7 +28,8 @@ import tools.jackson.databind.ObjectWriter;
 
 /**
  * A voter's HTTPS server. Routes are added first, each with the roles that may call it and, if it
- * is recorded, its name in the audit log. A call is recorded before any of its reply is sent.
+ * is recorded, its name in the audit log. A change is recorded before it is made, and any call
+ * before any of its reply is sent.
  */
 public final class Api {
   public static final Set<Role> NO_TOKEN = Set.of();
@@ -55,14 +57,16 @@ public final class Api {
   private final RequestMetrics requests = new RequestMetrics(metrics);
 
   private final Auditor auditor;
+  private final Subjects subjects;
   private final ReadRelay relay;
   private final Downloads downloads;
   private final Reads reads;
   private final List<Route> routes = new ArrayList<>();
 
-  public Api(Voter<?, ?, ?> voter) throws IOException {
+  public Api(Voter<?, ?, ?> voter, ServedClusterings clusterings) throws IOException {
     this.voter = voter;
     this.node = voter.node();
+    this.subjects = new Subjects(node.config().site(), clusterings);
     this.relay = new ReadRelay(voter);
     this.downloads = new Downloads(Path.of(node.config().data()));
     this.reads = new Reads(downloads);
@@ -99,8 +103,8 @@ public final class Api {
     routes.add(new Route(HandlerType.POST, path, roles, audited, handler));
   }
 
-  public void put(String path, Set<Role> roles, Handler handler) {
-    routes.add(new Route(HandlerType.PUT, path, roles, null, handler));
+  public void put(String path, Set<Role> roles, Action audited, Handler handler) {
+    routes.add(new Route(HandlerType.PUT, path, roles, audited, handler));
   }
 
   public static void json(Context request, Object body) {
@@ -162,6 +166,8 @@ public final class Api {
     request.header("Cache-Control", "no-store").header("X-Content-Type-Options", "nosniff");
     try {
       if (!route.roles().isEmpty()) {
+        subjects.name(
+            call, Objects.requireNonNullElse(route.audited(), Action.OTHER_CALL), request);
         call.caller = access.identify(request.header("Authorization"));
         auditor.admit(call);
         Access.require(call.caller, route.roles());
@@ -169,6 +175,11 @@ public final class Api {
       }
       Bodies.requireWhole(request);
       KnownParameters.require(route, request);
+      if (route.changes()) {
+        read.handle(_ -> subjects.findLead(call, request));
+        read.close();
+        auditor.announce(call);
+      }
       handleOrRelay(route, read, request);
       if (call.download != null) downloads.enter();
     } catch (Exception e) {
@@ -185,9 +196,15 @@ public final class Api {
   }
 
   private void handleOrRelay(Route route, Reads.Read read, Context request) throws Exception {
+    Handler handler =
+        _ -> {
+          route.handler().handle(request);
+          if (route.audited() != null && !route.changes())
+            subjects.noteLead(Call.of(request), request);
+        };
     try {
       if (route.path().startsWith(ServedClusterings.PATH)) {
-        read.handle(route.handler());
+        read.handle(handler);
       } else {
         route.handler().handle(request);
       }
@@ -198,7 +215,7 @@ public final class Api {
       if (!reads || voter.served().isPresent()) throw e;
       ScopedValue.where(ServedClusterings.FALLBACK, voter.servedBefore().orElseThrow(() -> e))
           .call(() -> {
-            read.handle(route.handler());
+            read.handle(handler);
             return true;
           });
     }

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.crosscut.net.raft.FolderUse;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.audit.AuditTrail;
 import org.crosscut.site.audit.Quotas;
+import org.crosscut.site.level.SiteLevel;
 import org.crosscut.site.metrics.Metrics;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
@@ -23,10 +25,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a voter's audit log and serves it. Callers without a valid token have a trail of their own,
  * so that they cannot push anybody else's lines out.
+ *
+ * <p>A change has two lines. One is on the disk before it begins, and the other has its status.
  */
 public final class Auditor {
-  /** These have taken effect by then, and a full disk is just when the log needs reading. */
-  private static final Set<Action> ANSWERED_UNRECORDED =
+  /** A token that has had its share of the log must still be able to run the site. */
+  private static final Set<Action> BEYOND_QUOTA =
       Set.of(
           Action.REQUEST_ROUND,
           Action.CANCEL_ROUND,
@@ -52,22 +56,21 @@ public final class Auditor {
   private final String nodeName;
   private final AuditTrail main;
   private final AuditTrail anonymous;
+  private final SiteLevel level;
   private final Counter failures;
   private final Quotas quotas = new Quotas(HOLDERS_BYTES, LEAST_AGE, System::nanoTime);
 
   Auditor(Voter<?, ?, ?> voter, Metrics metrics) throws IOException {
     Node node = voter.node();
+    level = voter.level();
     nodeName = node.config().name();
     main = node.own(new AuditTrail(node.path("audit/" + MAIN), FILE_BYTES, MAIN_FILES, LEAST_AGE));
     anonymous =
         node.own(
             new AuditTrail(
                 node.path("audit/" + ANONYMOUS), FILE_BYTES, ANONYMOUS_FILES, Duration.ZERO));
-    for (String trail : List.of(MAIN, ANONYMOUS)) {
-      voter
-          .log()
-          .watch(
-              node.path("audit/" + trail), FolderUse.SYNCED, FolderUse.REMADE, FolderUse.OPTIONAL);
+    for (String trail : AuditTrail.FOLDERS) {
+      voter.log().watch(node.path(trail), FolderUse.SYNCED, FolderUse.REMADE, FolderUse.OPTIONAL);
     }
     node.troubles().watch("disk", () -> main.trouble().or(anonymous::trouble));
     failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
@@ -82,17 +85,23 @@ public final class Auditor {
   public boolean write(AuditEntry entry) {
     try {
       String holder = entry.by();
-      if (holder == null || (entry.status() != null && entry.status() == OVER_QUOTA)) {
-        anonymous.append(entry);
+      if (holder == null
+          || entry.action() == Action.OTHER_CALL
+          || (entry.status() != null && entry.status() == OVER_QUOTA)) {
+        anonymous.append(entry, level.current());
       } else {
-        quotas.spend(holder, main.append(entry));
+        quotas.spend(holder, main.append(entry, level.current()));
       }
       return true;
     } catch (IOException e) {
-      failures.inc();
-      LOG.error("cannot write the audit log: {}", e.toString());
+      note(e);
       return false;
     }
+  }
+
+  private void note(IOException failure) {
+    failures.inc();
+    LOG.error("cannot write the audit log: {}", failure.toString());
   }
 
   /** Turns away a call that would be recorded, if its caller has had its share of the log. */
@@ -100,11 +109,24 @@ public final class Auditor {
     Action action = call.route.audited();
     boolean mayMakeIt = !Collections.disjoint(call.caller().roles(), call.route.roles());
     if (action != null
-        && !(mayMakeIt && ANSWERED_UNRECORDED.contains(action))
+        && !(mayMakeIt && BEYOND_QUOTA.contains(action))
         && quotas.isSpent(call.caller().name())) {
       throw new ApiError(
           OVER_QUOTA,
           "this token has had its share of the audit log; slow down, or download the labels");
+    }
+  }
+
+  /** Records a change that is about to be made, or refuses it. */
+  void announce(Call call) {
+    if (!write(call.entry(Objects.requireNonNull(call.route.audited()), null, null))) {
+      throw unrecorded();
+    }
+    try {
+      main.awaitSynced();
+    } catch (IOException e) {
+      note(e);
+      throw unrecorded();
     }
   }
 
@@ -114,13 +136,17 @@ public final class Auditor {
     if (action == null || write(call.entry(action, status, null))) {
       return;
     }
-    if (!ANSWERED_UNRECORDED.contains(action)) {
+    // A change has its first line, and a full disk is just when the log needs reading.
+    if (!call.route.changes() && action != Action.READ_AUDIT_LOG) {
       throw unrecorded();
     }
   }
 
   void refused(Call call, Problem problem) {
     Action action = call.route.audited();
+    if (action == null && (problem.status() == 401 || problem.status() == 403)) {
+      action = Action.OTHER_CALL;
+    }
     if (action == null || write(call.entry(action, problem.status(), reason(action, problem)))) {
       return;
     }
@@ -142,9 +168,19 @@ public final class Auditor {
 
   void serve(Context request) throws IOException {
     String trail = Parameters.choice(request, "trail", Set.of(MAIN, ANONYMOUS)).orElse(MAIN);
-    AuditTrail.Excerpt excerpt =
-        (trail.equals(MAIN) ? main : anonymous)
-            .read(Parameters.optionalLong(request, "after").orElse(0L), Paging.limit(request));
+    long after = Parameters.optionalLong(request, "after").orElse(0L);
+    AuditTrail.Excerpt excerpt;
+    try {
+      excerpt = (trail.equals(MAIN) ? main : anonymous).read(after, Paging.limit(request));
+    } catch (IOException e) {
+      throw new ApiError(503, "this node cannot read its audit log: " + e.getMessage());
+    }
+    if (after > excerpt.last()) {
+      throw new ApiError(
+          409,
+          "this trail ends at %d. If you have had later lines, its disk was replaced: read it again from 0"
+              .formatted(excerpt.last()));
+    }
     List<Row> rows =
         excerpt.lines().stream().map(line -> new Row(line.number(), line.entry())).toList();
     Api.page(request, rows.size(), new Page(nodeName, excerpt.last(), excerpt.damaged(), rows));

@@ -30,8 +30,9 @@ public final class Call {
   private final Context request;
   @Nullable Grant caller;
   @Nullable Download download;
-  private @Nullable Long round;
-  private @Nullable Integer candidate;
+  @Nullable Long round;
+  @Nullable Integer candidate;
+  @Nullable String subject;
 
   Call(Route route, Context request) {
     this.route = route;
@@ -61,8 +62,8 @@ public final class Call {
     candidate = rank;
   }
 
-  /** Takes no text from the request but an account, in calls that the hub does not have. */
-  AuditEntry entry(Action action, int status, @Nullable String reason) {
+  /** Takes no text from the request but the {@link Subjects subject} and, at a bank, an account. */
+  AuditEntry entry(Action action, @Nullable Integer status, @Nullable String reason) {
     String account = NAMING_AN_ACCOUNT.contains(action) ? Parameters.account(request) : null;
     return new AuditEntry(
         Instant.now(),
@@ -71,13 +72,15 @@ public final class Call {
         request.ip(),
         status,
         round,
-        account == null ? null : account.substring(0, cutOff(account)),
+        cutOff(account),
         candidate,
+        cutOff(subject),
         reason);
   }
 
-  private static int cutOff(String account) {
-    int codePoints = account.codePointCount(0, account.length());
-    return account.offsetByCodePoints(0, Math.min(codePoints, MOST_ACCOUNT_CHARS));
+  private static @Nullable String cutOff(@Nullable String text) {
+    if (text == null) return null;
+    int codePoints = text.codePointCount(0, text.length());
+    return text.substring(0, text.offsetByCodePoints(0, Math.min(codePoints, MOST_ACCOUNT_CHARS)));
   }
 }

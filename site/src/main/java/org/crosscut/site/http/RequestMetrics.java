@@ -24,7 +24,7 @@ final class RequestMetrics {
 
   /** Lists the route from the start, so that a rate counts its first request too. */
   void expect(Route route) {
-    expect(label(route));
+    expect(route.label());
   }
 
   private void expect(String route) {
@@ -34,12 +34,8 @@ final class RequestMetrics {
 
   void count(Context request, float millis) {
     Call call = Call.ifRouted(request);
-    String route = call == null ? UNROUTED : label(call.route);
+    String route = call == null ? UNROUTED : call.route.label();
     requests.labelValues(route, Integer.toString(request.statusCode())).inc();
     seconds.labelValues(route).observe(millis / 1000.0);
-  }
-
-  private static String label(Route route) {
-    return route.method().name() + " " + route.path();
   }
 }

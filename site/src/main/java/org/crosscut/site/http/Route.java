@@ -14,4 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param audited what the audit log calls it, if it is recorded
  */
 record Route(
-    HandlerType method, String path, Set<Role> roles, @Nullable Action audited, Handler handler) {}
+    HandlerType method, String path, Set<Role> roles, @Nullable Action audited, Handler handler) {
+  /** The ledger is its record. */
+  private static final String TRANSFERS = "/v1/transfers";
+
+  Route {
+    if (!method.equals(HandlerType.GET) && audited == null && !path.equals(TRANSFERS)) {
+      throw new IllegalArgumentException(path + " changes the site, so it needs an action");
+    }
+  }
+
+  /** Whether it has a line in the audit log before it takes effect. */
+  boolean changes() {
+    return !method.equals(HandlerType.GET) && audited != null;
+  }
+
+  /** The pattern, never a path that was sent. */
+  String label() {
+    return method.name() + " " + path;
+  }
+}

@@ -60,7 +60,12 @@ public final class ServedClusterings {
 
   /** The clustering that the path names. It is stale if it is not the newest, too. */
   public Picked pick(Context request) {
-    String id = request.pathParam("id");
+    Call call = Call.of(request);
+    // A change keeps to the clustering that its line in the audit log names.
+    String id =
+        call.route.changes() && call.round != null
+            ? call.round.toString()
+            : request.pathParam("id");
     sayIfBehind(request, id.equals("latest") && !voter.ready());
     Picked picked =
         find(id)

@@ -10,6 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor what keeps the change from being done, if anything does
  */
 public record VoterList(VoterSet voting, @Nullable String waitingFor) {
-  /** Once a site's voters have changed, its replies have their URLs here, with spaces between. */
+  /** A site's replies have its voters' URLs here, with spaces between. */
   public static final String HEADER = "Crosscut-Voters";
 }

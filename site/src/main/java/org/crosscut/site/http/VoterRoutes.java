@@ -44,7 +44,6 @@ final class VoterRoutes {
 
   /** Lets a client that runs for long outlast all the voters that it began with. */
   static void nameVoters(Context request, Node node) {
-    if (node.voterSet().number() == 0) return;
     request.header(
         VoterList.HEADER,
         node.voters().stream().map(NodeConfig.Member::url).collect(Collectors.joining(" ")));

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,13 +29,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AuditTrailTest {
   private static final int FILE_BYTES = 1000;
+  private static final int LEVEL = 2;
   private static final int FILES = 4;
 
   @TempDir Path folder;
 
   private static AuditEntry lookUp(String account) {
     return new AuditEntry(
-        Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, account, null, null);
+        Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, account, null, null, null);
   }
 
   private static List<Long> numbers(AuditTrail.Excerpt excerpt) {
@@ -53,7 +55,7 @@ class AuditTrailTest {
   void rotationBoundsTheDiskAndEveryKeptLineCanBePagedTo() throws IOException {
     for (int restart = 0; restart < 10; restart++) {
       try (AuditTrail trail = open()) {
-        for (int i = 0; i < 10; i++) trail.append(lookUp("a"));
+        for (int i = 0; i < 10; i++) trail.append(lookUp("a"), LEVEL);
       }
     }
     assertEquals(FILES, Disk.list(folder).size());
@@ -72,13 +74,13 @@ class AuditTrailTest {
   @Test
   void noFloodPushesOutALineThatIsYoung() throws IOException {
     try (AuditTrail trail = new AuditTrail(folder, FILE_BYTES, FILES, Duration.ofDays(30))) {
-      trail.append(lookUp("first"));
-      for (int i = 0; i < 100; i++) trail.append(lookUp("flood"));
+      trail.append(lookUp("first"), LEVEL);
+      for (int i = 0; i < 100; i++) trail.append(lookUp("flood"), LEVEL);
       assertEquals(List.of("first"), accounts(trail.read(0, 1)));
 
       FileTime old = FileTime.from(Instant.now().minus(Duration.ofDays(31)));
       Files.setLastModifiedTime(Disk.list(folder).getFirst(), old);
-      for (int i = 0; i < 100; i++) trail.append(lookUp("flood"));
+      for (int i = 0; i < 100; i++) trail.append(lookUp("flood"), LEVEL);
       assertEquals(List.of("flood"), accounts(trail.read(0, 1)));
     }
   }
@@ -101,26 +103,67 @@ class AuditTrailTest {
 
   @Test
   @Timeout(60)
-  void aFailingSyncIsATroubleUntilOneSucceeds() throws IOException, InterruptedException {
-    try (AuditTrail trail = open()) {
-      trail.append(lookUp("a"));
-      Path unsyncable = folder.resolve("9".repeat(16) + ".jsonl");
-      Files.createSymbolicLink(unsyncable, folder.resolve("nothing"));
-      trail.append(lookUp("b"));
-      while (trail.trouble().isEmpty()) Thread.sleep(10);
+  void linesThatAFailedSyncHasLostAreWrittenAgainBeforeAnyOther() throws Exception {
+    AtomicBoolean failsOnce = new AtomicBoolean();
+    Path file = folder.resolve("0000000000000001.jsonl");
+    AuditTrail.Syncer disk =
+        _ -> {
+          if (failsOnce.getAndSet(false)) throw new IOException("EIO");
+        };
+    try (AuditTrail trail = new AuditTrail(folder, FILE_BYTES, FILES, Duration.ZERO, disk)) {
+      trail.append(lookUp("a"), LEVEL);
+      trail.awaitSynced();
+      byte[] onTheDisk = Files.readAllBytes(file);
+      Path inTheWay = Files.createDirectory(folder.resolve("0000000000000002.jsonl.tmp"));
+      synchronized (trail) {
+        trail.append(lookUp("b"), LEVEL);
+        failsOnce.set(true);
+      }
+      assertThrows(IOException.class, trail::awaitSynced);
       assertTrue(trail.trouble().orElseThrow().startsWith("cannot sync the audit log"));
-      Files.delete(unsyncable);
+      assertThrows(IOException.class, () -> trail.append(lookUp("refused"), LEVEL));
+
+      Files.delete(inTheWay);
       while (trail.trouble().isPresent()) Thread.sleep(10);
-      assertEquals(List.of("a", "b"), accounts(trail.read(0, 9)));
+      trail.append(lookUp("c"), LEVEL);
+      assertEquals(List.of("a", "b", "c"), accounts(trail.read(0, 9)));
+      Files.write(file, onTheDisk);
+      assertEquals(List.of("a", "b", "c"), accounts(trail.read(0, 9)));
+      assertEquals(List.of(1L, 2L, 3L), numbers(trail.read(0, 9)));
     }
+  }
+
+  @Test
+  void aRestoredTrailGivesNoNumberAgain() throws IOException {
+    try (AuditTrail trail = open()) {
+      trail.append(lookUp("in the backup"), LEVEL);
+    }
+    AuditTrail.skipLostLines(folder);
+    try (AuditTrail trail = open()) {
+      trail.append(lookUp("new"), LEVEL);
+      assertEquals(List.of("new"), accounts(trail.read(1_000_000_000, 9)));
+      assertEquals(List.of("in the backup", "new"), accounts(trail.read(0, 9)));
+    }
+  }
+
+  @Test
+  void anActionThatTheOlderReleaseLacksIsKeptFromItUntilTheLevelRises() {
+    AuditLine line =
+        AuditLine.of(
+            1,
+            new AuditEntry(
+                Instant.EPOCH, Action.LIMIT_NAMES, "ann", "::1", 200, null, null, null, "9", null));
+    assertFalse(line.encode(2).contains("\"action\""));
+    assertTrue(line.encode(3).contains("\"action\":\"limit_names\""));
+    assertEquals(Optional.of(line), AuditLine.decode(line.encode(2)));
   }
 
   @Test
   void aTrailWhoseFolderIsDeletedGoesOnInANewOne() throws IOException {
     try (AuditTrail trail = open()) {
-      trail.append(lookUp("a"));
+      trail.append(lookUp("a"), LEVEL);
       Disk.deleteTree(folder);
-      trail.append(lookUp("b"));
+      trail.append(lookUp("b"), LEVEL);
       assertEquals(List.of("b"), accounts(trail.read(0, 9)));
       assertEquals(List.of(2L), numbers(trail.read(0, 9)));
     }
@@ -128,22 +171,22 @@ class AuditTrailTest {
 
   @Test
   void anIdCannotForgeALine() throws IOException {
-    String forged = "é🏦\"}\r\n" + AuditLine.of(2, lookUp("forged")).encode() + "\n";
+    String forged = "é🏦\"}\r\n" + AuditLine.of(2, lookUp("forged")).encode(LEVEL) + "\n";
     try (AuditTrail trail = open()) {
-      trail.append(lookUp(forged));
+      trail.append(lookUp(forged), LEVEL);
       assertEquals(List.of(forged), accounts(trail.read(0, 9)));
     }
   }
 
   @Test
   void aLineTornAtAnyByteIsReportedAndHarmsNoOther() throws IOException {
-    String whole = AuditLine.of(1, lookUp("first")).encode() + "\n";
-    String torn = AuditLine.of(2, lookUp("torn")).encode();
+    String whole = AuditLine.of(1, lookUp("first")).encode(LEVEL) + "\n";
+    String torn = AuditLine.of(2, lookUp("torn")).encode(LEVEL);
     for (int length = 1; length < torn.length(); length++) {
       Files.writeString(
           folder.resolve("0000000000000001.jsonl"), whole + torn.substring(0, length));
       try (AuditTrail trail = open()) {
-        trail.append(lookUp("next"));
+        trail.append(lookUp("next"), LEVEL);
         assertEquals(List.of("first", "next"), accounts(trail.read(0, 9)));
         assertEquals(1, trail.read(0, 9).damaged());
       }
@@ -154,7 +197,7 @@ class AuditTrailTest {
   void damageAtTheEndGivesNoNumberTwice() throws IOException {
     Path file = folder.resolve("0000000000000001.jsonl");
     try (AuditTrail trail = open()) {
-      for (int i = 0; i < 4; i++) trail.append(lookUp("a" + i));
+      for (int i = 0; i < 4; i++) trail.append(lookUp("a" + i), LEVEL);
     }
     byte[] whole = Files.readAllBytes(file);
     for (int from = 0; from < whole.length; from += 7) {
@@ -162,7 +205,7 @@ class AuditTrailTest {
       Arrays.fill(damaged, from, whole.length, (byte) 0);
       Files.write(file, damaged);
       try (AuditTrail trail = open()) {
-        trail.append(lookUp("next"));
+        trail.append(lookUp("next"), LEVEL);
         assertEquals(List.of("next"), accounts(trail.read(4, 9)));
       }
     }
@@ -170,9 +213,9 @@ class AuditTrailTest {
 
   @Test
   void anAlteredLineOrAnotherVersionIsNotBelieved() {
-    String line = AuditLine.of(1, lookUp("007")).encode();
+    String line = AuditLine.of(1, lookUp("007")).encode(LEVEL);
     assertEquals(Optional.empty(), AuditLine.decode(line.replace("ann", "bob")));
-    String later = new AuditLine(2, 1, lookUp("007")).encode();
+    String later = new AuditLine(2, 1, lookUp("007")).encode(LEVEL);
     assertThrows(FormatException.class, () -> AuditLine.decode(later));
   }
 
@@ -183,7 +226,7 @@ class AuditTrailTest {
           .parallel()
           .forEach(i -> {
             try {
-              trail.append(lookUp("a" + i));
+              trail.append(lookUp("a" + i), LEVEL);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
