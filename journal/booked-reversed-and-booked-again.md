@@ -11,5 +11,8 @@ dry runs, under the bank's basis. A second booking with no undoing before it is 
 **Not taken.** Naming every entry by the bank's own reference: a statement that 0.5 saved would count twice, and so would each pacs.008. A second name in the
 ledger would need a new format, and would not work during an upgrade.
 
+**What failed.** A dry run only counted, so the load halved its questions until the answers agreed. A statement of 40,000 entries, half of them known, had not
+loaded after 170 s. A dry run now says which rows it knows, and that load takes 15 s on a busy machine. Voters of 0.5 are still asked by halves.
+
 **Cost.** Messages are read twice. A bank keeps up to five names for a transaction, and not one. **Test.** `ReportsTest` draws histories, cuts them into
 statements and loads, and loads them again.

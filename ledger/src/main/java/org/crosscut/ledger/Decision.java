@@ -44,6 +44,9 @@ sealed class Decision permits ById, ByContent, ByOffset {
   /** For each row that moves a saved payment's payee away from another member, that bank. */
   final Map<Integer, Integer> formerPayeeBanks = new TreeMap<>();
 
+  final BitSet repeatedRows = new BitSet();
+  final BitSet correctedRows = new BitSet();
+
   /** The rows whose offsets the stream has saved before. */
   private final BitSet trimmed = new BitSet();
 
@@ -100,7 +103,11 @@ sealed class Decision permits ById, ByContent, ByOffset {
       } else if (row.isVoid) {
         skipped++;
       } else {
+        int repeatedBefore = repeated;
+        int correctedBefore = corrected;
         decide(row);
+        if (repeated > repeatedBefore) repeatedRows.set(next);
+        if (corrected > correctedBefore) correctedRows.set(next);
       }
     }
     return next < batch.count();

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.BatchParser.Parsed;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a batch's {@link Decision} in a request thread, and never posts it. It holds the ledger
@@ -39,7 +40,8 @@ final class DryRun {
           run.decision.receipt(0),
           days,
           unmatched.mapToObj(row -> (long) parsed.lines().getInt(row)).toList(),
-          run.moved(parsed));
+          run.moved(parsed),
+          run.known());
     } catch (Refused refused) {
       if (refused.refusal().cause().equals(Refusal.STALE_RULES)) {
         throw new Unavailable(refused.refusal().detail() + "; ask again");
@@ -57,6 +59,12 @@ final class DryRun {
     DryRun run = new DryRun(ledger, batch, false);
     var _ = run.decide();
     return run.decision;
+  }
+
+  private Preview.@Nullable Known known() {
+    return batch.file() == null || !batch.way().isById()
+        ? null
+        : Preview.Known.of(decision.repeatedRows, decision.correctedRows);
   }
 
   private List<Preview.Moved> moved(Parsed parsed) {

@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param days those of a file with no ids; otherwise none
  * @param unmatched if asked for, the lines of new reversals whose pair has no payment at the bank
  * @param moved the corrections that take a payment away from a member; release 0.5 gives no list
+ * @param known only for a file's batch with ids. Release 0.5 does not say.
  */
 public record Preview(
-    Receipt receipt, List<DayCount> days, List<Long> unmatched, @Nullable List<Moved> moved) {
+    Receipt receipt,
+    List<DayCount> days,
+    List<Long> unmatched,
+    @Nullable List<Moved> moved,
+    @Nullable Known known) {
   /** A row's line, and the bank that may have a mirror of what it replaces. */
   public record Moved(long line, String bank) {}
+
+  /**
+   * Which rows the receipt counts so: a bit for each, from the lowest of the first byte, in Base64.
+   */
+  public record Known(String repeated, String corrected) {
+    static Known of(BitSet repeated, BitSet corrected) {
+      Base64.Encoder text = Base64.getEncoder();
+      return new Known(
+          text.encodeToString(repeated.toByteArray()),
+          text.encodeToString(corrected.toByteArray()));
+    }
+  }
 }

@@ -10,7 +10,7 @@ import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.SavedRows;
 import org.crosscut.ledger.FileLoad;
 import org.crosscut.ledger.Holdings;
-import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Preview;
 import org.crosscut.ledger.Refusal;
 import org.crosscut.ledger.Refused;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class Inquiry {
   SavedRows about(InputFile file) {
     return new SavedRows() {
       @Override
-      public @Nullable Receipt preview(int bank, byte[] csv) {
+      public @Nullable Preview preview(int bank, byte[] csv) {
         return Inquiry.this.preview(file, bank, csv);
       }
 
@@ -49,7 +49,7 @@ final class Inquiry {
     };
   }
 
-  private @Nullable Receipt preview(InputFile file, int index, byte[] csv) {
+  private @Nullable Preview preview(InputFile file, int index, byte[] csv) {
     Bank bank = sites.apply(index);
     Holdings holdings = asked.computeIfAbsent(index, _ -> bank.holdings());
     if (holdings.rows() == 0 || overtaken.contains(index)) return null;
@@ -58,7 +58,7 @@ final class Inquiry {
     headers.put("Unchecked", "add");
     headers.put("File", new FileLoad("inquiry", holdings.basis(), "-").toString());
     try {
-      return bank.preview(csv, headers, false).receipt();
+      return bank.preview(csv, headers, false);
     } catch (Refused refused) {
       if (!refused.refusal().cause().equals(Refusal.STALE_BASIS)) {
         throw new Failure(file.path() + ": " + Advice.of(refused.refusal(), "its bank"), refused);

@@ -6,18 +6,16 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
-import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Preview;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds out which of some rows their banks have. A dry run only counts, so mixed ones are halved.
- */
+/** Finds out which of some rows their banks have, by dry runs. */
 final class Lookup {
   /** So many of the longest rows fit a batch. */
   static final int MOST_ROWS = 2000;
@@ -39,15 +37,15 @@ final class Lookup {
 
   /** The places of the rows that are saved just so. An undated one is so on any day. */
   BitSet same(List<@Nullable Posting> rows) {
-    return find(rows, Receipt::repeated);
+    return find(rows, true);
   }
 
   /** Of rows that are no payments: the places of those whose name a saved payment has. */
   BitSet paid(List<@Nullable Posting> rows) {
-    return find(rows, Receipt::corrected);
+    return find(rows, false);
   }
 
-  private BitSet find(List<@Nullable Posting> rows, ToIntFunction<Receipt> counted) {
+  private BitSet find(List<@Nullable Posting> rows, boolean same) {
     Map<String, Asked> byText = new HashMap<>();
     Long2IntOpenHashMap namesakes = new Long2IntOpenHashMap();
     Map<Round, List<Asked>> rounds = new HashMap<>();
@@ -72,28 +70,28 @@ final class Lookup {
     rounds.forEach((round, asked) -> {
       // Rows of one day and with one other bank tend to have come together.
       asked.sort(Comparator.comparingInt(Asked::day).thenComparingInt(Asked::peer));
-      ToIntFunction<List<Asked>> count = some -> count(round.bank, some, counted);
-      halve(asked, count.applyAsInt(asked), count, found);
+      ask(round.bank, asked, same, found);
     });
     return found;
   }
 
-  private static void halve(
-      List<Asked> rows, int known, ToIntFunction<List<Asked>> count, BitSet found) {
-    if (known >= rows.size()) {
-      rows.forEach(row -> row.places.forEach(found::set));
-    } else if (known > 0) {
-      List<Asked> first = rows.subList(0, rows.size() / 2);
-      int inFirst = count.applyAsInt(first);
-      halve(first, inFirst, count, found);
-      halve(rows.subList(first.size(), rows.size()), known - inFirst, count, found);
-    }
-  }
-
-  private int count(int bank, List<Asked> rows, ToIntFunction<Receipt> counted) {
+  /** A voter of release 0.5 only counts, so rows that differ are halved. */
+  private void ask(int bank, List<Asked> rows, boolean same, BitSet found) {
     StringBuilder csv = new StringBuilder(form.header()).append('\n');
     rows.forEach(row -> csv.append(row.text).append('\n'));
-    Receipt receipt = saved.preview(bank, csv.toString().getBytes(UTF_8));
-    return receipt == null ? 0 : counted.applyAsInt(receipt);
+    Preview preview = saved.preview(bank, csv.toString().getBytes(UTF_8));
+    if (preview == null) return;
+    Preview.Known known = preview.known();
+    int count = same ? preview.receipt().repeated() : preview.receipt().corrected();
+    if (known != null) {
+      BitSet.valueOf(Base64.getDecoder().decode(same ? known.repeated() : known.corrected()))
+          .stream()
+          .forEach(row -> rows.get(row).places.forEach(found::set));
+    } else if (count >= rows.size()) {
+      rows.forEach(row -> row.places.forEach(found::set));
+    } else if (count > 0) {
+      ask(bank, rows.subList(0, rows.size() / 2), same, found);
+      ask(bank, rows.subList(rows.size() / 2, rows.size()), same, found);
+    }
   }
 }

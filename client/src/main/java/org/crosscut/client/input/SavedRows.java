@@ -1,6 +1,6 @@
 package org.crosscut.client.input;
 
-import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Preview;
 import org.jspecify.annotations.Nullable;
 
 /** What the banks have saved, for rows whose meaning depends on that. */
@@ -9,7 +9,7 @@ public interface SavedRows {
    * What a bank would do with a batch of the file, if every row corrected its namesake and none
    * were checked further. Null if it has no rows at all.
    */
-  @Nullable Receipt preview(int bank, byte[] csv);
+  @Nullable Preview preview(int bank, byte[] csv);
 
   /** Whether the user has said that rows in doubt are further transfers. */
   boolean doubtsAreNew();
