@@ -1,5 +1,6 @@
 package org.crosscut.bank.flows;
 
+import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -80,15 +81,12 @@ public final class FlowSearch implements AutoCloseable {
                 .of(reply.pictures(), brief.memory());
         RingOverlaps overlaps = overlaps(file);
         Parcels.send(courier, spec.hub(), FlowPictures.OVERLAPS_TOPIC, overlaps.encode());
-        if (reply.listed() instanceof Integer ranks) {
-          WatchedFlows own =
-              WatchedFlows.decode(brief.watchedBefore())
-                  .next(
-                      overlaps.since(), spec.round(), spec.numberOf(bank), ranks, searched.watched);
-          file =
-              file.followedBy(
-                  own, searched.watched.stream().map(WatchedFlows.Found::evidence).toList());
-        }
+        // A round at an earlier level finds none of its own, but must not forget any.
+        int ranks = Objects.requireNonNullElse(reply.listed(), 0);
+        WatchedFlows own =
+            WatchedFlows.decode(brief.watchedBefore())
+                .next(overlaps.since(), spec.round(), spec.numberOf(bank), ranks, searched.watched);
+        file = file.followedBy(own, searched.watched.stream().map(WatchedFlows.Found::evidence).toList());
         return voters.store(0, file.encode());
       }
     }

@@ -239,6 +239,7 @@ class FlowsTest extends Rounds {
             .toArray();
     assertEquals(1, ranks.length);
     assertEquals(FlowList.WATCHED, table.flows().get(ranks[0] - 1).list());
+    assertEquals(1, file(bank).watchedFlows().unlisted().size());
 
     watchlists = _ -> ids(IntStream.range(0, 400).boxed().toList());
     round();

@@ -1,5 +1,6 @@
 package org.crosscut.lab.inprocess;
 
+import org.crosscut.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -114,6 +115,15 @@ class HouseholdsTest {
     assertTrue(
         reason.matches("6 accounts at 4 banks keep (79|80)% .* 20% .*non-members.*"), reason);
     assertFalse(closed.reason(Weighting.AMOUNT).contains("non-members"));
+  }
+
+  @Test
+  @KnownBug("the search chooses a ring's members without their payments with non-members")
+  void aBystanderWithMuchOutsideMoneyTakesNoRingOffTheList() {
+    cycle(RING, 10_000);
+    pay(RING + 9, RING, 10_000);
+    receiveFromOutside(RING + 9, 5_000_000);
+    assertTrue(isListed(round(), RING + 3));
   }
 
   /** No edge changes, so every night is quiet. */

@@ -154,6 +154,17 @@ class RingAnswersTest {
     }
   }
 
+  @Test
+  @KnownBug("banks compare rounded sums, so a mirror that is off by under 0.8% may pass")
+  void incomeWhoseMirrorIsSlightlyOffIsUnknown() {
+    ringBesideTowns();
+    for (int end : List.of(RING, RING + 1)) {
+      ledgers.get(end % 3).add(BANKS.get(RING % 3), "n" + RING, BANKS.get((RING + 1) % 3), "n" + (RING + 1), end == RING ? "1000.15" : "1000");
+    }
+    round(3);
+    assertEquals(Sum.UNKNOWN, flow(RING + 1, 0).received());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {500, 1, -500, -1})
   void incomeThatIsPartlyMirroredIsUnknown(int unmirrored) {
