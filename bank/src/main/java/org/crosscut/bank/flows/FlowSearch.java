@@ -1,12 +1,12 @@
 package org.crosscut.bank.flows;
 
-import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.Voters;
@@ -86,7 +86,9 @@ public final class FlowSearch implements AutoCloseable {
         WatchedFlows own =
             WatchedFlows.decode(brief.watchedBefore())
                 .next(overlaps.since(), spec.round(), spec.numberOf(bank), ranks, searched.watched);
-        file = file.followedBy(own, searched.watched.stream().map(WatchedFlows.Found::evidence).toList());
+        file =
+            file.followedBy(
+                own, searched.watched.stream().map(WatchedFlows.Found::evidence).toList());
         return voters.store(0, file.encode());
       }
     }

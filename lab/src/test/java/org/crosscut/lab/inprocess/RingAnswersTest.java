@@ -159,7 +159,14 @@ class RingAnswersTest {
   void incomeWhoseMirrorIsSlightlyOffIsUnknown() {
     ringBesideTowns();
     for (int end : List.of(RING, RING + 1)) {
-      ledgers.get(end % 3).add(BANKS.get(RING % 3), "n" + RING, BANKS.get((RING + 1) % 3), "n" + (RING + 1), end == RING ? "1000.15" : "1000");
+      ledgers
+          .get(end % 3)
+          .add(
+              BANKS.get(RING % 3),
+              "n" + RING,
+              BANKS.get((RING + 1) % 3),
+              "n" + (RING + 1),
+              end == RING ? "1000.15" : "1000");
     }
     round(3);
     assertEquals(Sum.UNKNOWN, flow(RING + 1, 0).received());
@@ -237,7 +244,7 @@ class RingAnswersTest {
     round(3);
     forgetful = -1;
     cycle(RING, 6, 9000);
-    assertEquals(begun.next(begun.firstRank(), 0, 0).returningFrom(1), trail(round(3), RING));
+    assertEquals(begun.next(begun.firstRank(), 0, 0, true).returningFrom(1), trail(round(3), RING));
   }
 
   @Test
