@@ -16,12 +16,12 @@ final class LevelCheck {
   /**
    * Takes one batch, as each rule has read it.
    *
-   * @param catchUp is run before a refusal, which must not rest on an outdated ledger
+   * @param catchUp has the ledger apply all that is acknowledged, which a follower may not have
    * @throws Refused if the newer rule refuses it, or the older would do something else with it
    */
   static void require(Ledger ledger, Parsed guarded, Batch early, Runnable catchUp) {
-    if (objection(ledger, guarded.batch(), early) == null) return;
     catchUp.run();
+    if (objection(ledger, guarded.batch(), early) == null) return;
     // This time no entry may come between the two decisions.
     var _ =
         ledger.between(state -> {

@@ -1,0 +1,9 @@
+# Offsets that started again hid new ids (CA26)
+
+**Found by** a tester of clients. The reply said `owned: 100`, and none was saved.
+
+**Cause.** Offsets were trimmed before names were looked up.
+
+**Fix.** A row at a saved offset is decided if its id is surely new or its version higher. It is still trimmed where the id may be forgotten, or the stream may have sent it with none.
+
+**Test.** `GuardsTest.offsetsThatStartAgainHideNoNewIdButStillTrimWhatHasNoName`.

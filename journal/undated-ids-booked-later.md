@@ -1,0 +1,11 @@
+# Undated ids doubled if they were booked after they came (B16)
+
+**Found by** a tester of the ledger. Saturday's batch and Monday's export gave 200 for 100, once the ids were forgotten.
+
+**Cause.** Forgetting closed only the days up to their arrival.
+
+**Fix.** It closes a week more. So that this refuses no recent day, the limit keeps undated ids for ten days.
+
+**Cost and limit.** An undated feed may hold ten days of names beyond the limit. A payment that is booked over a week after it came can still double: closing all later days would refuse every later file.
+
+**Test.** `GuardsTest.anUndatedIdIsKnownOrRefusedOnTheDaysOnWhichItMayBeBooked`.
