@@ -1,4 +1,4 @@
-# An old version came back once its correction was forgotten (CA5)
+# An old version came back once its correction was forgotten (CA15)
 
 **Found by** a tester of clients. A deleted payment, booked 20 days ahead, was saved again.
 

@@ -1,4 +1,4 @@
-# A wrong rate could not be corrected (CA15)
+# A wrong rate could not be corrected (CA5)
 
 **Found by** a tester of clients. `--correct` said "already saved".
 

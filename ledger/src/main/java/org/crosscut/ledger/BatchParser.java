@@ -30,6 +30,14 @@ final class BatchParser {
   /** Under the log's limit for an entry. Only a full batch of tiny rows with names is over it. */
   private static final int MAX_ENCODED_BYTES = 8_000_000;
 
+  /** How often the encoded rows are in the heap at once, on their way through the log. */
+  private static final long COPIES = 6;
+
+  /** What a name takes while it is decided, if it is corrected. */
+  private static final long HEAP_BYTES_AN_ID = 120;
+
+  private static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
   /** A file's batches name their currency in a header, and their rows say who paid. */
   static final Profile OF_FILES =
       Profile.parse("{\"columns\": {\"currency\": \"\", \"direction\": \"\"}}");
@@ -75,6 +83,7 @@ final class BatchParser {
   private final AccountId to = new AccountId();
   private boolean hasRow;
   private int spelledBytes;
+  private int ids;
 
   /** Reads the header, and stops at the first row. */
   private BatchParser(
@@ -196,6 +205,10 @@ final class BatchParser {
     }
     spelledBytes += rows.size();
     rows.clear();
+    if (COPIES * spelledBytes + HEAP_BYTES_AN_ID * ids > MOST_HEAP_BYTES) {
+      throw new BadBatch(
+          "the batch has too many rows for this voter's heap; send it in two halves");
+    }
   }
 
   private Parsed finish(String key, byte[] csv, Terms terms, long profileAt) {
@@ -350,6 +363,7 @@ final class BatchParser {
   }
 
   private void nameById(Facts facts, AccountId payer, AccountId payee, boolean payeeIsHere) {
+    ids++;
     boolean received = !transfer.role.knowsPayer();
     if (!guarded) {
       names.nameById(transfer, facts.id(), payer, payee, received);
@@ -365,6 +379,7 @@ final class BatchParser {
             : "";
     names.nameById(transfer, facts.id(), payer, payee, payeesEntry);
     names.addAliases(transfer, facts.id(), payer, payee, payeesEntry, payeeIsHere, outsider);
+    if (transfer.hasAliases()) ids++;
   }
 
   private int readBank(Column end) {

@@ -6,14 +6,14 @@ import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Unavailable;
 
 /** Has batches wait their turn, so that together they hold no more than a part of the heap. */
-public final class HeapShare {
+final class HeapShare {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /** The server's threads bound what these take, so a feed never waits for a bulk load. */
   private static final int SMALL_BYTES = 1 << 14;
 
   /** Gives the bytes back when it is closed. */
-  public interface Turn extends AutoCloseable {
+  interface Turn extends AutoCloseable {
     @Override
     void close();
   }
@@ -21,7 +21,7 @@ public final class HeapShare {
   private final Semaphore free;
 
   /** One part in so many, and at least the largest batch. */
-  public HeapShare(int parts) {
+  HeapShare(int parts) {
     long bytes = Runtime.getRuntime().maxMemory() / parts;
     free = new Semaphore(Math.clamp(bytes, Intake.MAX_BATCH_BYTES, Integer.MAX_VALUE), true);
   }
@@ -29,7 +29,7 @@ public final class HeapShare {
   /**
    * @throws Unavailable if the bytes are not free soon
    */
-  public Turn take(int bytes) {
+  Turn take(int bytes) {
     if (bytes <= SMALL_BYTES) return () -> {};
     try {
       if (free.tryAcquire(bytes, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.crosscut.ledger.BadBatch;
-import org.crosscut.ledger.HeapShare;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Receipt;
 import org.crosscut.ledger.Refusal;
@@ -24,7 +23,6 @@ import org.crosscut.site.node.Voter;
 final class TransferRoutes {
   private final Voter<?, ?, ?> voter;
   private final Intake intake;
-  private final HeapShare bodies = new HeapShare(8);
   private final Counter saved;
   private final Counter leftOut;
   private final Counter refused;
@@ -67,16 +65,7 @@ final class TransferRoutes {
     };
   }
 
-  /** A body that waits for its turn unread costs no heap. */
   private void take(Context request) throws IOException {
-    long length = request.req().getContentLengthLong();
-    if (length > Intake.MAX_BATCH_BYTES) throw new TooLarge();
-    try (var _ = bodies.take(length < 0 ? Intake.MAX_BATCH_BYTES : (int) length)) {
-      read(request);
-    }
-  }
-
-  private void read(Context request) throws IOException {
     Terms terms = Terms.read(request::header);
     if (Terms.flag(request::header, "Dry-Run")) {
       byte[] csv = body(request);

@@ -119,6 +119,12 @@ class SmallHeapTest {
     for (int batch = 90; batch <= 110; batch++) {
       bank.ask(VOTER, Request.transfers("again " + batch, uuidRows(batch, 20_000))).orFail();
     }
+    for (int batch = 0; batch < 5; batch++) {
+      bank.ask(VOTER, Request.transfers("ids " + batch, rowsWithIds(batch % 4, 1 + batch)))
+          .orFail();
+    }
+    // An amount of zero gives each row a second name.
+    assertEquals(400, bank.ask(VOTER, Request.transfers("zeros", rowsWithIds(0, 0))).status());
     assertEquals(List.of(), bank.status(VOTER).orElseThrow().troubles());
   }
 
@@ -136,6 +142,15 @@ class SmallHeapTest {
     try (LocalCluster same = LocalCluster.at(folder, Lifetime.DETACHED, "-Xms64m", heap)) {
       same.start(VOTER, Reporter.SILENT);
     }
+  }
+
+  private static byte[] rowsWithIds(int series, int amount) {
+    StringBuilder csv = new StringBuilder(HEADER.strip() + ",transaction_id\n");
+    for (int row = 0; row < 140_000; row++) {
+      csv.append("bank0,x,bank0,y,").append(amount).append(',').append(series).append('T');
+      csv.append(row).append('\n');
+    }
+    return csv.toString().getBytes(UTF_8);
   }
 
   private static Request uuids(int seed, int rows) {
