@@ -120,8 +120,7 @@ class SmallHeapTest {
       bank.ask(VOTER, Request.transfers("again " + batch, uuidRows(batch, 20_000))).orFail();
     }
     for (int batch = 0; batch < 5; batch++) {
-      bank.ask(VOTER, Request.transfers("ids " + batch, rowsWithIds(batch % 4, 1 + batch)))
-          .orFail();
+      bank.ask(VOTER, Request.transfers("ids " + batch, rowsWithIds(batch, 1))).orFail();
     }
     // An amount of zero gives each row a second name.
     assertEquals(400, bank.ask(VOTER, Request.transfers("zeros", rowsWithIds(0, 0))).status());
