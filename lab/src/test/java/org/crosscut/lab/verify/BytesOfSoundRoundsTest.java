@@ -40,6 +40,17 @@ class BytesOfSoundRoundsTest {
     assertTownsFit(new Towns(20, 3000, 30, 0.1, 1.5), 9);
   }
 
+  @Test
+  @KnownBug("nearly all light payments between small communities are kept, and pass the bound")
+  void soDoSmallCommunitiesWithManyLightPaymentsBetweenThem() {
+    Dataset data =
+        new SharedAccounts(SharedAccounts.Kind.WEAKLY_ATTACHED, 12_000, 2, 12, 12, 100, 60, 0.1, 0)
+            .build(1);
+    try (Rounds rounds = new Rounds(data, folder)) {
+      assertFits(data.bankNames(), rounds.load(true), 0.5);
+    }
+  }
+
   private void assertTownsFit(Towns shape, int banks) {
     Dataset towns = shape.build(1);
     byte[] bank = new byte[towns.accounts()];
