@@ -284,11 +284,15 @@ final class Banks {
     return allHeard() && witnessed && !open ? false : null;
   }
 
-  /** A hub's settings may list a newcomer as if it were a founder. */
+  /** A hub's settings may list a newcomer as if it were a founder, until it has logged a change. */
+  boolean knowFounders() {
+    return circle.edition().changes() > 0
+        || newest.values().stream().allMatch(report -> report.stance().edition().changes() == 0);
+  }
+
   private boolean isWitness(int bank, Report report) {
     long joined = report.attempt().round();
-    return circle.isWitness(bank, joined)
-        && (joined > 0 || report.stance().edition().equals(circle.edition()));
+    return circle.isWitness(bank, joined) && (joined > 0 || knowFounders());
   }
 
   private static boolean isAhead(Report report, HubState state) {

@@ -75,7 +75,7 @@ final class Directives {
       if (line.directives.due(gist, restMillis, nowMillis)) {
         int former = placeIn(state.committed(), bank);
         boolean wasCut =
-            circle.members().banks().get(bank).contact() == null
+            (circle.members().banks().get(bank).contact() == null && banks.knowFounders())
                 || placeIn(state.latest(), bank) >= 0;
         line.echoed = echo;
         effects.signal(

@@ -47,6 +47,7 @@ final class Registrar {
   private final Map<Integer, Pacer> letters = new HashMap<>();
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Spell discord = new Spell();
+  private final Spell shrinking = new Spell();
 
   /** By clerk, what it was sent and may have logged. */
   private final Map<Integer, Change> entrusted = new HashMap<>();
@@ -118,19 +119,24 @@ final class Registrar {
   void step(HubState state, long nowMillis) {
     Membership own = circle.members();
     Membership all = own.merged(known);
-    if (!all.equals(own)) {
+    // Settings that list later banks may be newer than the first bank that answers.
+    boolean shrinks = all.banks().size() < own.banks().size();
+    boolean waited = shrinking.lasted(shrinks, Timing.OUTAGE_MILLIS, nowMillis);
+    if (!all.equals(own) && (!shrinks || waited)) {
       if (state.current() == null && proposals.due(all, nowMillis)) {
         circle.where(bank -> !all.has(bank)).forEach(leaver -> tell(leaver, all));
         effects.propose(new HubEvent.Seated(all));
       }
       return;
     }
-    known = Membership.configured(List.of());
+
     for (int bank : differing()) {
       Object gist = List.of(circle.edition(), stances.of(bank).orElseThrow().stance().edition());
       Pacer pacer = letters.computeIfAbsent(bank, _ -> new Pacer(AGAIN_MILLIS));
       if (pacer.due(gist, nowMillis)) tell(bank, own);
     }
+    if (shrinks) return;
+    known = Membership.configured(List.of());
     mandate.step(state, nowMillis);
     if (state.current() == null
         && state.office().duty() != Office.Duty.STANDING_BY

@@ -139,20 +139,23 @@ final class Admins {
     }
     all = before.merged(told);
     if (!all.equals(told.merged(before))) {
-      // A departure that only one hub heard of goes with its clerk, if the rest remove that.
-      assertTrue(world.hubs.size() > 1, "OneConsortium");
+      // A departure that some hub never heard of goes with its clerk, if the rest remove that.
+      assertTrue(
+          world.hubs.stream()
+              .anyMatch(hub -> hub.everLogged.merged(told).equals(told.merged(hub.everLogged))),
+          "OneConsortium");
       if (seen.add(told)) all = told;
     }
     seen.add(told);
   }
 
-  /** As the runbook says, a hub that lists no bank which is still a member is made again. */
+  /** As the runbook says, a hub whose banks cannot tell it of the members is made again. */
   void remakeStrandedHubs() {
     assertTrue(
         world.hubs.stream().filter(hub -> hub.health().nextRound() > 0).count() < 2,
         "OnePublisher");
     for (SimulatedHub hub : world.hubs) {
-      if (hub.members().numbers().stream().allMatch(this::hasLeft)) {
+      if (isStranded(hub.members())) {
         hub.listed = all().banks().size();
         world.banks.stream()
             .filter(bank -> hasLeft(bank.site))
@@ -160,6 +163,14 @@ final class Admins {
         world.time.after(1000, hub::wipe);
       }
     }
+  }
+
+  private boolean isStranded(Membership listed) {
+    return listed.numbers().stream().anyMatch(this::hasLeft)
+        && listed.numbers().stream()
+            .allMatch(bank ->
+                hasLeft(bank)
+                    || listed.merged(world.banks.get(bank).state.membersOr(listed)).equals(listed));
   }
 
   /** By any bank's log. */

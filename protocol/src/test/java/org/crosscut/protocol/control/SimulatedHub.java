@@ -34,6 +34,9 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   /** How many banks its settings list. */
   int listed;
 
+  /** Also on disks that it has lost. */
+  Membership everLogged = Membership.configured(List.of());
+
   private long restartedAfter;
   private long givenUp;
 
@@ -101,6 +104,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   void commit(HubEvent event) {
     HubState before = state;
     state = state.apply(event);
+    if (event instanceof HubEvent.Seated) everLogged = everLogged.merged(members());
     if (event instanceof HubEvent.Retried retry && !state.equals(before)) retries.add(retry);
     if (before.offered().isPresent() && state.current() == null) offersWithdrawn++;
     world.invariants.committed(this, before);
