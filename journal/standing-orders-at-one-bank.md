@@ -14,6 +14,7 @@ A folder's files are judged apart. One with the very rows of an earlier load is 
 
 **What stays.** If a load is killed halfway at a bank, and another file with some of its rows is loaded before it is run again, the bank cannot tell whose those rows are. `--as-new` is then refused.
 
-**Cost.** No further request or reading.
+**Cost.** None that shows. `crosscut bench bulk --accounts 300000` loaded 4.5 million rows in 8.4, 9.9 and 8.6 s, against 12.3, 9.0 and 8.9 s in 0.5, alternately on 32 idle cores.
+That build also had the ledger's new rules.
 
-**Tests.** `WithoutIdsTest`, and `JobStory` in `NightsModelTest`.
+**Tests.** `WithoutIdsTest`, and `JobStory` in `NightsModelTest`, of whose 36 stories 22 fail on 0.5.

@@ -16,6 +16,7 @@ import org.crosscut.client.input.PlainLines;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Refused;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -232,6 +233,19 @@ class WithIdsTest extends Loading {
     assertSaved(100, "104");
     load(file, "--correct");
     assertSaved(100);
+  }
+
+  @Test
+  @KnownBug("a load fails with its other rows saved, if a feed takes one of its ids meanwhile")
+  void aLoadThatAFeedContestsSavesAllOrNothing() {
+    String taken = PlainLines.HEADER + WITH_IDS + "\na,x,b,y,3,2027-03-01,T7\n";
+    try {
+      load(file(WITH_IDS, named(0, 10)), "", _ -> banks.post(0, "feed", taken));
+    } catch (Failure refused) {
+      assertSaved(1, "3");
+      return;
+    }
+    assertEquals(10, banks.transfers());
   }
 
   @Test
