@@ -43,12 +43,12 @@ made. It had been noticed, and now belongs to the case below.
 
 ## What cannot be fixed
 
-Take two histories of a bank's only voter. In both, a snapshot is taken of its disk, and no watermark reaches the hub after that.
+Take two histories of a bank's only voter. In both, a snapshot is taken of its disk, and no watermark reaches [any other site](only-the-hub-was-a-witness.md) after that.
 
 1. The voter is killed at once, and started again.
 2. The voter acknowledges a batch, is killed, and is started on the snapshot.
 
-Its disk and the hub's then hold the same bytes in both, and no promise may depend on a mirror. So it acts alike in both. To stop rounds in the first
+Its disk and every other site's then hold the same bytes in both, and no promise may depend on a mirror. So it acts alike in both. To stop rounds in the first
 would make every restart wait for an operator. To rule out the second, an acknowledgment would have to wait for the hub, and ingest must go on without
 it. So the runbook has every restore end in an overrule, which is logged. `RestoredDataTest` has this case as a known bug.
 

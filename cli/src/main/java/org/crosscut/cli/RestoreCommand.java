@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.crosscut.bank.node.BankNode;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.cluster.ClusterFolder;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.backup.Backup;
+import org.crosscut.site.node.Home;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,6 +46,12 @@ final class RestoreCommand extends Action {
   @Option(names = "--check", description = "Instead: only read it all, and check it.")
   private boolean check;
 
+  @Option(
+      names = "--new-keys",
+      description =
+          "Take it for this cluster's, although the keys that would show that were replaced.")
+  private boolean newKeys;
+
   @Override
   void run(Terminal terminal) throws IOException {
     if (Stream.of(folder != null, config != null, check).filter(given -> given).count() != 1) {
@@ -55,9 +64,24 @@ final class RestoreCommand extends Action {
     }
     NodeConfig voter =
         config != null ? NodeConfig.read(config) : firstVoter(requireNonNull(folder));
-    Backup backup = Backup.restore(from, voter);
+    Optional<Boolean> isOwn = newKeys ? Optional.of(true) : isOwn(voter);
+    Backup backup = Backup.restore(from, voter, isOwn.orElse(true));
+    if (isOwn.isEmpty()) {
+      terminal.print(
+          "A hub's backup from Crosscut %s does not name its cluster. Make sure that it is this one's.",
+          backup.release());
+    }
     terminal.print("%s now holds %s.", voter.name(), BackupCommand.describe(backup));
     terminal.print("Next run 'overrule' for each voter of %s, and start them.", backup.site());
+  }
+
+  /** A backup of release 0.5 names no cluster, but a bank's shows which secrets it has had. */
+  private Optional<Boolean> isOwn(NodeConfig voter) throws IOException {
+    Optional<Home> home = Home.notedIn(from);
+    if (home.isPresent()) return Optional.of(home.get().matches(Home.of(voter)));
+    return voter.hub().isPresent()
+        ? Optional.empty()
+        : Optional.of(BankNode.ranWithSecretOf(voter, from));
   }
 
   private NodeConfig firstVoter(Path cluster) throws IOException {

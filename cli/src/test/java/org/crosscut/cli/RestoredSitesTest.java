@@ -129,7 +129,7 @@ class RestoredSitesTest {
       cluster.start("hub-1", Reporter.SILENT);
 
       Path dir = cluster.folder().path();
-      awaitRefusal("its data is a copy", "status", dir, "--check");
+      awaitRefusal("its data is an old copy", "status", dir, "--check");
       succeed("accept-loss", dir, "bank1");
       cluster.kill("bank1-1");
       cluster.start("bank1-1", Reporter.SILENT);
@@ -287,7 +287,7 @@ class RestoredSitesTest {
   }
 
   /** Each of the two banks may have had a watermark under way, and another one unsaved. */
-  private static void awaitWitness(Path book) {
+  static void awaitWitness(Path book) {
     Set<Long> versions = new HashSet<>();
     assertTrue(
         Tasks.await(

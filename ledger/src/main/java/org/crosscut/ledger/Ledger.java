@@ -93,6 +93,11 @@ public final class Ledger implements AutoCloseable {
     return reply.toArray();
   }
 
+  /** The position at which the source's profile was logged, or 0 if it has none. */
+  public long declaredAt(String source) {
+    return source(source).position();
+  }
+
   /** What is saved under a key, if it is used. */
   synchronized Verdict.@Nullable Saved find(byte[] keyDigest) {
     try {

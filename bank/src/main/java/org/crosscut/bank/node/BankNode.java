@@ -1,6 +1,8 @@
 package org.crosscut.bank.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
@@ -12,6 +14,7 @@ import org.crosscut.ledger.Ledger;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.backup.MarkBook;
 import org.crosscut.site.engine.Computation;
 import org.crosscut.site.engine.Engine;
 import org.crosscut.site.http.Api;
@@ -41,11 +44,13 @@ public final class BankNode {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
       SharedCurrency currency = new SharedCurrency(node.consortium()::members, ledger);
-      BankRole role = new BankRole(config, ledger, currency, node.path("origin"));
+      MarkBook book = new MarkBook(node.path("watermarks"), config.banks().size());
+      BankRole role = new BankRole(config, ledger, currency, node.path("origin"), book);
       var voter = Voter.start(node, worker, role);
       voter.log().watch(node.path("ledger"));
       ledger.onDamage(voter.log()::reportDamage);
       role.servedBy(voter);
+      book.start(node, () -> !voter.log().identity().isEmpty());
       LabelTables tables = new LabelTables(voter.files());
       node.repeat("tidy", TIDY_EVERY, tables::tidy);
       node.repeat("sweep", TIDY_EVERY, () -> sweep(voter, ledger));
@@ -71,7 +76,7 @@ public final class BankNode {
       intake.beforeRefusing(() -> catchUp(voter));
       intake.beforeOutsiders(role::requireKnownMembers);
       currency.start(node, voter.log(), intake);
-      new TransferRoutes(api, voter, intake).add(api);
+      new TransferRoutes(api, voter, intake, role.aftermath(voter)).add(api);
       new SourceRoutes(voter, ledger, intake).add(api);
       new AccountRoutes(voter, servedClusterings, tables, flows, role.desk()).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
@@ -100,6 +105,14 @@ public final class BankNode {
     } catch (Unavailable e) {
       if (!voter.log().caughtUp()) throw e;
     }
+  }
+
+  /**
+   * Whether a data folder, or a backup, has ever been used with this voter's {@code bank.secret}.
+   */
+  public static boolean ranWithSecretOf(NodeConfig voter, Path data) throws IOException {
+    byte[] secret = Files.readAllBytes(Path.of(voter.keys(), NodeConfig.SECRET_FILE));
+    return Origin.keysIn(data.resolve("origin")).contains(WatermarkSeal.keyOf(secret));
   }
 
   /** The program of every rank. */

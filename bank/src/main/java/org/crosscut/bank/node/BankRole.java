@@ -10,7 +10,6 @@ import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,6 +43,7 @@ import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
+import org.crosscut.protocol.control.Witness;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
@@ -67,6 +67,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final byte[] secret;
   private final Origin origin;
   private final LedgerMarks marks;
+  private final Witness.Book book;
+  private final Positions positions = new Positions();
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private final Upgrade upgrade;
   private final Desk desk = new Desk();
@@ -76,14 +78,16 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   private record Briefed(AttemptId attempt, Brief brief) {}
 
-  BankRole(NodeConfig config, Ledger ledger, SharedCurrency currency, Path origin)
+  BankRole(
+      NodeConfig config, Ledger ledger, SharedCurrency currency, Path origin, Witness.Book book)
       throws IOException {
+    this.book = book;
     this.currency = currency;
     this.config = config;
     this.ledger = ledger;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
     this.origin = new Origin(origin, WatermarkSeal.keyOf(secret));
-    this.marks = new LedgerMarks(ledger, this.origin);
+    this.marks = new LedgerMarks(ledger, this.origin, positions);
     this.upgrade = new Upgrade(config, ledger, rounds);
   }
 
@@ -105,14 +109,15 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public byte[] apply(long index, byte[] entry) {
-    if (currency.apply(entry) || upgrade.apply(index, entry)) {
+    long position = positions.apply(index, entry);
+    if (currency.apply(entry) || upgrade.apply(index, entry) || Positions.takes(entry)) {
       return new byte[0];
     }
     if (Desk.takes(entry)) return Decisions.reply(desk.apply(Desk.open(entry)));
     if (Pins.takes(entry)) return Decisions.reply(pins.apply(Pins.open(entry)));
     if (!RoundEntry.begins(entry)) {
       Ledger.checkFormat(entry);
-      return ledger.apply(index, entry);
+      return ledger.apply(position, entry);
     }
     RoundEntry logged = RoundEntry.decode(entry);
     BankState before = rounds.get();
@@ -121,7 +126,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     Clocks clocks = logged.clocks();
     // No cut outlives an upgrade, so a round that does is cut again as it is joined again.
     if (after.open() && clocks != null && !ledger.heldRounds().contains(round)) {
-      ledger.cut(round, index, logged.stamp(), logged.windowDays(), clocks);
+      ledger.cut(round, position, logged.stamp(), logged.windowDays(), clocks);
     }
     seat(after);
     rounds.set(after);
@@ -142,6 +147,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       var _ = RoundEntry.decode(entry);
     } else if (Desk.takes(entry)) {
       var _ = Desk.open(entry);
+    } else if (Positions.takes(entry)) {
+      var _ = Positions.open(entry);
     } else if (Pins.takes(entry)) {
       var _ = Pins.open(entry);
     } else if (!SharedCurrency.isWish(entry)) {
@@ -158,6 +165,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public void checkpoint(Path emptyFolder) throws IOException {
     upgrade.checkpoint(emptyFolder);
     rounds.checkpoint(emptyFolder);
+    positions.checkpoint(emptyFolder);
     desk.checkpoint(emptyFolder);
     pins.checkpoint(emptyFolder);
   }
@@ -176,6 +184,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public void restore(@Nullable Path folder) throws IOException {
     upgrade.restore(folder);
     rounds.restore(folder);
+    positions.restore(folder);
     desk.restore(folder);
     pins.restore(folder);
     seat(rounds.get());
@@ -233,7 +242,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                 ledger.heldRounds().contains(round) ? ledger.snapshot(round).accounts().size() : 0,
             nowMillis)
         .sharing(currency)
-        .witnessed(marks.of(tenure));
+        .witnessed(marks.of(tenure), book);
   }
 
   Pins pins() {
@@ -252,26 +261,12 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   void servedBy(Voter<BankState, ?, ?> voter) {
     windowDays = voter.policies()::windowDays;
     marks.start(voter);
+    aftermath(voter).start();
     upgrade.start(voter, this::entry);
   }
 
-  /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */
-  String describe(BankState.Loss loss) {
-    if (BankState.Loss.ERASED_EARLY.equals(loss.mark())) return loss.detail();
-    if (loss.mark() != null && marks.open(loss.mark()).isEmpty()) {
-      return loss.detail()
-          + ". Or else it is whole but cannot prove it: the hub's watermark is from another bank.secret";
-    }
-    return loss.detail()
-        + Optional.ofNullable(loss.mark())
-            .flatMap(marks::open)
-            .map(mark ->
-                String.format(
-                    Locale.ROOT,
-                    ". It had at least %,d rows, and has %,d",
-                    mark.rows(),
-                    ledger.watermark().rows()))
-            .orElse("");
+  Aftermath aftermath(Voter<BankState, ?, ?> voter) {
+    return new Aftermath(voter, ledger, marks, positions);
   }
 
   @Override

@@ -1,12 +1,17 @@
 package org.crosscut.bank.node;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.crosscut.bank.node.WatermarkSeal.Context;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
 import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Watermark;
 import org.crosscut.net.raft.VoterSet;
@@ -22,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out, for each tenure, whether the bank's log has all that it ever acknowledged. A log that
  * was overruled or goes on from a copied or rolled-back folder counts as lacking something, and so
- * does one whose watermark at the hub it cannot read.
+ * does one whose watermark at another site it cannot read.
  */
 final class LedgerMarks {
   private static final Duration GROW_EVERY = Duration.ofSeconds(1);
@@ -30,12 +35,14 @@ final class LedgerMarks {
   private final Ledger ledger;
   private final Origin origin;
   private final WatermarkSeal seal;
+  private final Positions positions;
   private final CompletableFuture<Site> site = new CompletableFuture<>();
   private volatile @Nullable Inquiry newest;
 
   private record Site(Voter<BankState, ?, ?> voter, Origins origins) {}
 
-  LedgerMarks(Ledger ledger, Origin origin) {
+  LedgerMarks(Ledger ledger, Origin origin, Positions positions) {
+    this.positions = positions;
     this.ledger = ledger;
     this.origin = origin;
     this.seal = new WatermarkSeal(origin.keys());
@@ -58,17 +65,50 @@ final class LedgerMarks {
     return inquiry;
   }
 
-  Optional<Watermark> open(String sealed) {
-    return seal.open(sealed).map(Mark::watermark);
+  /** The watermark that the log was found to lack, if this bank can read it. */
+  Optional<Mark> lacked(BankState.Loss loss) {
+    return Optional.ofNullable(loss.mark()).flatMap(seal::open);
+  }
+
+  /** Whether the log goes on from a copy or an overrule, and has yet to say so. */
+  boolean isUnexamined() {
+    Voter<BankState, ?, ?> voter = site.join().voter;
+    if (!voter.log().caughtUp()) voter.log().awaitCurrent();
+    return voter
+        .state()
+        .isNews(
+            new BankEvent.Doubted(
+                voter.log().lastOverrule().orElse(null), origin.standing().copy()));
+  }
+
+  long digestOfProfiles() {
+    Sha256 digest = new Sha256();
+    ledger.profiles().forEach((source, json) -> digest.add(source).add(json));
+    return HexFormat.fromHexDigitsToLong(digest.hex(), 0, 16);
+  }
+
+  /** The entry that takes positions past the history that this loss gave up. */
+  byte[] leapPast(BankState.Loss loss) {
+    Optional<Mark> lost = lacked(loss);
+    long age = Math.max(origin.age(), lost.map(Mark::age).orElse(0L));
+    return Positions.leaping(
+        loss.id(), Math.max(age, System.currentTimeMillis()), highestPosition(lost));
+  }
+
+  /** One that names another loss is either older than this one, or of a future that was lost. */
+  private boolean predates(Mark mark, long loss) {
+    Context context = mark.context();
+    if (context != null && context.lastLoss() == loss) return false;
+    return (context != null && context.lastLoss() == 0) || mark.age() < positions.last().age();
+  }
+
+  private long highestPosition(Optional<Mark> lost) {
+    return Math.max(positions.newest(), lost.map(Mark::position).orElse(0L));
   }
 
   /** A new or restored log may lack a bank's admission, and would take it for a non-member. */
   void requireKnownMembers() {
-    Voter<BankState, ?, ?> voter = site.join().voter;
-    if (!voter.log().caughtUp()) voter.log().awaitCurrent();
-    BankEvent.Doubted past =
-        new BankEvent.Doubted(voter.log().lastOverrule().orElse(null), origin.standing().copy());
-    if (!voter.state().register().introduced() || voter.state().isNews(past)) {
+    if (isUnexamined() || !site.join().voter.state().register().introduced()) {
       throw new Unavailable(
           "this bank is new or was restored, and has yet to hear from the hub which banks are members; send the batch again shortly");
     }
@@ -82,7 +122,12 @@ final class LedgerMarks {
   /** One tenure's. Only the decider's thread asks it questions. */
   private final class Inquiry implements Witness.Marks {
     private final Tenure<?, ?, ?> tenure;
-    private @Nullable CompletableFuture<Boolean> held;
+    private final Map<String, CompletableFuture<Boolean>> held = new HashMap<>();
+
+    /** Ages grow once the tenure is settled, and a witness may speak later. */
+    private final long firstAge = origin.age();
+
+    private @Nullable CompletableFuture<Long> highestAge;
     private @Nullable CompletableFuture<BankEvent.Doubted> doubted;
     private volatile boolean settled;
 
@@ -91,30 +136,84 @@ final class LedgerMarks {
     }
 
     @Override
-    public String seal(long loss) {
-      settled = true;
+    public String seal(BankState.@Nullable Loss last) {
+      Site here = site.join();
+      Optional<BankState.Loss> open = Optional.ofNullable(last).filter(loss -> !loss.accepted());
+      Optional<Mark> lost = open.flatMap(LedgerMarks.this::lacked);
+      Watermark now = ledger.watermark();
+      Context context =
+          new Context(
+              here.origins.sharedAge(),
+              last == null ? 0 : last.id(),
+              Math.max(now.rows(), lost.map(Mark::mostRows).orElse(0L)),
+              highestPosition(lost),
+              lost.map(Mark::context)
+                  .map(Context::profiles)
+                  .orElseGet(LedgerMarks.this::digestOfProfiles));
+      long voters = here.voter.log().voters().number();
       return seal.seal(
-          new Mark(
-              ledger.watermark(), loss, origin.age(), site.join().voter.log().voters().number()));
+          new Mark(now, open.map(BankState.Loss::id).orElse(0L), origin.age(), voters, context));
+    }
+
+    @Override
+    public void settle() {
+      settled = true;
+    }
+
+    @Override
+    public Optional<Witness.Told> read(String sealed, BankState.Loss last) {
+      return seal.open(sealed)
+          .map(mark -> new Witness.Told(mark.mostRows(), predates(mark, last.id())));
     }
 
     @Override
     public Optional<Boolean> holds(String sealed, long knownLoss) {
-      held =
-          begun(
-              held,
-              () ->
-                  sealed.isEmpty()
-                      || seal.open(sealed)
-                          .filter(mark -> mark.openLoss() == 0 || mark.openLoss() == knownLoss)
-                          .filter(mark -> goesThrough(mark.watermark()))
-                          .isPresent());
-      return answer(held);
+      CompletableFuture<Long> highest = highestAge();
+      Supplier<Boolean> comparison =
+          () ->
+              seal.open(sealed)
+                  .filter(mark -> mark.openLoss() == 0 || mark.openLoss() == knownLoss)
+                  .filter(mark -> goesThrough(mark.watermark()) && !isRolledBack(mark, highest))
+                  .isPresent();
+      return answer(held.compute(sealed, (_, asked) -> begun(asked, comparison)));
+    }
+
+    private CompletableFuture<Long> highestAge() {
+      highestAge = begun(highestAge, () -> site.join().origins.highestAgeOfOthers());
+      return highestAge;
+    }
+
+    /** Whether no voter's folder is as old as the watermark says that most were. */
+    private boolean isRolledBack(Mark mark, CompletableFuture<Long> highest) {
+      Voter<?, ?, ?> voter = site.join().voter;
+      VoterSet voters = voter.log().voters();
+      Context context = mark.context();
+      long told =
+          voters.counted().size() == 1 ? mark.age() : context == null ? 0 : context.sharedAge();
+      // A watermark from under an earlier set tells the ages of other voters' folders.
+      if (mark.voters() < voters.number() || told <= firstAge || told <= highest.join())
+        return false;
+      voter.log().awaitCurrent();
+      if (!voter.tenure().equals(Optional.of(tenure)))
+        throw new Unavailable("it may be a later leader's");
+      return true;
     }
 
     @Override
     public Optional<BankEvent.Doubted> doubt(String sealed) {
-      doubted = begun(doubted, () -> doubtDespite(sealed));
+      CompletableFuture<Long> highest = highestAge();
+      doubted =
+          begun(
+              doubted,
+              () -> {
+                BankEvent.Doubted doubt = doubtDespite(sealed);
+                if (doubt.copy() == null
+                    && seal.open(sealed).filter(mark -> isRolledBack(mark, highest)).isEmpty()) {
+                  // So this tenure's first watermark already outdates all earlier copies.
+                  origin.grow();
+                }
+                return doubt;
+              });
       return answer(doubted);
     }
 
@@ -140,25 +239,12 @@ final class LedgerMarks {
     return ledger.holds(mark);
   }
 
-  /**
-   * No watermark clears a backup: the bank may have gone on saving where the hub could not hear.
-   * Several voters show each other an old disk, but one alone has only the hub for that.
-   */
+  /** No watermark clears a backup: the bank may have gone on saving where nobody could hear. */
   private BankEvent.Doubted doubtDespite(String sealed) {
     Site here = site.join();
     Optional<Long> told = seal.open(sealed).map(Mark::age);
-    VoterSet voters = here.voter.log().voters();
-    // A watermark from under an earlier set may tell the age of another voter's folder.
-    boolean rolledBack =
-        voters.counted().size() == 1
-            && seal.open(sealed)
-                .filter(mark -> mark.voters() >= voters.number() && mark.age() > origin.age())
-                .isPresent();
-    String copy = here.origins.unvouchedCopy(told).orElse(rolledBack ? sealed : null);
-    if (copy == null) {
-      // So this tenure's first watermark already outdates all earlier copies.
-      origin.grow();
-    }
+    String copy = here.origins.unvouchedCopy(told).orElse(null);
+
     return new BankEvent.Doubted(here.voter.log().lastOverrule().orElse(null), copy);
   }
 }

@@ -20,7 +20,8 @@ final class LossRoutes {
     voter
         .node()
         .troubles()
-        .watch("lost_data", () -> voter.state().unacceptedLoss().map(role::describe));
+        .watch(
+            "lost_data", () -> voter.state().unacceptedLoss().map(role.aftermath(voter)::describe));
     api.post(
         "/v1/accept-loss", Api.ADMIN, Action.ACCEPT_LOSS, request -> accept(voter, role, request));
   }
@@ -34,6 +35,7 @@ final class LossRoutes {
             .orElseThrow(() -> new ApiError(409, "this bank knows of no loss to accept"));
     Call.of(request).aboutRound(loss.round());
     try {
+      role.aftermath(voter).leap().join();
       voter.log().appendControl(role.entry(new BankEvent.LossAccepted(loss.round()))).join();
     } catch (CompletionException e) {
       throw new Unavailable("the bank could not log the acceptance; it may yet take effect");

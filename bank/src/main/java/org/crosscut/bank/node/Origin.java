@@ -68,8 +68,8 @@ final class Origin implements AutoCloseable {
   }
 
   /**
-   * A number that only {@link #grow} raises, and that is on the disk. A folder whose age is below
-   * one that it has told has been rolled back, or replaced.
+   * A number that never falls, and that is on the disk. The leader's grows, and the others follow.
+   * A folder whose age is below one that it has told has been rolled back, or replaced.
    */
   long age() {
     return age;
@@ -80,8 +80,20 @@ final class Origin implements AutoCloseable {
     save(Math.max(age + 1, System.currentTimeMillis()));
   }
 
+  synchronized void reach(long ageOfAnother) {
+    if (ageOfAnother > age) save(ageOfAnother);
+  }
+
   List<String> keys() {
     return keys;
+  }
+
+  static List<String> keysIn(Path file) {
+    try {
+      return Json.readStored(file, FORMAT, 1, Saved.class).keys;
+    } catch (IOException | FormatException e) {
+      return List.of();
+    }
   }
 
   Standing standing() {

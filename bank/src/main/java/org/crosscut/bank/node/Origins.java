@@ -1,12 +1,16 @@
 package org.crosscut.bank.node;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.crosscut.base.Unavailable;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
@@ -14,8 +18,8 @@ import org.crosscut.site.node.Node;
 
 /**
  * The {@link Origin}s of a bank's voters. Every acknowledged entry is on a majority of them, so a
- * copied folder is harmless while a majority are vouched for. A {@code bank.origin} call replies
- * with an {@code Answer} as JSON.
+ * copied folder is harmless while every majority has one that is vouched for. A {@code bank.origin}
+ * call replies with an {@code Answer} as JSON.
  */
 final class Origins {
   private static final String METHOD = "bank.origin";
@@ -23,6 +27,7 @@ final class Origins {
   /** Short, since the next voter may be moved as soon as this one is ready. */
   private static final Duration REST = Duration.ofSeconds(5);
 
+  private static final Duration SHARE_EVERY = Duration.ofSeconds(1);
   private static final Duration LOOK = Duration.ofMillis(50);
 
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
@@ -34,6 +39,7 @@ final class Origins {
   private final Origin own;
   private final ReplicatedLog log;
   private final BooleanSupplier vouches;
+  private volatile long sharedAge;
 
   Origins(Node node, Origin own, ReplicatedLog log, BooleanSupplier vouches) {
     this.node = node;
@@ -45,6 +51,40 @@ final class Origins {
   void start() {
     node.rpc().handle(METHOD, (_, _) -> Json.write(answer()));
     node.own(Threads.repeat("origin", () -> own.standing().vouched() ? REST : LOOK, this::look));
+    node.repeat("origin-share", SHARE_EVERY, this::shareAge);
+  }
+
+  /** An age that a majority have had on their disks, as had every other voter that was in reach. */
+  long sharedAge() {
+    return sharedAge;
+  }
+
+  /** It fails unless they make a majority with this voter. */
+  long highestAgeOfOthers() {
+    List<String> others =
+        node.voterSet().counted().stream()
+            .filter(voter -> !voter.equals(node.config().name()))
+            .toList();
+    LongSummaryStatistics ages = ages(others);
+    if (!isMajority(ages.getCount() + 1))
+      throw new Unavailable("too few voters have told their ages");
+    return ages.getMax();
+  }
+
+  /** So a disk that is replaced takes no age with it, and a rollback of all shows. */
+  private void shareAge() {
+    if (!log.caughtUp()) return;
+    LongSummaryStatistics ages = ages(node.voterSet().counted());
+    own.reach(ages.getMax());
+    if (isMajority(ages.getCount())) sharedAge = Math.max(sharedAge, ages.getMin());
+  }
+
+  private LongSummaryStatistics ages(Collection<String> voters) {
+    return poll(voters, _ -> false).stream().mapToLong(Answer::age).summaryStatistics();
+  }
+
+  private boolean isMajority(long voters) {
+    return voters > node.voterSet().counted().size() / 2;
   }
 
   /**
@@ -55,7 +95,7 @@ final class Origins {
    * @param witnessedAge that of the hub's watermark, if it has one that can be read
    */
   Optional<String> unvouchedCopy(Optional<Long> witnessedAge) {
-    List<Answer> heard = poll();
+    List<Answer> heard = poll(node.voterSet().counted(), this::isMostlyVouched);
     boolean isNewest =
         witnessedAge.filter(told -> heard.stream().anyMatch(each -> each.age >= told)).isPresent();
     return isMostlyVouched(heard)
@@ -63,17 +103,17 @@ final class Origins {
         : anyCopy(heard.stream().filter(each -> !isNewest || !each.standing.isWreck()).toList());
   }
 
-  /** The answers of all voters that give one, or the first of which a majority are vouched for. */
-  private List<Answer> poll() {
+  /** The answers of all voters that give one, or the first that suffice. */
+  private List<Answer> poll(Collection<String> voters, Predicate<List<Answer>> suffice) {
     List<Answer> heard = new CopyOnWriteArrayList<>();
     CompletableFuture<Boolean> enough = new CompletableFuture<>();
     CompletableFuture<?>[] calls =
-        node.voterSet().counted().stream()
+        voters.stream()
             .map(voter ->
                 ask(voter)
                     .thenAccept(answer -> {
                       heard.add(answer);
-                      if (isMostlyVouched(heard)) enough.complete(true);
+                      if (suffice.test(heard)) enough.complete(true);
                     }))
             .toArray(CompletableFuture[]::new);
     var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> enough.complete(true));
@@ -82,8 +122,8 @@ final class Origins {
   }
 
   private boolean isMostlyVouched(List<Answer> heard) {
-    return heard.stream().filter(answer -> answer.standing.vouched()).count()
-        > node.voterSet().counted().size() / 2;
+    long vouched = heard.stream().filter(answer -> answer.standing.vouched()).count();
+    return !isMajority(node.voterSet().counted().size() - vouched);
   }
 
   private static Optional<String> anyCopy(List<Answer> heard) {
@@ -108,7 +148,7 @@ final class Origins {
   /** Only a doubt needs the hub, since a leader logs none before it has heard from there. */
   private void look() {
     if (own.standing().vouched() || !log.caughtUp()) return;
-    List<Answer> heard = poll();
+    List<Answer> heard = poll(node.voterSet().counted(), this::isMostlyVouched);
     boolean noCopies = heard.size() == node.voterSet().counted().size() && anyCopy(heard).isEmpty();
     if (noCopies || isMostlyVouched(heard) || heard.stream().anyMatch(Answer::vouches)) own.vouch();
   }

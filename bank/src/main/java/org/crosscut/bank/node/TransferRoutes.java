@@ -23,11 +23,13 @@ import org.crosscut.site.node.Voter;
 final class TransferRoutes {
   private final Voter<?, ?, ?> voter;
   private final Intake intake;
+  private final Aftermath aftermath;
   private final Counter saved;
   private final Counter leftOut;
   private final Counter refused;
 
-  TransferRoutes(Api api, Voter<?, ?, ?> voter, Intake intake) {
+  TransferRoutes(Api api, Voter<?, ?, ?> voter, Intake intake, Aftermath aftermath) {
+    this.aftermath = aftermath;
     this.voter = voter;
     this.intake = intake;
     saved =
@@ -67,6 +69,7 @@ final class TransferRoutes {
 
   private void take(Context request) throws IOException {
     Terms terms = Terms.read(request::header);
+    aftermath.requireKnownProfile(terms.source());
     if (Terms.flag(request::header, "Dry-Run")) {
       byte[] csv = body(request);
       voter.log().awaitCurrent();
@@ -78,7 +81,7 @@ final class TransferRoutes {
       throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
     }
     try {
-      acknowledge(request, intake.submit(key, body(request), terms));
+      acknowledge(request, aftermath.submit(intake, key, body(request), terms));
     } catch (Refused e) {
       refused.labelValues(e.refusal().cause()).inc();
       throw e;

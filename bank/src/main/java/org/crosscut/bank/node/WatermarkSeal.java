@@ -14,15 +14,19 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.Watermark;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts a bank's watermarks for the hub to keep. In the clear they would tell it, to the second,
- * when the bank saves how many transfers.
+ * Encrypts a bank's watermarks for other sites to keep. In the clear they would tell, to the
+ * second, when the bank saves how many transfers.
  *
  * <pre>
  * Sealed = base64(nonce:u8{12} AES-GCM(Mark))    the key is SHA-256(purpose 0x00 bank.secret)
- * Mark   = Watermark openLoss:u64 age:u64 voters:u64    0.4 lacks the last, and 0.3 has only the first
+ * Mark   = Watermark openLoss:u64 age:u64 voters:u64 Context
+ * Context = sharedAge:u64 lastLoss:u64 mostRows:u64 position:u64 profiles:u64
  * </pre>
+ *
+ * <p>Release 0.5 lacks the context, 0.4 also the voters, and 0.3 has only the watermark.
  */
 final class WatermarkSeal {
   private static final int NONCE_BYTES = 12;
@@ -33,7 +37,38 @@ final class WatermarkSeal {
    * @param age that of the leader's {@link Origin}, or 0
    * @param voters the number of the set of voters that it led
    */
-  record Mark(Watermark watermark, long openLoss, long age, long voters) {}
+  record Mark(
+      Watermark watermark, long openLoss, long age, long voters, @Nullable Context context) {
+    long mostRows() {
+      return context == null ? watermark.rows() : context.mostRows;
+    }
+
+    long position() {
+      return context == null ? watermark.position() : context.position;
+    }
+  }
+
+  /**
+   * While a loss is open, the last three are carried over from the history that was lost.
+   *
+   * @param sharedAge one that a majority of the voters had reached
+   * @param lastLoss names the log's last loss, open or accepted, or is 0
+   * @param position the highest that the log had given
+   * @param profiles a digest of what the sources had declared
+   */
+  record Context(long sharedAge, long lastLoss, long mostRows, long position, long profiles) {
+    static Context read(ByteReader in) {
+      return new Context(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    }
+
+    void write(ByteWriter out) {
+      out.writeLong(sharedAge)
+          .writeLong(lastLoss)
+          .writeLong(mostRows)
+          .writeLong(position)
+          .writeLong(profiles);
+    }
+  }
 
   private final SecureRandom random = new SecureRandom();
   private final List<String> keys;
@@ -54,6 +89,7 @@ final class WatermarkSeal {
             .writeLong(mark.openLoss)
             .writeLong(mark.age)
             .writeLong(mark.voters);
+    if (mark.context != null) mark.context.write(plain);
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     try {
@@ -78,12 +114,13 @@ final class WatermarkSeal {
       Watermark watermark = Watermark.read(in);
       return Optional.of(
           in.remaining() == 0
-              ? new Mark(watermark, 0, 0, 0)
+              ? new Mark(watermark, 0, 0, 0, null)
               : new Mark(
                   watermark,
                   in.readLong(),
                   in.readLong(),
-                  in.remaining() == 0 ? 0 : in.readLong()));
+                  in.remaining() == 0 ? 0 : in.readLong(),
+                  in.remaining() == 0 ? null : Context.read(in)));
     } catch (GeneralSecurityException | IllegalArgumentException notOurs) {
       return Optional.empty();
     }

@@ -19,6 +19,7 @@ import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.backup.MarkBook;
 import org.crosscut.site.node.RoundState;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,7 +58,8 @@ class UpgradeTest {
             config,
             ledger,
             new SharedCurrency(() -> Membership.configured(config.banks()), ledger),
-            folder.resolve("origin"));
+            folder.resolve("origin"),
+            new MarkBook(folder.resolve("watermarks"), BANKS.size()));
     role.restore(null);
   }
 

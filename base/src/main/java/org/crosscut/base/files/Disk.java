@@ -6,12 +6,14 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +55,26 @@ public final class Disk {
         Files.deleteIfExists(folder);
         throw e;
       }
+    }
+    return folder;
+  }
+
+  /**
+   * The same for a command, whose user may not be the node's: a new folder goes to its parent's
+   * owner. One that cannot be handed over is not left behind, unless its parent is as open as /tmp.
+   */
+  public static Path createForOwner(Path folder) throws IOException {
+    if (Files.isDirectory(folder)) return folder;
+    Path parent = createForOwner(parent(folder));
+    UserPrincipal owner = Files.getOwner(parent);
+    createFolder(folder);
+    try {
+      if (!owner.equals(Files.getOwner(folder))) Files.setOwner(folder, owner);
+    } catch (FileSystemException e) {
+      if (Files.getPosixFilePermissions(parent).contains(PosixFilePermission.OTHERS_WRITE))
+        return folder;
+      Files.delete(folder);
+      throw new IOException("%s belongs to %s: run this as that user".formatted(parent, owner), e);
     }
     return folder;
   }

@@ -11,6 +11,7 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.backup.MarkBook;
 import org.crosscut.site.engine.Computation;
 import org.crosscut.site.engine.Engine;
 import org.crosscut.site.http.Api;

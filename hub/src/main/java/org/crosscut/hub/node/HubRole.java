@@ -20,6 +20,7 @@ import org.crosscut.protocol.control.HubLeader;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.backup.MarkBook;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;

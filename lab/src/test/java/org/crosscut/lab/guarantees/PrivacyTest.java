@@ -255,14 +255,21 @@ class PrivacyTest {
   }
 
   @Test
-  void banksSendEachOtherOnlyPingsAlignmentClassesLabelsAndScores() throws IOException {
+  void banksSendEachOtherOnlyPingsWatermarksAlignmentClassesLabelsAndScores() throws IOException {
     for (String bank : Scene.BANKS) {
       for (Capture.Entry entry : capture(bank)) {
         if (entry.site() != HUB && entry.topic().equals(Capture.SIGNAL)) {
           // Whether a bank hears the hub is no secret: the hub tells every bank.
-          assertTrue(
-              List.of(new Signal.Ping(), new Signal.Ping(null, true, null))
-                  .contains(Json.read(entry.body(), Signal.class)));
+          Signal signal = Json.read(entry.body(), Signal.class);
+          if (signal instanceof Signal.Mark(String sealed, var _)) {
+            assertTrue(sealed == null || sealed.matches("|[A-Za-z0-9+/]{160}"), sealed);
+          } else {
+            assertTrue(
+                List.of(
+                        new Signal.Ping(null, null, null, true),
+                        new Signal.Ping(null, true, null, true))
+                    .contains(signal));
+          }
         } else if (entry.site() != HUB && !isControl(entry)) {
           assertTrue(BETWEEN_BANKS.contains(format(entry)), entry.topic());
         }

@@ -1,18 +1,14 @@
 package org.crosscut.net.raft;
 
-import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -171,26 +167,7 @@ final class VoterFolder implements Closeable {
   }
 
   static void overrule(Path folder) throws IOException {
-    Disk.write(createForOwner(folder.toAbsolutePath()).resolve(OVERRULE), new byte[0]);
-  }
-
-  /**
-   * Whoever gives an order may not be the node's user, so a new folder goes to its parent's owner.
-   * One that cannot be handed over is not left behind, unless its parent is as open as /tmp.
-   */
-  private static Path createForOwner(Path folder) throws IOException {
-    if (Files.isDirectory(folder)) return folder;
-    Path parent = createForOwner(Disk.parent(folder));
-    UserPrincipal owner = Files.getOwner(parent);
-    Disk.createFolder(folder);
-    try {
-      if (!owner.equals(Files.getOwner(folder))) Files.setOwner(folder, owner);
-    } catch (FileSystemException e) {
-      if (Files.getPosixFilePermissions(parent).contains(OTHERS_WRITE)) return folder;
-      Files.delete(folder);
-      throw new IOException("%s belongs to %s: run this as that user".formatted(parent, owner), e);
-    }
-    return folder;
+    Disk.write(Disk.createForOwner(folder.toAbsolutePath()).resolve(OVERRULE), new byte[0]);
   }
 
   boolean overruled() {

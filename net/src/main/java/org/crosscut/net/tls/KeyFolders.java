@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.base.files.Disk;
 
 /**
@@ -217,6 +218,13 @@ public final class KeyFolders {
     byte[] hash =
         KeyWork.in(file, () -> MessageDigest.getInstance("SHA-256").digest(authority.getEncoded()));
     return HexFormat.ofDelimiter(":").withUpperCase().formatHex(hash);
+  }
+
+  /** The SHA-256 of each site's public key, which outlasts an extension of its certificate. */
+  public static List<String> keysOfConsortium(Path keyFolder) throws IOException {
+    return KeyWork.in(keyFolder, () -> Pem.readCertificates(keyFolder.resolve(CONSORTIUM))).stream()
+        .map(authority -> new Sha256().add(authority.getPublicKey().getEncoded()).hex())
+        .toList();
   }
 
   /** Copies an authority's certificate, and nothing else that its file may hold. */

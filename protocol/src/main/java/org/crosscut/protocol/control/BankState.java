@@ -96,13 +96,17 @@ public record BankState(
     public static final String ERASED_EARLY = "erased-early";
 
     /** Tells this loss from others, and is never 0. */
-    long id() {
+    public long id() {
       return (long) Arrays.asList(round, mark, String.valueOf(doubt)).hashCode() << 1 | 1;
+    }
+
+    public boolean isErasure() {
+      return ERASED_EARLY.equals(mark);
     }
 
     /** For the bank's status, and as the reason for refusing a round. */
     public String detail() {
-      if (ERASED_EARLY.equals(mark)) {
+      if (isErasure()) {
         return "under a clock that was ahead, release 0.2 erased transfers that are still in the window. They are in the folder 'erased' in a voter's data. Unless they were loaded again since, ingest that file as the runbook says. Then run 'crosscut accept-loss'";
       }
       String cause =

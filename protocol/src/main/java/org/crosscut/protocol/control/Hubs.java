@@ -168,9 +168,10 @@ final class Hubs {
       long nowMillis) {
     Line other = otherLine();
     boolean aside = other.isLost(nowMillis) || (other.call != null && other.call.epoch() == epoch);
-    boolean sealed = witness != null && witness.hasSealed();
+
     for (Line line : List.of(hub, standby)) {
       if (!line.calls(nowMillis) && !(line.equals(other) && charter.standby())) continue;
+      boolean sealed = witness != null && witness.mayReplaceAt(line.site);
       Health now = health.get();
       Signal.Answer answer =
           new Signal.Answer(

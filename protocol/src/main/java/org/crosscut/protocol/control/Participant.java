@@ -100,9 +100,9 @@ public final class Participant implements Decider<BankState> {
     return this;
   }
 
-  /** Has the hub be the {@link Witness} of the bank's log. */
-  public Participant witnessed(Witness.Marks marks) {
-    witness = new Witness(marks, hubs::tell);
+  /** Has the other sites be {@linkplain Witness witnesses} of the bank's log, and it of theirs. */
+  public Participant witnessed(Witness.Marks marks, Witness.Book book) {
+    witness = new Witness(marks, book, effects::signal);
     return this;
   }
 
@@ -111,6 +111,7 @@ public final class Participant implements Decider<BankState> {
     if (!HubSite.isHub(site)) {
       if (!circle.has(site)) return;
       hearing.heard(site, 0, nowMillis);
+      if (witness != null) witness.hear(site, message, nowMillis);
       if (message instanceof Signal.Ping ping) {
         pings.hear(site, ping);
         if (currency != null) currency.heard(site, ping.currency());
@@ -118,15 +119,14 @@ public final class Participant implements Decider<BankState> {
       return;
     }
     hubs.hear(site, message, nowMillis);
+    if (witness != null) witness.hear(site, message, nowMillis);
     if (message instanceof Signal.Members letter) delegate.hear(site, letter);
     dropFencedDirective();
     if (site == hubs.publisher()) hearPublisher(message, nowMillis);
   }
 
   private void hearPublisher(Signal message, long nowMillis) {
-    if (witness != null) {
-      witness.hear(message);
-    }
+
     if (message instanceof Signal.Call call) {
       if (call.epoch() == hubs.epoch() && directive == null) {
         hearing.heard(HUB, 0, nowMillis);
@@ -179,6 +179,10 @@ public final class Participant implements Decider<BankState> {
       return;
     }
     delegate.step(state.fence(), nowMillis);
+    if (witness != null) {
+      if (charter.standby()) witness.expect(hubs.other(), nowMillis);
+      witness.compare(state, hubs.publisher(), nowMillis);
+    }
     purse.count(state);
     purse.spend(state, directive == null ? 0 : directive.allowance(), nowMillis);
     if (hubs.epoch() > state.epoch()) {
@@ -199,10 +203,11 @@ public final class Participant implements Decider<BankState> {
       reckoning(state).filter(event -> proposals.due(event, nowMillis)).ifPresent(effects::propose);
     }
     if (witness != null) {
-      witness.step(state, nowMillis);
+      witness.step(
+          state, hubs.publisher(), hearing.unreachable(HUB, nowMillis), pings::rests, nowMillis);
     }
     String code = currency == null ? null : currency.own();
-    pings.step(directive, code, nowMillis);
+    pings.step(directive, code, witness != null, nowMillis);
     Stance stance =
         delegate.stance(
             isInDoubt(state) ? List.of() : state.register().motions(),
@@ -399,7 +404,7 @@ public final class Participant implements Decider<BankState> {
 
   /** Whether the log may be an old copy, and has yet to say so. */
   private boolean isInDoubt(BankState state) {
-    return (witness != null && !witness.isSettled(state))
+    return (witness != null && !witness.isSettled())
         || (directive != null && state.missed(directive.lastCut()));
   }
 
@@ -407,7 +412,7 @@ public final class Participant implements Decider<BankState> {
   private Optional<BankEvent> reckoning(BankState state) {
     if (!delegate.agrees()) return Optional.empty();
     if (!state.register().introduced()) return Optional.of(new BankEvent.Introduced());
-    return witness == null || witness.isSettled(state)
+    return witness == null || witness.isSettled()
         ? Optional.empty()
         : witness.loss(state).map(loss -> afterWithdrawals(state, loss));
   }

@@ -48,7 +48,8 @@ final class Pings {
     if (ping.answer() == null) asking.set(peer);
   }
 
-  void step(@Nullable Directive directive, @Nullable String currency, long nowMillis) {
+  void step(
+      @Nullable Directive directive, @Nullable String currency, boolean keeps, long nowMillis) {
     Boolean lacksHub = hearing.unreachable(Hubs.PUBLISHER, nowMillis) ? true : null;
     Pace before = pace;
     pace = directive == null ? Pace.USUAL : directive.pace();
@@ -69,7 +70,8 @@ final class Pings {
               : pace == Pace.HUSHED && lacksHub == null && !missed;
       boolean rests = mayRest && (resting.get(peer) || heard.get(peer));
       resting.set(peer, rests);
-      Signal.Ping ping = new Signal.Ping(currency, lacksHub, rests ? true : null);
+      Signal.Ping ping =
+          new Signal.Ping(currency, lacksHub, rests ? true : null, keeps ? true : null);
       Pacer pacer = pacers.computeIfAbsent(peer, _ -> new Pacer(Timing.HEARTBEAT_MILLIS));
       boolean due = pacer.due(ping, Timing.beatMillis(pace.isSparing()), nowMillis);
       if (rests ? asking.get(peer) : due) effects.signal(peer, ping);

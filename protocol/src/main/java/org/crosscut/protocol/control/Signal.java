@@ -48,11 +48,16 @@ public sealed interface Signal
    * @param currency the code of the sender's, once it has one
    * @param lacksHub present if the sender does not hear the hub
    * @param answer present if the sender only answers a ping, and expects none
+   * @param keeps present if the sender is a {@link Witness} for other banks
    */
-  record Ping(@Nullable String currency, @Nullable Boolean lacksHub, @Nullable Boolean answer)
+  record Ping(
+      @Nullable String currency,
+      @Nullable Boolean lacksHub,
+      @Nullable Boolean answer,
+      @Nullable Boolean keeps)
       implements Signal {
     public Ping() {
-      this(null, null, null);
+      this(null, null, null, null);
     }
   }
 
@@ -67,9 +72,10 @@ public sealed interface Signal
   /**
    * A bank's sealed watermark, on its way to its {@link Witness} or back.
    *
-   * @param sealed absent if the bank asks for the one that the hub keeps; empty if there is none
+   * @param sealed absent if the bank asks for the one that the site keeps; empty if there is none
+   * @param returned present if it is the receiver's own
    */
-  record Mark(@Nullable String sealed) implements Signal {}
+  record Mark(@Nullable String sealed, @Nullable Boolean returned) implements Signal {}
 
   /**
    * The heartbeat of a hub that does not publish.

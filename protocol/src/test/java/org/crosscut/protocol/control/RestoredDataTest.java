@@ -319,7 +319,7 @@ class RestoredDataTest {
 
   @Test
   @KnownBug("a bank's only disk, rolled back with no overrule, loses its last second unnoticed")
-  void aDiskThatIsRolledBackToBeforeWhatTheHubNeverSawIsNoticed() {
+  void aDiskThatIsRolledBackToBeforeWhatNoSiteSawIsNoticed() {
     List<String> history = new ArrayList<>(List.of("in the snapshot"));
     Simulation world = witnessed(history);
     SimulatedBank bank = world.banks.getFirst();

@@ -21,11 +21,12 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
   boolean logIsStuck;
   boolean losesSpending;
 
-  /** What it has acknowledged, oldest first, if the hub is to be its witness. */
+  /** What it has acknowledged, oldest first, if it is to have witnesses, and be one. */
   @Nullable List<String> history;
 
   BankEvent.Doubted doubt = new BankEvent.Doubted(null, null);
   long position;
+  final Map<Integer, String> marks = new HashMap<>();
   long acknowledged;
 
   SimulatedBank(Simulation world, int site) {
@@ -78,18 +79,52 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
   private record HistoryMarks(List<String> history, BankEvent.Doubted doubt)
       implements Witness.Marks {
     @Override
-    public String seal(long openLoss) {
-      return history.getLast() + (openLoss == 0 ? "" : "/" + openLoss);
+    public String seal(BankState.@Nullable Loss last) {
+      return history.getLast()
+          + (last == null || last.accepted() ? "" : "/" + last.id())
+          + "#"
+          + history.size()
+          + "#"
+          + (last == null ? 0 : last.id());
     }
 
     @Override
+    public Optional<Witness.Told> read(String sealed, BankState.Loss last) {
+      String[] parts = sealed.split("#", -1);
+      return Optional.of(new Witness.Told(Long.parseLong(parts[1]), parts[2].equals("0")));
+    }
+
+    @Override
+    public void settle() {}
+
+    @Override
     public Optional<Boolean> holds(String sealed, long knownLoss) {
-      return Optional.of(sealed.isEmpty() || history.contains(sealed.replace("/" + knownLoss, "")));
+      return Optional.of(history.contains(sealed.split("#", -1)[0].replace("/" + knownLoss, "")));
     }
 
     @Override
     public Optional<BankEvent.Doubted> doubt(String sealed) {
       return Optional.of(doubt);
+    }
+  }
+
+  private record Book(Map<Integer, String> marks) implements Witness.Book {
+    @Override
+    public void keep(int bank, String sealed) {
+      marks.put(bank, sealed);
+    }
+
+    @Override
+    public String kept(int bank) {
+      return marks.getOrDefault(bank, "");
+    }
+
+    @Override
+    public void keepCurrency(String code) {}
+
+    @Override
+    public String currency() {
+      return "";
     }
   }
 
@@ -100,7 +135,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
             world.charter(site, 3), tenure, state, this, this, _ -> world.accounts, time.now());
 
     BankLeader() {
-      if (history != null) participant.witnessed(new HistoryMarks(history, doubt));
+      if (history != null) participant.witnessed(new HistoryMarks(history, doubt), new Book(marks));
     }
 
     @Override

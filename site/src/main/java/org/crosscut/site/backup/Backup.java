@@ -18,6 +18,7 @@ import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Home;
 
 /**
  * A folder from which any voter of a site can start, and its file {@code backup.json}. It is laid
@@ -100,13 +101,25 @@ public record Backup(
     return described(folder, Sums.read(folder));
   }
 
-  /** Fills a stopped voter's empty data folder. A backup that is not sound leaves it empty. */
-  public static Backup restore(Path folder, NodeConfig voter) throws IOException {
+  /**
+   * Fills a stopped voter's empty data folder. A backup that is not sound leaves it empty.
+   *
+   * @param isOwn whether it is known to be of the voter's cluster
+   */
+  public static Backup restore(Path folder, NodeConfig voter, boolean isOwn) throws IOException {
     Map<String, String> sums = Sums.read(folder);
     Backup backup = described(folder, sums);
     backup.requireFits(voter);
+    if (!isOwn) {
+      // Damage would look the same, and is the likelier cause.
+      check(folder);
+      throw new IOException(
+          ("%s was taken under other keys than %s has, so it seems to be another cluster's, and"
+                  + " nothing was changed. If it is this cluster's, and those keys were replaced since, add --new-keys")
+              .formatted(folder, voter.name()));
+    }
     requireEmpty(voter);
-    Path data = Disk.createFolder(dataOf(voter));
+    Path data = Disk.createForOwner(dataOf(voter));
     Disk.keepPrivate(data);
     Path draft = data.resolve(RESTORING);
     Disk.deleteTree(draft);
@@ -116,6 +129,8 @@ public record Backup(
         requireSound(
             copy(folder, each.getKey(), draft), each.getValue(), folder.resolve(each.getKey()));
       }
+      // It may name old keys. The voter writes its own as it starts.
+      Files.deleteIfExists(draft.resolve(Home.FILE));
       handOver(draft, Files.getOwner(data));
       // The log comes last: before it, the folder is as good as empty, and known to be a copy.
       Path log = draft.resolve(NodeConfig.LOG_FOLDER);

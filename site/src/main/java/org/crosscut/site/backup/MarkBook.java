@@ -1,4 +1,4 @@
-package org.crosscut.hub.node;
+package org.crosscut.site.backup;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,9 +23,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest sealed watermark of each bank, at one of the hub's voters. They change every second
- * and any recent one will do, so they are not in the log: each voter copies the others' newer ones,
- * and keeps them in the file {@code watermarks}. A {@code hub.watermarks} call returns the same:
+ * The newest sealed watermark of each bank, at one voter of a hub or another bank. They change
+ * every second and any recent one will do, so they are not in the log: each voter copies the
+ * others' newer ones, and keeps them in the file {@code watermarks}. A {@code hub.watermarks} call
+ * returns the same:
  *
  * <pre>
  * Book = Envelope("crosscut.watermarks", 2, currency:Kept (bank:varint Kept)*)
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Version 1 had the currency among the marks, under the number of banks.
  */
-final class MarkBook implements Witness.Book {
+public final class MarkBook implements Witness.Book {
   private static final Logger LOG = LoggerFactory.getLogger(MarkBook.class);
   private static final String FORMAT = "crosscut.watermarks";
   private static final int VERSION = 2;
@@ -65,7 +66,7 @@ final class MarkBook implements Witness.Book {
   private byte[] saved;
   private boolean failing;
 
-  MarkBook(Path file, int banks) {
+  public MarkBook(Path file, int banks) {
     this.file = file;
     try {
       byte[] book = Files.readAllBytes(file);
@@ -88,7 +89,7 @@ final class MarkBook implements Witness.Book {
    *
    * @param isAdmitted whether the log has shown that this folder is no other site's
    */
-  void start(Node node, BooleanSupplier isAdmitted) {
+  public void start(Node node, BooleanSupplier isAdmitted) {
     node.rpc().handle(METHOD, (_, _) -> offer(isAdmitted.getAsBoolean()));
     node.repeat(
         "watermarks-copy",

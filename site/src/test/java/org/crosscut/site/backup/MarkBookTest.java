@@ -1,4 +1,4 @@
-package org.crosscut.hub.node;
+package org.crosscut.site.backup;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 

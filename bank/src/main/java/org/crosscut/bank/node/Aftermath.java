@@ -1,0 +1,109 @@
+package org.crosscut.bank.node;
+
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.crosscut.bank.node.WatermarkSeal.Mark;
+import org.crosscut.base.Levels;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.Sha256;
+import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Terms;
+import org.crosscut.protocol.control.BankState;
+import org.crosscut.site.http.ApiError;
+import org.crosscut.site.node.Voter;
+
+/** What a bank does between a loss and its acceptance, from what the lost watermark says. */
+record Aftermath(
+    Voter<BankState, ?, ?> voter, Ledger ledger, LedgerMarks marks, Positions positions) {
+  private static final Duration LOOK = Duration.ofMillis(100);
+
+  /** A restored bank that is in touch with the hub has heard from it after so many. */
+  private static final int LOOKS = 30;
+
+  void start() {
+    voter
+        .node()
+        .repeat(
+            "leap",
+            LOOK,
+            () -> {
+              if (voter.log().isLeader()) leap().exceptionally(_ -> new byte[0]).join();
+            });
+  }
+
+  /** Takes positions past those of the lost history, unless that is done. */
+  CompletableFuture<byte[]> leap() {
+    return voter
+        .state()
+        .unacceptedLoss()
+        .filter(loss -> loss.id() != positions.last().loss() && !loss.isErasure())
+        .filter(_ -> voter.level().allows(Levels.GUARDS))
+        .map(loss -> voter.log().appendControl(marks.leapPast(loss)))
+        .orElseGet(() -> CompletableFuture.completedFuture(new byte[0]));
+  }
+
+  /** Profiles go back with the log, and a batch that one of them misreads would use up its key. */
+  void requireKnownProfile(String source) {
+    long declaredAt = ledger.declaredAt(source);
+    for (int look = 0; declaredAt > 0 && marks.isUnexamined(); look++) {
+      if (look == LOOKS) {
+        throw new Unavailable(
+            "this bank was restored, and has yet to hear from the hub whether it has lost a change of this source's profile; send the batch again shortly");
+      }
+      LockSupport.parkNanos(LOOK.toNanos());
+    }
+    BankState.Loss loss = voter.state().unacceptedLoss().orElse(null);
+    Positions.Leap leap = positions.last();
+    if (loss == null || (leap.loss() == loss.id() && declaredAt > leap.to())) return;
+    if (marks
+        .lacked(loss)
+        .map(Mark::context)
+        .filter(had -> had.profiles() != marks.digestOfProfiles())
+        .isPresent()) {
+      throw new Unavailable(
+          ("this bank was restored, and has lost a change of its sources' profiles. Declare the source %s again, as it was when"
+                  + " this batch was first sent, and then send the batch again")
+              .formatted(source));
+    }
+  }
+
+  /**
+   * No watermark tells of a profile that changed in the last second before the loss. So a batch
+   * whose rows an older profile has skipped is read once more, if that saves no row twice.
+   */
+  Receipt submit(Intake intake, String key, byte[] csv, Terms terms) {
+    Receipt first = intake.submit(key, csv, terms);
+    if (!first.replayed() || first.skipped() == 0 || voter.state().unacceptedLoss().isEmpty())
+      return first;
+    voter.log().awaitCurrent();
+    long declaredAt = ledger.declaredAt(terms.source());
+    if (declaredAt < first.position()) return first;
+    Receipt now = intake.preview(csv, terms, false).receipt();
+    if (now.skipped() >= first.skipped() || now.corrected() > 0) return first;
+    if (now.repeated() < first.changes() + first.repeated()) {
+      throw new ApiError(
+          409,
+          "under the restored profile, this key has skipped rows that are now payments, and saved others that have no id. Send only the skipped ones, under a new key");
+    }
+    return intake.submit(new Sha256().add(key).hex() + " read again", csv, terms);
+  }
+
+  /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */
+  String describe(BankState.Loss loss) {
+    if (loss.mark() == null || loss.isErasure()) return loss.detail();
+    Optional<Mark> lost = marks.lacked(loss);
+    return loss.detail()
+        + (lost.isEmpty()
+            ? ". Or else it is whole but cannot prove it: the hub's watermark is from another bank.secret"
+            : String.format(
+                Locale.ROOT,
+                ". It had at least %,d rows, and has %,d",
+                lost.get().mostRows(),
+                ledger.watermark().rows()));
+  }
+}
