@@ -5,8 +5,8 @@
 **Cause.** A last line with no line end was doubted only if it lacked fields, or if the amount came last among over 30 with equal decimals.
 
 **Fix.** `LastField` watches whatever used column comes last. With no line end, it refuses an id, date or version that is shorter than one above it, a word that
-is only the start of one above it, and an amount with fewer decimals or digits than a fixed form gives. A cut that leaves a value like all the others still
-cannot be seen.
+is only the start of one above it, and an amount with fewer decimals or digits than a fixed form gives. A cut that leaves a value like all the others still cannot be seen, except in a part
+whose fellows end their lines.
 
 **Not taken.** Refusing every file with no last line end: many editors save so.
 

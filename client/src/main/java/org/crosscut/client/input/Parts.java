@@ -175,9 +175,9 @@ final class Parts {
     }
     boolean isEmpty = isEmpty(file);
     if (isEmpty && !PART.test(name) && !(name.contains(".") && DATA.test(name))) return;
-    if (LEFTOVER.test(name)
-        || (!DATA.test(name) && Format.of(file) != Format.XML)
-        || Files.exists(file.resolveSibling(name + ".gz"))) {
+    // A message shows by itself whether it is whole, and its payments have ids.
+    if ((LEFTOVER.test(name) || !DATA.test(name) || Files.exists(file.resolveSibling(name + ".gz")))
+        && Format.of(file) != Format.XML) {
       throw new Failure(
           file
               + " may be an unfinished or a second copy of a part. Move it out, or if it is a part"

@@ -2,6 +2,7 @@ package org.crosscut.client.input;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +31,8 @@ final class PartsTable implements Table {
   private Table table;
   private int index;
   private long linesBefore;
+  private boolean someEndLine;
+  private @Nullable Path unended;
   private String[] partition = {};
 
   /** For each column, its place in the present part, or -1. Null if that has just those. */
@@ -132,13 +135,28 @@ final class PartsTable implements Table {
       for (; row == null && index + 1 < parts.all.size(); row = table.next()) {
         goOn();
       }
+      if (row == null) requireLikeEnds();
       return row == null ? null : widened(row);
     } catch (IOException | Misread | UncheckedIOException bad) {
       throw InputFile.failure(parts.all.get(index).file(), table::place, bad);
     }
   }
 
+  /** One writer ends the last line of all its parts, or of none. */
+  private void requireLikeEnds() {
+    if (table instanceof TextTable text) {
+      someEndLine |= text.endsLine();
+      if (!text.endsLine()) unended = parts.all.get(index).file();
+    }
+    if (someEndLine && unended != null) {
+      throw new Failure(
+          unended
+              + " has no last line end, as other parts do, so it may be cut short. If it is whole, end the line.");
+    }
+  }
+
   private void goOn() throws IOException {
+    requireLikeEnds();
     linesBefore += table.line();
     remarks.addAll(table.remarks());
     table.close();

@@ -29,6 +29,8 @@ final class Surroundings {
   /** Such a table keeps files that are no longer, or not yet, part of it. */
   private static final List<String> LOGS = List.of("_delta_log", "_spark_metadata", ".hoodie");
 
+  private static final Predicate<String> ICEBERG =
+      Pattern.compile("^v?\\d.*metadata\\.json").asPredicate();
   private static final Predicate<String> STAGING =
       Pattern.compile("_temporary|\\.(spark|hive)-staging.*").asMatchPredicate();
   private static final Predicate<String> HIVE_TRANSACTION =
@@ -74,7 +76,7 @@ final class Surroundings {
     if ((below.isEmpty() || below.equals("data") || PARTITION.matcher(below).matches())
         && Files.isDirectory(metadata)
         && Files.isReadable(metadata)
-        && Parts.list(metadata).stream().anyMatch(file -> nameOf(file).contains("metadata.json"))) {
+        && Parts.list(metadata).stream().anyMatch(file -> ICEBERG.test(nameOf(file)))) {
       throw logged(folder, "Iceberg's metadata");
     }
   }

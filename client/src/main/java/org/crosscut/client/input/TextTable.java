@@ -235,9 +235,14 @@ final class TextTable implements Table {
     return names.stream().map(Row::simplify).toList();
   }
 
+  /** Ask after the last row. */
+  boolean endsLine() {
+    return !lastWasChecked || bytes.endsLine(options.encoding());
+  }
+
   private void finish() {
     ended = true;
-    boolean lineEnds = !lastWasChecked || bytes.endsLine(options.encoding());
+    boolean lineEnds = endsLine();
     shape.finish(lineEnds);
     if (!lineEnds && !bytes.endsQuote()) lastField.requireWhole();
   }

@@ -147,6 +147,8 @@ class PartsTest {
       assertRefused(folder, DEFAULT, name);
       Files.delete(emptied);
     }
+    write("part-1.csv", HEADER + "a,x,b,y,1");
+    assertRefused(folder, DEFAULT, "part-1.csv has no last line end");
     write("part-1.csv", "");
     write(".part-1.csv.crc", "crc\0\0\0\2\0sums");
     assertRefused(folder, DEFAULT, "is not as long as");
