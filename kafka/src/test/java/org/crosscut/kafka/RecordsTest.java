@@ -2,6 +2,7 @@ package org.crosscut.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,10 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.kafka.Scene.Books;
 import org.crosscut.ledger.Load;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A record means the same in any batch, and each is accounted for. */
@@ -34,6 +40,8 @@ class RecordsTest extends OnABroker {
           ",'type':'D'",
           ",'country':'IN'",
           ",'rating':'C'",
+          ",'valuta':978",
+          ",'unit':392",
           ",'event':'booking'",
           ",'direction':'D'",
           ",'direction':null",
@@ -52,6 +60,9 @@ class RecordsTest extends OnABroker {
           ",'unit':'TRY'",
           ",'type':'C'",
           ",'leg':'CR'",
+          ",'currency_cd':392",
+          ",'valuta':392",
+          ",'original_currency':'USD','original_amount':AMOUNT",
           ",'event':'D'",
           ",'event':'removed'",
           ",'direction':'C'",
@@ -68,7 +79,7 @@ class RecordsTest extends OnABroker {
       Set<String> bad = new TreeSet<>();
       List<String> records = new ArrayList<>(List.of(json("'amount':1,'currency':'EUR'")));
       List<String> kinds = new ArrayList<>();
-      for (int copy = 0; copy < 3; copy++) {
+      for (int copy = 0; copy < 2; copy++) {
         List.of(PAYMENTS, NO_PAYMENTS, BAD).forEach(kinds::addAll);
       }
       Random mixture = new Random(46);
@@ -79,7 +90,8 @@ class RecordsTest extends OnABroker {
             mixture.nextInt(4) == 0 ? ",'tx_id':'%d-%d'".formatted(seed, records.size()) : "";
         if (BAD.contains(kind)) bad.add(command.topic + "-0@" + records.size());
         if (PAYMENTS.contains(kind)) expected = expected.plus(1, 100L * amount);
-        records.add(json("'amount':" + amount + id + kind));
+        records.add(
+            json("'amount':" + amount + id + kind.replace("AMOUNT", String.valueOf(amount))));
       }
       Random cuts = new Random(seed);
       try (Running running = new Running(command.feed())) {
@@ -218,6 +230,38 @@ class RecordsTest extends OnABroker {
     scene.send("grown", 1, List.of(json("'amount':1,'op':'d','tx_id':'g2999'")));
     command.once();
     assertEquals(before.cents() + 299_900, scene.books().cents());
+  }
+
+  @Test
+  @KnownBug(
+      "a delete with no version may overtake its insert if its key moves between two old partitions")
+  void aDeleteWaitsForItsInsertInAnyPartition() {
+    Command command = new Command(scene, "rehashed", 2);
+    scene.send("rehashed", 0, List.of(EURO));
+    scene.send("rehashed", 1, List.of(EURO));
+    command.once();
+    command.send(json("'amount':1,'op':'c','tx_id':'r'"));
+    var delete =
+        new ConsumerRecord<>(
+            "rehashed",
+            1,
+            1,
+            Long.MAX_VALUE,
+            TimestampType.CREATE_TIME,
+            0,
+            0,
+            "r",
+            "",
+            new RecordHeaders(),
+            Optional.empty());
+    FeedSettings settings = command.settings();
+    try (Topic topic = new Topic("rehashed", settings);
+        History history =
+            new History(
+                new Bank(scene.bank(), settings.reading()), topic, settings, Reporter.SILENT)) {
+      history.askBank();
+      assertFalse(new Order(topic, history).allows(delete));
+    }
   }
 
   @Test

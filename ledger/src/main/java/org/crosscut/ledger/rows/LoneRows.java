@@ -4,6 +4,8 @@ import static org.crosscut.ledger.rows.Misread.show;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ public final class LoneRows {
                   + "(code|cd|iso|num|number|no|nr|id|key)*")
           .asMatchPredicate();
 
+  private static final String NUMBER_OF_THE_EURO = "978";
   private static final int MOST_VERDICTS = 256;
 
   /** More than it takes for a column of one word, such as TRY, to name a currency. */
@@ -82,6 +85,11 @@ public final class LoneRows {
   private final Direction[] meaningsOfYes;
   private final int currencyField;
 
+  /** The fields whose values may name the currency, and those in which a number may. */
+  private final BitSet watched = new BitSet();
+
+  private final BitSet takesNumbers = new BitSet();
+
   /** The currency of rows that have passed, by their {@link #clues}. A verdict is slow. */
   private final Map<List<String>, String> verdicts = new HashMap<>();
 
@@ -121,6 +129,16 @@ public final class LoneRows {
             : IntStream.of(layout.unusedNamed(NAMES_ITS_CURRENCY))
                 .findFirst()
                 .orElse(Layout.ABSENT);
+    layout.currencyColumns().watches().forEach(this::probe);
+    layout.currencyColumns().watchesOfOthers().forEach(this::probe);
+  }
+
+  private void probe(CurrencyWatch watch) {
+    watched.set(watch.field);
+    var _ =
+        watch.see(new Fields(Collections.nCopies(layout.header().size(), NUMBER_OF_THE_EURO)), 1);
+    watch.finish();
+    takesNumbers.set(watch.field, watch.namesCurrencies());
   }
 
   private Meaning newMeaning() {
@@ -221,7 +239,10 @@ public final class LoneRows {
     boolean hasOtherCurrency = false;
     for (int field : others) {
       String value = row.text(field).strip();
-      String name = Currencies.canonical(value);
+      boolean mayName =
+          takesNumbers.get(field)
+              || (watched.get(field) && !value.isEmpty() && !Character.isDigit(value.charAt(0)));
+      String name = mayName ? Currencies.canonical(value) : "";
       boolean isCurrency = Currencies.isKnown(name) || name.equals("\uFFFD");
       hasOtherCurrency |= isCurrency && field != currencyField;
       boolean telling =
@@ -229,9 +250,9 @@ public final class LoneRows {
               || field == currencyField
               || Feed.mayDelete(layout.header().get(field), value)
               || Direction.mark(value, meaningsOfYes[field]) != null;
-      clues.add(telling || name.isEmpty() ? value : "?");
+      clues.add(telling || value.isEmpty() ? value : "?");
     }
-    if (hasOtherCurrency && !profile.columns().containsKey(Column.CURRENCY)) {
+    if (hasOtherCurrency) {
       // Another amount's currency is this one's if the two amounts are equal.
       WrittenAmount amount = WrittenAmount.of(row.text(layout.field(Column.AMOUNT)).strip());
       for (int field : others) {
