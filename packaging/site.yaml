@@ -12,8 +12,9 @@ spec:
     start: 1
   # No voter is ready until a majority runs.
   podManagementPolicy: Parallel
-  # A rolling restart must not stop two voters within moments of each other.
-  minReadySeconds: 30
+  # A rolling update could then stop one voter while another is down. Delete pods one at a time.
+  updateStrategy:
+    type: OnDelete
   selector:
     matchLabels: &labels
       app.kubernetes.io/name: crosscut
@@ -40,9 +41,31 @@ spec:
                 matchLabels: *labels
       initContainers:
         # The secret has an archive for each voter. The node itself sees only its own.
+        # This keeps running, so that a changed secret revokes tokens and renews certificates.
         - name: unpack
           image: &image crosscut:0.6.0 # EDIT
-          command: [tar, -xzf, /secret/$(NODE).tgz, --strip-components=1, -C, /etc/crosscut]
+          restartPolicy: Always
+          command:
+            - bash
+            - -euc
+            - |
+              trap exit TERM
+              while :; do
+                sum=`sha256sum < "/secret/$NODE.tgz"`
+                if [ "$sum" != "${last-}" ]; then
+                  rm -rf /etc/crosscut/.new
+                  mkdir -p /etc/crosscut/.new /etc/crosscut/keys
+                  tar -xzf "/secret/$NODE.tgz" --strip-components=1 -C /etc/crosscut/.new
+                  mv -f /etc/crosscut/.new/keys/* /etc/crosscut/keys/
+                  mv -f /etc/crosscut/.new/node.json /etc/crosscut/
+                  last=$sum
+                fi
+                sleep 2
+              done
+          startupProbe:
+            exec: {command: [test, -f, /etc/crosscut/node.json]}
+            periodSeconds: 1
+            failureThreshold: 60
           env:
             - name: NODE
               valueFrom:
@@ -62,6 +85,9 @@ spec:
       containers:
         - name: node
           image: *image
+          env:
+            # A container that passes its limit is killed whole. So the engine gets what the node leaves.
+            - {name: CROSSCUT_OPTS, value: "-XX:MaxRAMPercentage=25 -Dcrosscut.oneBudget=true"}
           ports:
             - {name: https, containerPort: 7400}
             - {name: site, containerPort: 7401}

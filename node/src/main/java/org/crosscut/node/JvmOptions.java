@@ -29,6 +29,14 @@ public final class JvmOptions {
   /** One more option for the engine, by which a node's agent can follow it there. */
   public static final String ENGINE_OPTION_PROPERTY = "crosscut.engineOption";
 
+  /**
+   * Set on a node whose engine may have only the memory that the node's own limit leaves. Neither
+   * can then fill a container, where Linux would kill both. It is off because on a host only the
+   * engine dies, and a node seldom uses its limit; packaging/site.yaml sets it
+   * (journal/a-round-could-kill-its-pod.md).
+   */
+  public static final String ONE_BUDGET_PROPERTY = "crosscut.oneBudget";
+
   /** Of the node's own options, those that its engine takes too. An agent's port is taken. */
   private static final Pattern INHERITED =
       Pattern.compile(
@@ -36,6 +44,8 @@ public final class JvmOptions {
 
   /** What the node itself and both JVMs' own needs take of a machine. */
   private static final long BESIDE_ENGINE_BYTES = 1L << 30;
+
+  private static final long LEAST_ENGINE_BYTES = 128 << 20;
 
   private JvmOptions() {}
 
@@ -50,6 +60,10 @@ public final class JvmOptions {
     return given.isEmpty() ? List.of() : List.of(given.split("\\s+"));
   }
 
+  static List<String> givenForEngine() {
+    return inVariable("CROSSCUT_ENGINE_OPTS");
+  }
+
   public static String java() {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
@@ -58,10 +72,23 @@ public final class JvmOptions {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
-  /** The engine may have as much heap as the node, which needs little of its own. */
+  /** By default the engine may have as much heap as the node, which needs little of its own. */
+  static long engineHeapBytes(long machineBytes, long nodeHeapBytes, boolean oneBudget) {
+    long freeBytes = machineBytes - BESIDE_ENGINE_BYTES;
+    if (!oneBudget) return Math.min(nodeHeapBytes, Math.max(machineBytes / 2, freeBytes));
+    // A bulk load takes a twelfth more, outside the heap.
+    long leftBytes = freeBytes - nodeHeapBytes - nodeHeapBytes / 12;
+    if (leftBytes < LEAST_ENGINE_BYTES) {
+      throw new IllegalArgumentException(
+          "a heap of %d MiB leaves the engine too little of %d MiB: lower it, or add memory"
+              .formatted(nodeHeapBytes >> 20, machineBytes >> 20));
+    }
+    return leftBytes;
+  }
+
   static Engine.Launch engine(NodeConfig config) {
-    long mostBytes = Math.max(machineBytes() / 2, machineBytes() - BESIDE_ENGINE_BYTES);
-    long heapMib = Math.min(Runtime.getRuntime().maxMemory(), mostBytes) >> 20;
+    long heapMib =
+        engineHeapBytes(machineBytes(), Runtime.getRuntime().maxMemory(), Boolean.getBoolean(ONE_BUDGET_PROPERTY)) >> 20;
     Path scratch = Path.of(config.data(), Node.SCRATCH_FOLDER);
     List<String> command = new ArrayList<>(List.of(java()));
     command.addAll(read("engine.options"));
@@ -73,7 +100,7 @@ public final class JvmOptions {
     }
     own.stream().filter(INHERITED.asMatchPredicate()).forEach(command::add);
     Optional.ofNullable(System.getProperty(ENGINE_OPTION_PROPERTY)).ifPresent(command::add);
-    command.addAll(inVariable("CROSSCUT_ENGINE_OPTS"));
+    command.addAll(givenForEngine());
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), EngineMain.class.getName()));
     if (config.hub().isEmpty()) command.add(config.site());
