@@ -59,3 +59,17 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{holder="n4"}', value: 1}
+
+  - name: a lost link refuses rounds, unless it is that to the hub which stands by
+    interval: 1m
+    input_series:
+      - {series: 'up{job="crosscut", site="north"}', values: 1x10}
+      - {series: 'crosscut_site_reachable{site="north", peer="hub"}', values: 0+0x10}
+      - {series: 'crosscut_site_needed{site="north", peer="hub"}', values: 0+0x10}
+      - {series: 'crosscut_site_reachable{site="north", peer="standby"}', values: 0+0x10}
+      - {series: 'crosscut_site_needed{site="north", peer="standby"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="CrosscutSiteUnreachable", peer="standby"}', value: 1}

@@ -45,7 +45,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No voter of {{ $labels.site }} answers. It takes no transfers, and all rounds are refused."
+          summary: "No voter of {{ $labels.site }} answers. Unless it is a hub that stands by, no round can run."
       - alert: CrosscutTrouble
         expr: crosscut_trouble == 1
         for: 1m
@@ -81,8 +81,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} has no leader, so it takes no transfers and joins no round."
+      # A lost standby stops no round, and is a trouble.
       - alert: CrosscutSiteUnreachable
-        expr: max by (site, peer) (crosscut_site_reachable) == 0
+        expr: >
+          max by (site, peer) (crosscut_site_reachable) == 0
+          unless max by (site, peer) (crosscut_site_needed) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -97,7 +100,7 @@ groups:
         expr: increase(crosscut_audit_failures_total[10m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot write its audit log, so it refuses look-ups."
+          summary: "{{ $labels.instance }} cannot write its audit log, so it refuses look-ups and changes."
 
   - name: crosscut-clients
     rules:
@@ -127,4 +130,4 @@ groups:
         expr: sum by (site) (increase(crosscut_http_requests_total{status=~"401|403"}[15m])) > 50
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.site }} is refusing many tokens. Its audit log has the addresses."
+          summary: "{{ $labels.site }} is refusing many tokens. Its audit log has the addresses, most under trail=anonymous."

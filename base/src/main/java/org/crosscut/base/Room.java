@@ -176,6 +176,11 @@ public final class Room {
     }
   }
 
+  /** For work that has come to hold so many bytes more, bit by bit. It is refused as by {@link #make}. */
+  public static void require(long bytes) {
+    var _ = make(bytes, () -> true);
+  }
+
   /** The reason of a {@link NoRoom}. */
   public static String tooSmall(long heapBytes) {
     return "a heap of " + (heapBytes >> 20) + " MiB is too small";

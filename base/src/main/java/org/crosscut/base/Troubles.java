@@ -38,6 +38,10 @@ public final class Troubles {
     watches.add(new Watch(kind, check));
   }
 
+  public List<String> kinds() {
+    return watches.stream().map(Watch::kind).distinct().toList();
+  }
+
   public List<Trouble> current() {
     return watches.stream().flatMap(watch -> watch.ask().stream()).toList();
   }

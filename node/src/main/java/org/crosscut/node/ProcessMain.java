@@ -73,6 +73,7 @@ public final class ProcessMain {
     Node node = closeAtExit(hub ? HubNode.start(config, engine) : BankNode.start(config, engine));
     node.removal()
         .thenAccept(notice -> Thread.ofPlatform().name("removal").start(() -> leave(notice)));
+    if (!JvmOptions.givenForEngine().isEmpty()) node.engine().doubt();
     Preparation.schedule(node);
     if (secret != null) {
       secret.guard(node);

@@ -1,5 +1,9 @@
 package org.crosscut.protocol;
 
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.function.Function;
+import tools.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +37,14 @@ public final class Json {
     return MAPPER.writeValueAsBytes(value);
   }
 
+  /** Whatever goes wrong, it neither closes the stream nor completes its brackets. */
+  public static void write(OutputStream out, Object value) {
+    MAPPER
+        .writer()
+        .withoutFeatures(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT)
+        .writeValue(out, value);
+  }
+
   /** Indented, for files that people read. */
   public static String pretty(Object value) {
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
@@ -50,11 +62,17 @@ public final class Json {
    * @throws UnsupportedFormat for an unknown tag, field or constant
    */
   public static <T> T readStored(byte[] json, Class<T> type) {
+    return readStored(type, reader -> reader.readValue(json));
+  }
+
+  /** The same for the value with which a stream begins. */
+  public static <T> T readStored(InputStream json, Class<T> type) {
+    return readStored(type, reader -> reader.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readValue(json));
+  }
+
+  private static <T> T readStored(Class<T> type, Function<ObjectReader, T> reading) {
     try {
-      return MAPPER
-          .readerFor(type)
-          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .readValue(json);
+      return reading.apply(MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
     } catch (UnrecognizedPropertyException e) {
       throw unknown(type, "field", e.getPropertyName());
     } catch (InvalidTypeIdException e) {

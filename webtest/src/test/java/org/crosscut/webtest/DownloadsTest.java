@@ -61,6 +61,8 @@ class DownloadsTest {
 
       var page = bank.client().send(Request.get(PAGE)).orFail().json();
       assertEquals(ISLANDS + 1, page.path("clusters").size());
+      String log = Files.readString(cluster.cluster().log("a-1"));
+      assertFalse(log.contains("\tat "), log);
     }
   }
 
@@ -88,6 +90,9 @@ class DownloadsTest {
         assertTrue(rest.size() > 0, reset.toString());
       }
       assertFalse(rest.toString(ISO_8859_1).endsWith("\r\n0\r\n\r\n"), "a part passed for all");
+      cluster.cluster().stop("a-1");
+      String log = Files.readString(cluster.cluster().log("a-1"));
+      assertFalse(log.contains("io.javalin"), log);
     }
   }
 

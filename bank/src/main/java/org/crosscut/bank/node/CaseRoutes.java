@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.base.Room;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
 import java.util.List;
@@ -30,13 +32,14 @@ record CaseRoutes(
     Desk desk,
     Decisions decisions) {
   private static final String ONE = "/v1/cases/{case}";
+  private static final long ROW_BYTES = 3000;
 
   /** What a request to pin names: two replies of one clustering. */
   record Subject(Picked picked, Object listing, Object evidence) {}
 
-  private record Row(String name, String id, long clustering, Note pinned, JsonNode listing) {
+  private record Row(String name, String id, long clustering, Note pinned, @JsonRawValue String listing) {
     Row(PinnedCase one) {
-      this(one.name(), one.id(), one.clustering(), one.pinned(), one.listing());
+      this(one.name(), one.id(), one.clustering(), one.pinned(), Json.MAPPER.writeValueAsString(one.listing()));
     }
   }
 
@@ -71,7 +74,7 @@ record CaseRoutes(
             picked.banks(),
             note,
             listing,
-            Json.MAPPER.valueToTree(subject.evidence));
+            Json.MAPPER.getNodeFactory().pojoNode(subject.evidence));
     byte[] json = Json.write(asked);
     if (json.length > Pins.MOST_BYTES_A_CASE) {
       throw new ApiError(
@@ -80,7 +83,7 @@ record CaseRoutes(
               .formatted(Pins.MOST_BYTES_A_CASE >> 20));
     }
     decisions.make(_ -> Optional.of(Pins.pinning(asked.name(), json)));
-    PinnedCase kept = pins.get(asked.name()).orElseThrow(CaseRoutes::full);
+    PinnedCase kept = pins.cover(asked.name()).orElseThrow(CaseRoutes::full);
     Note first = kept.pinned();
     if (!note.repeats(first)) {
       throw kept.notes()
@@ -105,7 +108,7 @@ record CaseRoutes(
     decisions.make(guarded -> {
       // Taken first, it cannot be that of a later case than the one that is judged.
       String digest = pins.digest(name);
-      PinnedCase gone = named(request, name);
+      PinnedCase gone = named(request, name, pins::cover);
       gone.notes().requireSeen(request);
       Api.json(request, new Row(gone));
       return Optional.of(guarded ? Pins.unpinning(name, digest) : Pins.unpinning(name));
@@ -118,16 +121,15 @@ record CaseRoutes(
     String id = request.queryParam("of");
     String start = id == null ? "" : id.toUpperCase(Locale.ROOT) + "@";
     List<String> names = pins.names().stream().filter(name -> name.startsWith(start)).toList();
+    List<Optional<Row>> asked = paging.rows(names.size(), i -> find(names.get(i), pins::cover).map(Row::new));
     List<Row> rows =
-        paging.rows(names.size(), i -> find(names.get(i)).map(Row::new)).stream()
-            .flatMap(Optional::stream)
-            .toList();
+Room.make(ROW_BYTES * asked.size(), () -> asked.stream().flatMap(Optional::stream).toList());
     Api.page(request, rows.size(), new Page(Pins.MOST_CASES, names.size(), rows));
   }
 
   private void one(Context request) {
     catchUp(request);
-    PinnedCase found = named(request, request.pathParam("case"));
+    PinnedCase found = named(request, request.pathParam("case"), pins::get);
     List<String> watched =
         found.evidence().findValuesAsString("account").stream()
             .filter(desk.watched()::contains)
@@ -139,21 +141,21 @@ record CaseRoutes(
   private void csv(Context request, CaseTable table) {
     catchUp(request);
     String only = request.queryParam("case");
-    List<String> names = only == null ? pins.names() : List.of(named(request, only).name());
+    List<String> names = only == null ? pins.names() : List.of(named(request, only, pins::cover).name());
     String bank = voter.node().config().site();
     MemberRoutes.csv(
         request,
         table.header(),
         csv -> {
           for (String name : names) {
-            find(name).ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
+            find(name, table == CaseTable.CASES ? pins::cover : pins::get).ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
           }
         });
   }
 
-  private PinnedCase named(Context request, String name) {
+  private PinnedCase named(Context request, String name, Function<String, Optional<PinnedCase>> reading) {
     PinnedCase found =
-        find(name.toUpperCase(Locale.ROOT))
+        find(name.toUpperCase(Locale.ROOT), reading)
             .orElseThrow(() -> new ApiError(404, "this bank has no pinned case of that name"));
     Call.of(request).aboutRound(found.clustering());
     Call.of(request).aboutCandidate(found.rank());
@@ -161,12 +163,12 @@ record CaseRoutes(
   }
 
   /** A voter may lag, or have gone back to a checkpoint to mend its ledger. */
-  private Optional<PinnedCase> find(String name) {
-    return pins.get(name)
+  private Optional<PinnedCase> find(String name, Function<String, Optional<PinnedCase>> reading) {
+    return reading.apply(name)
         .or(() -> {
           if (!voter.ready()) throw new CatchingUp();
           voter.log().awaitCurrent();
-          return pins.get(name);
+          return reading.apply(name);
         });
   }
 

@@ -1,5 +1,8 @@
 package org.crosscut.bank.node;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import org.crosscut.base.codec.EnvelopeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,12 +73,31 @@ final class Desk implements Dismissals {
 
   private record Guarded(Change change, @Nullable Note replaces) implements Entry {}
 
-  private record Saved(List<Change> changes) {}
+  /** A change that stands. Its note is {@link OffHeap}, since all together may take 40 MB. */
+  private static final class Kept {
+    final String name;
+    final @Nullable Integer revision;
+    private final OffHeap json;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Kept(Change change) {
+      name = change.name;
+      revision = change.revision;
+      json = new OffHeap(Json.write(change));
+    }
+
+    @JsonValue
+    Change change() {
+      return Json.read(json.copy(), Change.class);
+    }
+  }
+
+  private record Saved(List<Kept> changes) {}
 
   // All have the oldest first.
   private final SequencedMap<String, Change> watched = new LinkedHashMap<>();
-  private final SequencedSet<Change> dismissed = new LinkedHashSet<>();
-  private final Map<String, List<Change>> dismissedById = new HashMap<>();
+  private final SequencedSet<Kept> dismissed = new LinkedHashSet<>();
+  private final Map<String, List<Kept>> dismissedById = new HashMap<>();
 
   static boolean takes(byte[] entry) {
     return entry[0] == ENTRY;
@@ -124,19 +146,22 @@ final class Desk implements Dismissals {
     dismissalsOf(change.name).stream()
         .filter(old -> Objects.equals(old.revision, change.revision))
         .forEach(this::forget);
-    if (change.note == null) return;
+    if (change.note != null) dismiss(new Kept(change));
+  }
+
+  private void dismiss(Kept change) {
     dismissed.add(change);
     dismissedById.computeIfAbsent(change.name, _ -> new ArrayList<>(1)).add(change);
     if (dismissed.size() > MOST_DISMISSED) forget(dismissed.getFirst());
   }
 
-  private List<Change> dismissalsOf(String id) {
+  private List<Kept> dismissalsOf(String id) {
     return List.copyOf(dismissedById.getOrDefault(id, List.of()));
   }
 
-  private void forget(Change dismissal) {
+  private void forget(Kept dismissal) {
     dismissed.remove(dismissal);
-    List<Change> ofId = Objects.requireNonNull(dismissedById.get(dismissal.name));
+    List<Kept> ofId = Objects.requireNonNull(dismissedById.get(dismissal.name));
     ofId.remove(dismissal);
     if (ofId.isEmpty()) dismissedById.remove(dismissal.name);
   }
@@ -157,32 +182,28 @@ final class Desk implements Dismissals {
   @Override
   public synchronized Map<Integer, Note> notesOn(String id) {
     Map<Integer, Note> notes = new LinkedHashMap<>();
-    dismissalsOf(id).forEach(one -> notes.put(one.revision, one.note));
+    dismissalsOf(id).forEach(one -> notes.put(one.revision, one.change().note));
     return notes;
   }
 
   synchronized void checkpoint(Path folder) throws IOException {
-    List<Change> all = Stream.concat(watched.values().stream(), dismissed.stream()).toList();
+    List<Kept> all = Stream.concat(watched.values().stream().map(Kept::new), dismissed.stream()).toList();
     if (all.isEmpty()) return;
     int version = dismissed.size() > dismissedById.size() ? GUARDED : 1;
-    Files.write(folder.resolve(FILE), Envelope.seal(FILE, version, Json.write(new Saved(all))));
-  }
-
-  private static List<Change> read(Path file) throws IOException {
-    byte[] sealed = Files.readAllBytes(file);
-    byte[] json = Envelope.open(FILE, Envelope.version(FILE, 1, GUARDED, sealed), sealed);
-    return Json.readStored(json, Saved.class).changes;
+    EnvelopeFile.write(folder.resolve(FILE), FILE, version, out -> Json.write(out, new Saved(all)));
   }
 
   synchronized void restore(@Nullable Path folder) throws IOException {
-    List<Change> saved = List.of();
+    List<Kept> saved = List.of();
     if (folder != null && Files.exists(folder.resolve(FILE))) {
-      Path file = folder.resolve(FILE);
-      saved = UnsupportedFormat.at(file, () -> read(file));
+saved = EnvelopeFile.read(folder.resolve(FILE), FILE, 1, GUARDED, (in, _) -> Json.readStored(in, Saved.class)).changes;
     }
     watched.clear();
     dismissed.clear();
     dismissedById.clear();
-    saved.forEach(this::put);
+    for (Kept one : saved) {
+ if (one.revision == null) put(one.change());
+ else dismiss(one);
+ }
   }
 }

@@ -64,7 +64,10 @@ record DeskRoutes(
   }
 
   private void watchlist(Context request) {
-    voter.log().awaitCurrent();
+    Call.of(request).idle(() -> {
+      voter.log().awaitCurrent();
+      return true;
+    });
     Clustering latest = voter.served().flatMap(SiteState::latest).orElse(null);
     List<Desk.Change> watches = desk.watchlist();
     notesOf(watches).show(request);

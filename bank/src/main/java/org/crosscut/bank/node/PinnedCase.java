@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.protocol.Json;
 import java.time.Instant;
 import java.util.List;
 import org.crosscut.site.http.Dismissals.Note;
@@ -23,6 +24,15 @@ record PinnedCase(
     Note pinned,
     JsonNode listing,
     JsonNode evidence) {
+
+  private record Cover(
+      String id, long clustering, Instant requestedAt, List<String> banks, Note pinned, JsonNode listing) {}
+
+  /** Reads all but the evidence. */
+  static PinnedCase coverOf(byte[] json) {
+    Cover read = Json.read(json, Cover.class);
+    return new PinnedCase(read.id, read.clustering, read.requestedAt, read.banks, read.pinned, read.listing, Json.MAPPER.missingNode());
+  }
 
   /** As in {@code F12-7@14}. Evidence changes from night to night, so each may be pinned. */
   String name() {

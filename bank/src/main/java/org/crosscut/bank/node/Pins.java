@@ -1,5 +1,8 @@
 package org.crosscut.bank.node;
 
+import java.io.InputStream;
+import org.crosscut.base.Room;
+import org.crosscut.base.codec.EnvelopeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Pins {
   static final int MOST_CASES = 2000;
 
-  /** Voters hold them in their heaps, and write them into each checkpoint. */
+  /** Voters hold them {@link OffHeap}, and write them into each checkpoint. */
   static final int MOST_BYTES = 16 << 20;
 
   static final int MOST_BYTES_A_CASE = 2 << 20;
@@ -42,6 +45,11 @@ final class Pins {
   private static final String PIN = "pin";
   private static final String FILE = "pins";
   private static final int GUARDED = 2;
+
+  /** Of a case's name, with its length and that of its JSON. */
+  private static final int MOST_HEAD_BYTES = 256;
+
+  private static final long TREE_BYTES_A_BYTE = 12;
 
   /** With no JSON it unpins: the case with that digest or, if it names none, any of that name. */
   static final class Entry {
@@ -57,7 +65,7 @@ final class Pins {
   }
 
   /** The oldest first. */
-  private final SequencedMap<String, byte[]> cases = new LinkedHashMap<>();
+  private final SequencedMap<String, OffHeap> cases = new LinkedHashMap<>();
 
   private long bytes;
 
@@ -88,7 +96,7 @@ final class Pins {
 
   /** Empty if there is no such case. */
   String digest(String name) {
-    return json(name).map(Sha256::hexOf).orElse("");
+    return json(name).map(OffHeap::copy).map(Sha256::hexOf).orElse("");
   }
 
   /** False if the entry unpins another case than the one that now has the name. */
@@ -97,12 +105,12 @@ final class Pins {
     byte[] json = pin.json;
     if (pin.digest != null && !pin.digest.equals(digest(name))) return false;
     if (json.length == 0) {
-      byte[] gone = cases.remove(name);
-      if (gone != null) bytes -= gone.length;
+      OffHeap gone = cases.remove(name);
+      if (gone != null) bytes -= gone.length();
     } else if (!cases.containsKey(name)
         && cases.size() < MOST_CASES
         && bytes + json.length <= MOST_BYTES) {
-      cases.put(name, json);
+      cases.put(name, new OffHeap(json));
       bytes += json.length;
     }
     return true;
@@ -114,28 +122,53 @@ final class Pins {
   }
 
   Optional<PinnedCase> get(String name) {
-    return json(name).map(json -> Json.readStored(json, PinnedCase.class));
+    return json(name)
+        .map(OffHeap::copy)
+        .map(json -> Room.make(TREE_BYTES_A_BYTE * json.length, () -> Json.readStored(json, PinnedCase.class)));
   }
 
-  private synchronized Optional<byte[]> json(String name) {
+  /** The same with no evidence, which is nearly all of a large case. */
+  Optional<PinnedCase> cover(String name) {
+    return json(name).map(json -> PinnedCase.coverOf(json.copy()));
+  }
+
+  private synchronized Optional<OffHeap> json(String name) {
     return Optional.ofNullable(cases.get(name));
   }
 
   synchronized void checkpoint(Path folder) throws IOException {
     if (cases.isEmpty()) return;
-    ByteWriter out = new ByteWriter();
-    cases.forEach((name, json) -> out.writeString(name).writeBytes(json));
-    Files.write(folder.resolve(FILE), Envelope.seal(FILE, 1, out.toArray()));
+    EnvelopeFile.write(
+        folder.resolve(FILE),
+        FILE,
+        1,
+        out -> {
+          for (var one : cases.entrySet()) {
+            out.write(new ByteWriter().writeString(one.getKey()).writeVarInt(one.getValue().length()).toArray());
+            out.write(one.getValue().copy());
+          }
+        });
   }
 
   synchronized void restore(@Nullable Path folder) throws IOException {
-    ByteReader in = new ByteReader(new byte[0]);
+    Pins saved = new Pins();
     if (folder != null && Files.exists(folder.resolve(FILE))) {
-      Path file = folder.resolve(FILE);
-      in = UnsupportedFormat.at(file, () -> Envelope.read(FILE, 1, Files.readAllBytes(file)));
+      saved = EnvelopeFile.read(folder.resolve(FILE), FILE, 1, 1, Pins::read);
     }
     cases.clear();
-    bytes = 0;
-    while (in.remaining() > 0) apply(new Entry(in, 1));
+    cases.putAll(saved.cases);
+    bytes = saved.bytes;
+  }
+
+  private static Pins read(InputStream in, long length) throws IOException {
+    Pins saved = new Pins();
+    for (long left = length; left > 0; ) {
+      ByteReader head = EnvelopeFile.peek(in, MOST_HEAD_BYTES);
+      head.readString();
+      byte[] pin = in.readNBytes(head.readVarInt() + head.position());
+      saved.apply(new Entry(new ByteReader(pin), 1));
+      left -= pin.length;
+    }
+    return saved;
   }
 }

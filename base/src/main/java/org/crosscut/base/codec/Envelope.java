@@ -66,8 +66,12 @@ public final class Envelope {
   public static void check(String what, byte[] sealed) {
     int end = sealed.length - Integer.BYTES;
     if (end < 0 || Packed.view(sealed).getInt(end) != checksum(sealed, end)) {
-      throw new FormatException(what + " is damaged or cut short: its checksum does not match");
+      throw damaged(what);
     }
+  }
+
+  static FormatException damaged(String what) {
+    return new FormatException(what + " is damaged or cut short: its checksum does not match");
   }
 
   /** The version that it claims, for a reader of several. {@link #read} checks the claim. */

@@ -1,5 +1,6 @@
 package org.crosscut.site.audit;
 
+import org.crosscut.base.Room;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -52,6 +53,9 @@ public final class AuditTrail implements AutoCloseable {
 
   /** A disk that takes longer counts as one that fails. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** Of a file that is being read, with the entries that are found in it. */
+  private static final long HEAP_BYTES_A_BYTE = 5;
 
   /** More than any trail takes for long, and few enough for JSON's readers to count exactly. */
   private static final long LINES_A_MILLISECOND = 100;
@@ -386,7 +390,7 @@ public final class AuditTrail implements AutoCloseable {
 
   private static List<String> linesOf(Path file) throws IOException {
     try {
-      return new String(Disk.salvage(file), UTF_8).lines().filter(line -> !line.isEmpty()).toList();
+      return Room.make(HEAP_BYTES_A_BYTE * Files.size(file), () -> new String(Disk.salvage(file), UTF_8).lines().filter(line -> !line.isEmpty()).toList());
     } catch (NoSuchFileException rotatedAway) {
       return List.of();
     }

@@ -87,7 +87,6 @@ final class Child implements Pipe.Listener {
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().keySet().removeAll(OPTIONS_VARIABLES);
     Child child = new Child(builder.start(), launch.heapBytes(), tooSmall);
-    LOG.info("the engine is process {}", child.process.pid());
     Threads.POOL.execute(child::attend);
     return child;
   }
@@ -97,6 +96,14 @@ final class Child implements Pipe.Listener {
     CompletableFuture.anyOf(connected, death).join();
     if (death.isDone()) death.join().orThrow();
     return connected.join();
+  }
+
+  long pid() {
+    return process.pid();
+  }
+
+  boolean hasConnected() {
+    return connected.isDone();
   }
 
   void postSoon(Frame frame) {

@@ -1,5 +1,8 @@
 package org.crosscut.site.engine;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * ended. It lasts from round to round, since its code is then compiled.
  */
 public final class Engine implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
   static final String REPLACED =
       "its jars were replaced while it ran, so it can start no engine: restart it";
 
@@ -53,6 +58,8 @@ public final class Engine implements AutoCloseable {
   private volatile @Nullable Child child;
   private final String build = Build.RUNNING;
   private volatile boolean replaced;
+  private volatile boolean doubted;
+  private volatile @Nullable String startFailure;
   private boolean closed;
 
   /** {@code tooSmall} refuses a round whose message does not fit the node's own heap. */
@@ -76,6 +83,39 @@ public final class Engine implements AutoCloseable {
 
   public Optional<String> trouble() {
     return Optional.of(REPLACED).filter(_ -> replaced);
+  }
+
+  /** Has {@link #tryIfInDoubt} find out whether an engine can start, before a round needs one. */
+  public void doubt() {
+    doubted = true;
+  }
+
+  /**
+   * Brings {@link #startTrouble} up to date. An engine that never connected may only have been
+   * killed, so a trial process decides, and again until one starts.
+   */
+  public void tryIfInDoubt() {
+    Child at = child;
+    if (!doubted || replaced || (at != null && at.isAlive() && !at.hasConnected())) return;
+    try {
+      if (at == null || !at.hasConnected()) {
+        Disk.createFolder(launch.scratch);
+        Child trial = Child.start(launch, tooSmall);
+        var _ = trial.pipe();
+        trial.kill();
+      }
+      startFailure = null;
+      synchronized (this) {
+        doubted = !Objects.equals(at, child);
+      }
+    } catch (IOException | Unavailable | NoRoom e) {
+      startFailure = e.getMessage();
+    }
+  }
+
+  public Optional<String> startTrouble() {
+    return Optional.ofNullable(startFailure)
+        .map("it can start no engine (%s): see its log, and CROSSCUT_ENGINE_OPTS"::formatted);
   }
 
   /** The heap that ranks may fill. */
@@ -161,7 +201,9 @@ public final class Engine implements AutoCloseable {
         Child at = child;
         if (at == null || !at.isAlive()) {
           at = Child.start(launch, tooSmall);
+          LOG.info("the engine is process {}", at.pid());
           child = at;
+          doubted = true;
         }
         return at;
       }

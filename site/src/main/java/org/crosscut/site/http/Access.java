@@ -1,5 +1,7 @@
 package org.crosscut.site.http;
 
+import java.time.Duration;
+import org.crosscut.site.DiskTurn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,6 +35,7 @@ final class Access {
   record Loaded(@Nullable Stamp stamp, @Nullable Tokens tokens, @Nullable String fault) {}
 
   private final Path keyFolder;
+  private final DiskTurn turn = new DiskTurn(Duration.ofSeconds(1));
   private volatile Loaded loaded = new Loaded(null, null, null);
 
   Access(Path keyFolder) {
@@ -83,8 +86,17 @@ final class Access {
     return known.tokens;
   }
 
-  /** Reads the file if it has changed, or was unfit. */
+  /** Reads the file if it has changed, or was unfit. While its disk hangs, the last one stands. */
   Loaded refresh() {
+    if (!turn.take()) return loaded;
+    try {
+      return look();
+    } finally {
+      turn.end();
+    }
+  }
+
+  private Loaded look() {
     Loaded known = loaded;
     try {
       BasicFileAttributes file =

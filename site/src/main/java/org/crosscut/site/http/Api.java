@@ -1,5 +1,6 @@
 package org.crosscut.site.http;
 
+import org.crosscut.base.Room;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -40,13 +41,6 @@ public final class Api {
   public static final Set<Role> ANALYSIS_OR_ADMIN = Set.of(Role.ANALYSIS, Role.ADMIN);
 
   static final String JSON = "application/json";
-
-  /** Whatever goes wrong, it must neither end the reply nor complete its brackets. */
-  private static final ObjectWriter STREAMED =
-      Json.MAPPER
-          .writer()
-          .withoutFeatures(
-              StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT);
 
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
 
@@ -108,7 +102,10 @@ public final class Api {
   }
 
   public static void json(Context request, Object body) {
-    request.contentType(JSON).result(Json.write(body));
+    byte[] reply = Json.write(body);
+    // It stays in the heap for as long as its client takes.
+    Room.require(reply.length);
+    request.contentType(JSON).result(reply);
   }
 
   /** Replies with a page of so many rows. A long one is streamed once the handler has returned. */
@@ -117,7 +114,7 @@ public final class Api {
       json(request, body);
     } else {
       request.contentType(JSON);
-      Call.of(request).download = out -> STREAMED.writeValue(out, body);
+      Call.of(request).download = out -> Json.write(out, body);
     }
   }
 
@@ -203,7 +200,7 @@ public final class Api {
             subjects.noteLead(Call.of(request), request);
         };
     try {
-      if (route.path().startsWith(ServedClusterings.PATH)) {
+      if (route.reads()) {
         read.handle(handler);
       } else {
         route.handler().handle(request);

@@ -1,5 +1,6 @@
 package org.crosscut.site.http;
 
+import java.util.function.BooleanSupplier;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,6 +31,7 @@ public final class Call {
   private final Context request;
   @Nullable Grant caller;
   @Nullable Download download;
+  Reads.@Nullable Read read;
   @Nullable Long round;
   @Nullable Integer candidate;
   @Nullable String subject;
@@ -51,6 +53,11 @@ public final class Call {
   /** The grant that admitted the request. */
   public Grant caller() {
     return Objects.requireNonNull(caller);
+  }
+
+  /** For a read's wait for the log, which then keeps no other read waiting. */
+  public boolean idle(BooleanSupplier waiting) {
+    return Objects.requireNonNull(read).idle(waiting);
   }
 
   /** Notes the round or clustering that the request turned out to be about. */

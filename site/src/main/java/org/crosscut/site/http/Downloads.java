@@ -51,7 +51,7 @@ final class Downloads {
     } catch (IOException | RuntimeException | Error e) {
       if (e instanceof ApiError refusal && !request.res().isCommitted()) throw refusal;
       LOG.warn("{} broke off: {}", Call.of(request).route.path(), e.toString());
-      Jetty.abort(request.status(Problem.UNEXPECTED), e);
+      Jetty.disconnect(request.status(Problem.UNEXPECTED), e);
     }
   }
 

@@ -40,12 +40,10 @@ final class Jetty {
         context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
   }
 
-  /** Drops the connection, so that the client cannot take half a reply for a whole one. */
-  static void abort(Context request, Throwable cause) {
-    ServletContextRequest.getServletContextRequest(request.req()).getServletChannel().abort(cause);
-  }
-
-  /** For another thread than the request's. Unlike {@link #abort}, it ends a write that waits. */
+  /**
+   * Drops the connection, so that the client cannot take half a reply for a whole one. Any thread
+   * may call it, and it ends a write that waits.
+   */
   static void disconnect(Context request, Throwable cause) {
     ServletContextRequest.getServletContextRequest(request.req())
         .getConnectionMetaData()

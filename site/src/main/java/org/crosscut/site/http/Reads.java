@@ -1,5 +1,7 @@
 package org.crosscut.site.http;
 
+import java.util.function.BooleanSupplier;
+import org.crosscut.base.Unavailable;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.time.Duration;
@@ -21,6 +23,14 @@ final class Reads {
   /** For a download that must make way to end by itself, which it cannot if its client is slow. */
   private static final Duration GRACE = Duration.ofMillis(500);
 
+  /** A handler makes many small things that the room does not see, so few are at work at once. */
+  private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 2, 128);
+
+  private final Semaphore readers = new Semaphore(AT_ONCE, true);
+
+  /** These wait for the log, which must hold up no reader. */
+  private final Semaphore deciders = new Semaphore(AT_ONCE / 2, true);
+
   private final Downloads downloads;
   private final Semaphore turn = new Semaphore(1, true);
 
@@ -41,12 +51,14 @@ final class Reads {
     private final Context request;
     private Room.@Nullable Tenant tenant;
     private boolean sending;
+    private @Nullable Semaphore seat;
 
     private Read(Context request) {
       this.request = request;
+      Call.of(request).read = this;
     }
 
-    /** The handler must change nothing, since it may run twice. */
+    /** It must be harmless to run the handler twice. */
     void handle(Handler handler) throws Exception {
       try {
         attempt(Claim.TRIAL, handler);
@@ -75,11 +87,43 @@ final class Reads {
 
     private void attempt(Claim claim, Handler handler) throws Exception {
       Room.Tenant stay = enter(claim);
-      stay.run(() -> {
-        handler.handle(request);
-        return true;
-      });
+      Route route = Call.of(request).route;
+      try {
+        if (route.roles().equals(Api.ANALYSIS)) sit(route.changes() ? deciders : readers);
+        stay.run(() -> {
+          handler.handle(request);
+          return true;
+        });
+      } finally {
+        rise();
+      }
       stay.raise(Claim.READ);
+    }
+
+    private void sit(Semaphore seats) {
+      try {
+        if (!seats.tryAcquire(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
+          throw new ApiError(503, "too many calls are in progress for this node's heap; ask again shortly");
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new Unavailable("this node is stopping", e);
+      }
+      seat = seats;
+    }
+
+    private void rise() {
+      if (seat != null) seat.release();
+      seat = null;
+    }
+
+    /** Lets another reader work while this one, which holds little so far, waits. */
+    boolean idle(BooleanSupplier waiting) {
+      if (!readers.equals(seat)) return waiting.getAsBoolean();
+      rise();
+      boolean result = waiting.getAsBoolean();
+      sit(readers);
+      return result;
     }
 
     private Room.Tenant enter(Claim claim) {

@@ -29,6 +29,11 @@ record Route(
     return !method.equals(HandlerType.GET) && audited != null;
   }
 
+  /** Whether its memory follows what is stored, and not its body. A decision reads its lead. */
+  boolean reads() {
+    return method.equals(HandlerType.GET) || roles.equals(Api.ANALYSIS);
+  }
+
   /** The pattern, never a path that was sent. */
   String label() {
     return method.name() + " " + path;

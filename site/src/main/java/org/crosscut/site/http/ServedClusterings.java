@@ -70,7 +70,7 @@ public final class ServedClusterings {
     Picked picked =
         find(id)
             .or(() -> {
-              voter.tryToCatchUp();
+              call.idle(voter::tryToCatchUp);
               return find(id);
             })
             .orElseThrow(() -> mayBeNewer(id) ? new CatchingUp() : missing(id));
@@ -86,7 +86,7 @@ public final class ServedClusterings {
    */
   public void catchUpOnDecisions(Context request) {
     boolean atBank = voter.node().config().hub().isEmpty();
-    sayIfBehind(request, atBank && !(voter.ready() && voter.tryToCatchUp()));
+    sayIfBehind(request, atBank && !(voter.ready() && Call.of(request).idle(voter::tryToCatchUp)));
   }
 
   /** Marks a reply that another voter may know better, since this one is out of touch. */

@@ -1,5 +1,6 @@
 package org.crosscut.site.metrics;
 
+import java.time.Duration;
 import java.io.File;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,8 @@ public final class VoterMetrics {
   private final Metrics metrics;
   private final Voter<?, ?, ?> voter;
   private final NodeConfig config;
+  private volatile long freeBytes;
+  private volatile long sizeBytes;
 
   private VoterMetrics(Metrics metrics, Voter<?, ?, ?> voter) {
     this.metrics = metrics;
@@ -74,6 +77,11 @@ public final class VoterMetrics {
                 .bulletin()
                 .map(told -> byPeer(site -> isReached(site, told.health()) ? 1 : 0))
                 .orElse(Map.of()));
+    metrics.gauges(
+        "site_needed",
+        "0 if rounds go on without the link to that site, since a hub at either end stands by.",
+        "peer",
+        () -> byPeer(site -> site == standingBy() || config.siteNumber() == standingBy() ? 0 : 1));
     metrics.counters(
         "link_sent_bytes_total",
         "Bytes sent to another site, with TLS, retries and heartbeats.",
@@ -86,9 +94,12 @@ public final class VoterMetrics {
         () -> byPeer(voter.gateway().meter()::received));
   }
 
+  private int standingBy() {
+    return HubSite.of(voter.state().epoch()).other().site();
+  }
+
   private boolean isReached(int site, Health health) {
-    int standingBy = HubSite.of(voter.state().epoch()).other().site();
-    return !health.unreachable().contains(site) && !(site == standingBy && health.standbyLost());
+    return !health.unreachable().contains(site) && !(site == standingBy() && health.standbyLost());
   }
 
   private Map<String, Long> byPeer(IntToLongFunction value) {
@@ -98,12 +109,19 @@ public final class VoterMetrics {
 
   private void addDisk() {
     File data = new File(config.data());
+    // A network disk that hangs does not even say how full it is, so no scrape asks it.
+    Runnable look = () -> {
+      freeBytes = data.getUsableSpace();
+      sizeBytes = data.getTotalSpace();
+    };
+    look.run();
+    voter.node().repeat("disk-space", Duration.ofSeconds(1), look);
     metrics.gauge(
         "disk_free_bytes",
         "Usable space on the data disk.",
-        () -> Optional.of(data.getUsableSpace()));
+        () -> Optional.of(freeBytes));
     metrics.gauge(
-        "disk_size_bytes", "The size of the data disk.", () -> Optional.of(data.getTotalSpace()));
+        "disk_size_bytes", "The size of the data disk.", () -> Optional.of(sizeBytes));
     metrics.gauge(
         "disk_floor_bytes",
         "The free space below which ingest is refused.",

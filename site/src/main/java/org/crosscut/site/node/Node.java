@@ -96,6 +96,8 @@ public final class Node implements AutoCloseable {
     repeat("routes", Routes.STEP, routes::step);
     repeat("jars", Duration.ofSeconds(5), engine::lookAtJars);
     troubles().watch("version", engine::trouble);
+    repeat("engine", Duration.ofSeconds(5), engine::tryIfInDoubt);
+    troubles().watch("engine", engine::startTrouble);
     keys = KeyWatch.start(this);
     troubles().watch("threads", ThreadSupply::trouble);
     if (lineup().indispensable()) {

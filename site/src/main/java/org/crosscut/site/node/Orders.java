@@ -1,5 +1,6 @@
 package org.crosscut.site.node;
 
+import org.crosscut.base.Troubles;
 import java.util.List;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.RoundSpec;
@@ -71,6 +72,7 @@ record Orders(
    * @param team the one that {@code seats} are in
    * @param since of that team
    * @param sound the seats that a new leader could go on with
+   * @param troubles of a worker, which serves no status; absent from release 0.5
    */
   record Answer(
       long process,
@@ -86,7 +88,7 @@ record Orders(
       String team,
       int since,
       List<Standing> seats,
-      List<Seat> sound) {
+      List<Seat> sound, @Nullable List<Troubles.Trouble> troubles) {
     List<Legacy.Piece> pieces() {
       return seats.stream()
           .flatMap(standing ->

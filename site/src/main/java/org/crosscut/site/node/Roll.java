@@ -1,5 +1,7 @@
 package org.crosscut.site.node;
 
+import java.util.Optional;
+import java.util.TreeMap;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -272,6 +274,20 @@ final class Roll {
     enrol();
     long now = nowMillis();
     return names(mate -> mate.pulse.down(now) && !mate.member.name().equals(node.config().name()));
+  }
+
+  /** Of that kind, at the workers that answer. */
+  synchronized Optional<String> troubles(String kind) {
+    Map<String, List<String>> nodes = new TreeMap<>();
+    mates.forEach((name, mate) -> {
+      if (mate.answer == null || mate.answer.troubles() == null || mate.pulse.down(awakeMillis)) return;
+      mate.answer.troubles().stream()
+          .filter(trouble -> trouble.kind().equals(kind))
+          .forEach(trouble -> nodes.computeIfAbsent(trouble.detail(), _ -> new ArrayList<>()).add(name));
+    });
+    return nodes.entrySet().stream()
+        .map(each -> String.join(", ", each.getValue()) + ": " + each.getKey())
+        .reduce((first, second) -> first + "; " + second);
   }
 
   /** A node that has left never answers. */

@@ -97,6 +97,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     return crew.down();
   }
 
+  /** A worker serves no HTTP, so its leader tells its troubles. */
+  public Optional<String> workersTrouble(String kind) {
+    return crew.roll().troubles(kind);
+  }
+
   /** Sees to the team's ranks that are in trouble, and returns the nodes that are down. */
   List<String> rollCall() {
     if (job != null) {

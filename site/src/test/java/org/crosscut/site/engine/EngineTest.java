@@ -1,5 +1,7 @@
 package org.crosscut.site.engine;
 
+import java.util.ArrayList;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -47,11 +49,12 @@ class EngineTest {
       new RoundSpec(1, 2, 0.5, 0, Method.MULTILEVEL, List.of("a"), false, Weighting.AMOUNT);
 
   private final Loopback node = new Loopback();
+  private List<String> command;
   private Engine engine;
 
   @BeforeEach
   void start(@TempDir Path scratch) {
-    List<String> command =
+    command =
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx96m",
@@ -83,6 +86,20 @@ class EngineTest {
     NoRoom lack = assertThrows(NoRoom.class, () -> run("hoard"));
     assertEquals("a heap of 96 MiB is too small", lack.getMessage());
     assertEquals(1, run("count")[0]);
+  }
+
+  @Test
+  void anEngineThatCannotStartIsATroubleUntilOneCan(@TempDir Path folder) throws IOException {
+    List<String> slip = new ArrayList<>(command);
+    slip.add(1, "@" + folder.resolve("options"));
+    try (Engine broken = new Engine(new Engine.Launch(slip, 96 << 20, folder), _ -> new Refusal("full"))) {
+      broken.doubt();
+      broken.tryIfInDoubt();
+      assertTrue(broken.startTrouble().orElseThrow().contains("ended with code 1"));
+      Files.createFile(folder.resolve("options"));
+      broken.tryIfInDoubt();
+      assertTrue(broken.startTrouble().isEmpty());
+    }
   }
 
   @Test
