@@ -8,4 +8,4 @@
 
 **Fix.** They have them now, and the leader shows them as its own, with the worker's name.
 
-**Test.** `WorkersTest`.
+**Test.** `WorkersTroublesTest`.

@@ -176,7 +176,10 @@ public final class Room {
     }
   }
 
-  /** For work that has come to hold so many bytes more, bit by bit. It is refused as by {@link #make}. */
+  /**
+   * For work that has come to hold so many bytes more, bit by bit. It is refused as by {@link
+   * #make}.
+   */
   public static void require(long bytes) {
     var _ = make(bytes, () -> true);
   }

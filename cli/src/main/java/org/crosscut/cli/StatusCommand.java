@@ -120,7 +120,10 @@ final class StatusCommand extends FolderAction {
       notes.add(status.log());
     }
     if (status.stale()) {
-      notes.add(status.refusal() == null ? "stale" : "stale, since a round was refused: " + status.refusal());
+      notes.add(
+          status.refusal() == null
+              ? "stale"
+              : "stale, since a round was refused: " + status.refusal());
     }
     if (!status.unreachable().isEmpty()) {
       notes.add("cannot reach " + String.join(", ", status.unreachable()));

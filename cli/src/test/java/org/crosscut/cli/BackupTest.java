@@ -80,6 +80,7 @@ class BackupTest {
       succeed(restoring.next("up"));
 
       awaitRefusal("accept-loss", "status", dir, "--check");
+      awaitRefusal("north refuses every round", "status", dir, "--check");
       assertEquals(served, north.send(labels).orFail().text());
       List<Integer> kept =
           IntStream.range(0, load.acknowledged())
@@ -92,6 +93,7 @@ class BackupTest {
       restoring.assertDone();
       Manifest whole = cluster.client().round(RoundRequest.of(2), Reporter.SILENT);
       assertEquals(load.acknowledged(), whole.cutOf("north").transfers());
+      assertEquals(List.of(), cluster.client().hub().status("hub-1").orElseThrow().troubles());
     }
   }
 

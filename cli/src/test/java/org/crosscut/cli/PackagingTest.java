@@ -52,12 +52,18 @@ class PackagingTest {
   @Test
   void nothingRestartsTwoVotersAtOnceOrOneThatWasRemoved() throws IOException {
     assertContains(Files.readString(MANIFEST), "updateStrategy:\n    type: OnDelete");
-    assertContains(Files.readString(MANIFEST.resolveSibling("crosscut.service")), "\nRestartPreventExitStatus=0\n");
+    assertContains(
+        Files.readString(MANIFEST.resolveSibling("crosscut.service")),
+        "\nRestartPreventExitStatus=0\n");
   }
 
   private void pack(Path dir) throws IOException, InterruptedException {
     Path draft = scratch.resolve("draft");
-    assertEquals(0, new ProcessBuilder("tar", "-C", dir + "/nodes", "-czf", draft.toString(), "north-1").start().waitFor());
+    assertEquals(
+        0,
+        new ProcessBuilder("tar", "-C", dir + "/nodes", "-czf", draft.toString(), "north-1")
+            .start()
+            .waitFor());
     Files.move(draft, scratch.resolve("north-1.tgz"), StandardCopyOption.ATOMIC_MOVE);
   }
 }

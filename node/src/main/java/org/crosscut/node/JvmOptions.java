@@ -88,7 +88,11 @@ public final class JvmOptions {
 
   static Engine.Launch engine(NodeConfig config) {
     long heapMib =
-        engineHeapBytes(machineBytes(), Runtime.getRuntime().maxMemory(), Boolean.getBoolean(ONE_BUDGET_PROPERTY)) >> 20;
+        engineHeapBytes(
+                machineBytes(),
+                Runtime.getRuntime().maxMemory(),
+                Boolean.getBoolean(ONE_BUDGET_PROPERTY))
+            >> 20;
     Path scratch = Path.of(config.data(), Node.SCRATCH_FOLDER);
     List<String> command = new ArrayList<>(List.of(java()));
     command.addAll(read("engine.options"));

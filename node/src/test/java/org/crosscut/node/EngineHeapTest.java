@@ -15,7 +15,8 @@ class EngineHeapTest {
       long both = limit / 4 + JvmOptions.engineHeapBytes(limit, limit / 4, true);
       assertTrue(both <= limit - GIB && both > limit / 3);
     }
-    assertThrows(IllegalArgumentException.class, () -> JvmOptions.engineHeapBytes(8 * GIB, 7 * GIB, true));
+    assertThrows(
+        IllegalArgumentException.class, () -> JvmOptions.engineHeapBytes(8 * GIB, 7 * GIB, true));
     assertEquals(6 * GIB, JvmOptions.engineHeapBytes(8 * GIB, 6 * GIB, false));
   }
 }

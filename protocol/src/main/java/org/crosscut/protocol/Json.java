@@ -1,17 +1,17 @@
 package org.crosscut.protocol;
 
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.util.function.Function;
-import tools.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Function;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.UnsupportedFormat;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.exc.InvalidFormatException;
@@ -41,7 +41,8 @@ public final class Json {
   public static void write(OutputStream out, Object value) {
     MAPPER
         .writer()
-        .withoutFeatures(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT)
+        .withoutFeatures(
+            StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT)
         .writeValue(out, value);
   }
 
@@ -67,12 +68,15 @@ public final class Json {
 
   /** The same for the value with which a stream begins. */
   public static <T> T readStored(InputStream json, Class<T> type) {
-    return readStored(type, reader -> reader.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readValue(json));
+    return readStored(
+        type,
+        reader -> reader.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readValue(json));
   }
 
   private static <T> T readStored(Class<T> type, Function<ObjectReader, T> reading) {
     try {
-      return reading.apply(MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
+      return reading.apply(
+          MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
     } catch (UnrecognizedPropertyException e) {
       throw unknown(type, "field", e.getPropertyName());
     } catch (InvalidTypeIdException e) {

@@ -15,7 +15,9 @@ class DiskTurnTest {
   void oneHangIsWaitedForOnlyOnce() {
     DiskTurn turn = new DiskTurn(Duration.ofMillis(100));
     assertTrue(turn.take());
-    assertFalse(CompletableFuture.supplyAsync(() -> IntStream.range(0, 10_000).anyMatch(_ -> turn.take())).join());
+    assertFalse(
+        CompletableFuture.supplyAsync(() -> IntStream.range(0, 10_000).anyMatch(_ -> turn.take()))
+            .join());
     turn.end();
     assertTrue(CompletableFuture.supplyAsync(turn::take).join());
   }

@@ -1,8 +1,5 @@
 package org.crosscut.webtest;
 
-import org.crosscut.lab.generate.Dataset;
-import org.crosscut.lab.generate.DatasetFiles;
-import org.crosscut.lab.generate.Payments;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,6 +16,9 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.DatasetFiles;
+import org.crosscut.lab.generate.Payments;
 import org.junit.jupiter.api.Test;
 
 /** A voter with the least heap that the manual allows, and as many cases as a bank may have. */
@@ -28,25 +28,32 @@ class LeastHeapTest {
 
   @Test
   void itLivesThroughAFullSetOfCasesARestartAndManyReaders() {
-    try (Consortium cluster = new Consortium(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xms64m", "-Xmx96m")) {
+    try (Consortium cluster =
+        new Consortium(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xms64m", "-Xmx96m")) {
       load(cluster);
       Caller bank = cluster.at("bank0");
-      List<String> paths = new ArrayList<>(List.of("/v1/cases", "/v1/cases.csv", "/v1/audit", LATEST + "/candidates/1/members"));
+      List<String> paths =
+          new ArrayList<>(
+              List.of("/v1/cases", "/v1/cases.csv", "/v1/audit", LATEST + "/candidates/1/members"));
       for (int night = 0; night < 3; night++) {
         cluster.round(4 + RINGS);
         for (int rank = 1; rank <= RINGS; rank++) {
-          Request pin = Request.postJson(LATEST + "/candidates/" + rank + "/pin", Map.of("note", "seen"));
+          Request pin =
+              Request.postJson(LATEST + "/candidates/" + rank + "/pin", Map.of("note", "seen"));
           paths.add("/v1/cases/" + bank.expect(200, pin).json().required("name").asString());
         }
       }
-      assertTrue(bank.askUnchecked(Request.get(paths.getLast())).orFail().body().length > 1_500_000);
+      assertTrue(
+          bank.askUnchecked(Request.get(paths.getLast())).orFail().body().length > 1_500_000);
       cluster.cluster().stop("bank0-1");
       cluster.cluster().start("bank0-1", Reporter.SILENT);
 
       try (ExecutorService readers = Executors.newFixedThreadPool(READERS)) {
         List<Future<Integer>> statuses =
             IntStream.range(0, 2 * READERS)
-                .mapToObj(i -> readers.submit(() -> bank.askUnchecked(Request.get(paths.get(i % paths.size()))).status()))
+                .mapToObj(i ->
+                    readers.submit(
+                        () -> bank.askUnchecked(Request.get(paths.get(i % paths.size()))).status()))
                 .toList();
         cluster.save("bank0", Published.batch("meanwhile", "bank0,x,bank0,y,1"));
         statuses.forEach(status -> assertTrue(Set.of(200, 503).contains(Tasks.result(status))));
@@ -61,12 +68,15 @@ class LeastHeapTest {
     Dataset payments = new Payments(6000, 45_000, 4, 1).banks(2).build();
     for (int bank = 0; bank < 2; bank++) {
       for (int chunk = 0; chunk < payments.chunks(); chunk++) {
-        cluster.save("bank" + bank, Request.transfers("chunk " + chunk, DatasetFiles.batch(payments, chunk, bank, true)));
+        cluster.save(
+            "bank" + bank,
+            Request.transfers("chunk " + chunk, DatasetFiles.batch(payments, chunk, bank, true)));
       }
       for (int ring = 0; ring < RINGS; ring++) {
         List<String> rows = new ArrayList<>();
         for (int pair = 0; pair < 150 * 150; pair++) {
-          rows.add(member(ring, pair / 150) + member(ring, pair % 150) + (50_000 + pair % 97) + ".25");
+          rows.add(
+              member(ring, pair / 150) + member(ring, pair % 150) + (50_000 + pair % 97) + ".25");
         }
         String name = "bank" + bank;
         rows.removeIf(row -> !row.contains(name));

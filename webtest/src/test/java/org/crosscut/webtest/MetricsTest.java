@@ -78,6 +78,15 @@ class MetricsTest {
   }
 
   @Test
+  void aBatchThatCannotBeReadIsCountedAsRefused() {
+    Caller bank = cluster.at("bank1");
+    String bad = "crosscut_batches_refused_total{cause=\"bad_batch\"}";
+    double before = bank.metric(bad);
+    bank.expect(400, Published.batch("unreadable", "bank1,x,bank1,y,much"));
+    assertEquals(before + 1, bank.metric(bad));
+  }
+
+  @Test
   void requestsAreCountedWithoutTheirPaths() {
     for (String site : SITES) {
       Caller caller = cluster.at(site);

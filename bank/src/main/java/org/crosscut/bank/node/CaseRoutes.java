@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.base.Room;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import org.crosscut.base.Room;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
@@ -37,9 +37,15 @@ record CaseRoutes(
   /** What a request to pin names: two replies of one clustering. */
   record Subject(Picked picked, Object listing, Object evidence) {}
 
-  private record Row(String name, String id, long clustering, Note pinned, @JsonRawValue String listing) {
+  private record Row(
+      String name, String id, long clustering, Note pinned, @JsonRawValue String listing) {
     Row(PinnedCase one) {
-      this(one.name(), one.id(), one.clustering(), one.pinned(), Json.MAPPER.writeValueAsString(one.listing()));
+      this(
+          one.name(),
+          one.id(),
+          one.clustering(),
+          one.pinned(),
+          Json.MAPPER.writeValueAsString(one.listing()));
     }
   }
 
@@ -121,9 +127,11 @@ record CaseRoutes(
     String id = request.queryParam("of");
     String start = id == null ? "" : id.toUpperCase(Locale.ROOT) + "@";
     List<String> names = pins.names().stream().filter(name -> name.startsWith(start)).toList();
-    List<Optional<Row>> asked = paging.rows(names.size(), i -> find(names.get(i), pins::cover).map(Row::new));
+    List<Optional<Row>> asked =
+        paging.rows(names.size(), i -> find(names.get(i), pins::cover).map(Row::new));
     List<Row> rows =
-Room.make(ROW_BYTES * asked.size(), () -> asked.stream().flatMap(Optional::stream).toList());
+        Room.make(
+            ROW_BYTES * asked.size(), () -> asked.stream().flatMap(Optional::stream).toList());
     Api.page(request, rows.size(), new Page(Pins.MOST_CASES, names.size(), rows));
   }
 
@@ -141,19 +149,22 @@ Room.make(ROW_BYTES * asked.size(), () -> asked.stream().flatMap(Optional::strea
   private void csv(Context request, CaseTable table) {
     catchUp(request);
     String only = request.queryParam("case");
-    List<String> names = only == null ? pins.names() : List.of(named(request, only, pins::cover).name());
+    List<String> names =
+        only == null ? pins.names() : List.of(named(request, only, pins::cover).name());
     String bank = voter.node().config().site();
     MemberRoutes.csv(
         request,
         table.header(),
         csv -> {
           for (String name : names) {
-            find(name, table == CaseTable.CASES ? pins::cover : pins::get).ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
+            find(name, table == CaseTable.CASES ? pins::cover : pins::get)
+                .ifPresent(one -> table.rows(bank, one).forEach(csv::writeRecord));
           }
         });
   }
 
-  private PinnedCase named(Context request, String name, Function<String, Optional<PinnedCase>> reading) {
+  private PinnedCase named(
+      Context request, String name, Function<String, Optional<PinnedCase>> reading) {
     PinnedCase found =
         find(name.toUpperCase(Locale.ROOT), reading)
             .orElseThrow(() -> new ApiError(404, "this bank has no pinned case of that name"));
@@ -164,7 +175,8 @@ Room.make(ROW_BYTES * asked.size(), () -> asked.stream().flatMap(Optional::strea
 
   /** A voter may lag, or have gone back to a checkpoint to mend its ledger. */
   private Optional<PinnedCase> find(String name, Function<String, Optional<PinnedCase>> reading) {
-    return reading.apply(name)
+    return reading
+        .apply(name)
         .or(() -> {
           if (!voter.ready()) throw new CatchingUp();
           voter.log().awaitCurrent();

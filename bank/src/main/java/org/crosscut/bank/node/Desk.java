@@ -2,7 +2,6 @@ package org.crosscut.bank.node;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import org.crosscut.base.codec.EnvelopeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +18,8 @@ import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.crosscut.base.Levels;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.EnvelopeFile;
 import org.crosscut.base.codec.Packed;
-import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Dismissals;
 import org.jspecify.annotations.Nullable;
@@ -187,7 +186,8 @@ final class Desk implements Dismissals {
   }
 
   synchronized void checkpoint(Path folder) throws IOException {
-    List<Kept> all = Stream.concat(watched.values().stream().map(Kept::new), dismissed.stream()).toList();
+    List<Kept> all =
+        Stream.concat(watched.values().stream().map(Kept::new), dismissed.stream()).toList();
     if (all.isEmpty()) return;
     int version = dismissed.size() > dismissedById.size() ? GUARDED : 1;
     EnvelopeFile.write(folder.resolve(FILE), FILE, version, out -> Json.write(out, new Saved(all)));
@@ -196,14 +196,21 @@ final class Desk implements Dismissals {
   synchronized void restore(@Nullable Path folder) throws IOException {
     List<Kept> saved = List.of();
     if (folder != null && Files.exists(folder.resolve(FILE))) {
-saved = EnvelopeFile.read(folder.resolve(FILE), FILE, 1, GUARDED, (in, _) -> Json.readStored(in, Saved.class)).changes;
+      saved =
+          EnvelopeFile.read(
+                  folder.resolve(FILE),
+                  FILE,
+                  1,
+                  GUARDED,
+                  (in, _) -> Json.readStored(in, Saved.class))
+              .changes;
     }
     watched.clear();
     dismissed.clear();
     dismissedById.clear();
     for (Kept one : saved) {
- if (one.revision == null) put(one.change());
- else dismiss(one);
- }
+      if (one.revision == null) put(one.change());
+      else dismiss(one);
+    }
   }
 }

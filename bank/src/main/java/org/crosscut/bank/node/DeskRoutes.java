@@ -64,10 +64,11 @@ record DeskRoutes(
   }
 
   private void watchlist(Context request) {
-    Call.of(request).idle(() -> {
-      voter.log().awaitCurrent();
-      return true;
-    });
+    Call.of(request)
+        .idle(() -> {
+          voter.log().awaitCurrent();
+          return true;
+        });
     Clustering latest = voter.served().flatMap(SiteState::latest).orElse(null);
     List<Desk.Change> watches = desk.watchlist();
     notesOf(watches).show(request);

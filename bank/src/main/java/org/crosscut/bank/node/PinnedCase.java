@@ -1,8 +1,8 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.protocol.Json;
 import java.time.Instant;
 import java.util.List;
+import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Dismissals.Note;
 import org.crosscut.site.http.Notes;
 import tools.jackson.databind.JsonNode;
@@ -26,12 +26,24 @@ record PinnedCase(
     JsonNode evidence) {
 
   private record Cover(
-      String id, long clustering, Instant requestedAt, List<String> banks, Note pinned, JsonNode listing) {}
+      String id,
+      long clustering,
+      Instant requestedAt,
+      List<String> banks,
+      Note pinned,
+      JsonNode listing) {}
 
   /** Reads all but the evidence. */
   static PinnedCase coverOf(byte[] json) {
     Cover read = Json.read(json, Cover.class);
-    return new PinnedCase(read.id, read.clustering, read.requestedAt, read.banks, read.pinned, read.listing, Json.MAPPER.missingNode());
+    return new PinnedCase(
+        read.id,
+        read.clustering,
+        read.requestedAt,
+        read.banks,
+        read.pinned,
+        read.listing,
+        Json.MAPPER.missingNode());
   }
 
   /** As in {@code F12-7@14}. Evidence changes from night to night, so each may be pinned. */

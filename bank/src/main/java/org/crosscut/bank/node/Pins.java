@@ -1,9 +1,7 @@
 package org.crosscut.bank.node;
 
-import java.io.InputStream;
-import org.crosscut.base.Room;
-import org.crosscut.base.codec.EnvelopeFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,12 +11,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.crosscut.base.Levels;
+import org.crosscut.base.Room;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.EnvelopeFile;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.Sha256;
-import org.crosscut.base.codec.UnsupportedFormat;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +123,9 @@ final class Pins {
   Optional<PinnedCase> get(String name) {
     return json(name)
         .map(OffHeap::copy)
-        .map(json -> Room.make(TREE_BYTES_A_BYTE * json.length, () -> Json.readStored(json, PinnedCase.class)));
+        .map(json ->
+            Room.make(
+                TREE_BYTES_A_BYTE * json.length, () -> Json.readStored(json, PinnedCase.class)));
   }
 
   /** The same with no evidence, which is nearly all of a large case. */
@@ -144,7 +145,11 @@ final class Pins {
         1,
         out -> {
           for (var one : cases.entrySet()) {
-            out.write(new ByteWriter().writeString(one.getKey()).writeVarInt(one.getValue().length()).toArray());
+            out.write(
+                new ByteWriter()
+                    .writeString(one.getKey())
+                    .writeVarInt(one.getValue().length())
+                    .toArray());
             out.write(one.getValue().copy());
           }
         });

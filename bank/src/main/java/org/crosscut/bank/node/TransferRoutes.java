@@ -42,7 +42,13 @@ final class TransferRoutes {
         api.metrics()
             .counter("batches_refused_total", "Batches that did not fit the ledger.", "cause");
     Stream.of(
-            Refusal.KEY_REUSED, Refusal.CONFLICT, Refusal.HORIZON, Refusal.OTHER_WAY, Refusal.LEVEL)
+            Refusal.BAD_BATCH,
+            Refusal.CURRENCY,
+            Refusal.KEY_REUSED,
+            Refusal.CONFLICT,
+            Refusal.HORIZON,
+            Refusal.OTHER_WAY,
+            Refusal.LEVEL)
         .forEach(refused::initLabelValues);
     count(new Receipt(0, 0, 0, false));
   }
@@ -82,6 +88,9 @@ final class TransferRoutes {
     }
     try {
       acknowledge(request, aftermath.submit(intake, key, body(request), terms));
+    } catch (BadBatch e) {
+      refused.labelValues(Refusal.BAD_BATCH).inc();
+      throw e;
     } catch (Refused e) {
       refused.labelValues(e.refusal().cause()).inc();
       throw e;

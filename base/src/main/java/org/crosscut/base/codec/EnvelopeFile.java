@@ -28,10 +28,12 @@ public final class EnvelopeFile {
 
   private EnvelopeFile() {}
 
-  public static void write(Path file, String name, int version, Writing payload) throws IOException {
+  public static void write(Path file, String name, int version, Writing payload)
+      throws IOException {
     CRC32C sum = new CRC32C();
     try (OutputStream out =
-        new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(file), BLOCK_BYTES), sum)) {
+        new CheckedOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(file), BLOCK_BYTES), sum)) {
       out.write(new ByteWriter().writeString(name).writeVarInt(version).toArray());
       payload.to(out);
       out.write(bytesOf(sum));
@@ -39,7 +41,8 @@ public final class EnvelopeFile {
   }
 
   /** Checks the whole file first, and throws as {@link Envelope#version} does. */
-  public static <T> T read(Path file, String name, int oldest, int newest, Reading<T> payload) throws IOException {
+  public static <T> T read(Path file, String name, int oldest, int newest, Reading<T> payload)
+      throws IOException {
     long end = Files.size(file) - Integer.BYTES;
     check(file, name, end);
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BLOCK_BYTES)) {

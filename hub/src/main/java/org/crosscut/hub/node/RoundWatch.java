@@ -16,6 +16,7 @@ import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.Auditor;
 import org.crosscut.site.metrics.Metrics;
+import org.crosscut.site.node.Tenure;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,16 @@ final class RoundWatch {
 
   static void start(Voter<HubState, ?, ?> voter, Api api) throws IOException {
     voter.node().repeat("round-watch", LOOK, new RoundWatch(voter, api)::look);
+    voter
+        .node()
+        .troubles()
+        .watch(
+            "round",
+            () ->
+                voter
+                    .tenure()
+                    .filter(_ -> voter.state().office().publishes())
+                    .flatMap(Tenure::objections));
     voter
         .node()
         .troubles()

@@ -1,6 +1,7 @@
 package org.crosscut.protocol.control;
 
 import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a decider may see of its node and ask of it. No method blocks.
@@ -44,6 +45,9 @@ public interface Effects<E, R> {
 
   /** This node's count of the round's bytes, which it began before it led. */
   Tally tally();
+
+  /** For operators: the kind of trouble for which a bank now refuses every round, or null. */
+  default void noteObjection(int bank, @Nullable String kind) {}
 
   /** How long ago a round's data last came from the site; {@link Long#MAX_VALUE} if never. */
   long millisSinceData(int site);

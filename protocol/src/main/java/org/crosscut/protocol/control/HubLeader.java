@@ -80,8 +80,10 @@ public final class HubLeader implements Decider<HubState> {
       case Signal.Members logged -> registrar.learn(logged.members());
       case Signal.Mark mark ->
           book.answer(bank, mark).ifPresent(kept -> effects.signal(bank, kept));
-      case Signal.Claim claim ->
-          umpire.hear(bank, claim, book, nowMillis).ifPresent(code -> effects.signal(bank, code));
+      case Signal.Claim claim -> {
+        effects.noteObjection(bank, claim.objection());
+        umpire.hear(bank, claim, book, nowMillis).ifPresent(code -> effects.signal(bank, code));
+      }
       case Signal.Copy _, Signal.Piece _, Signal.Lacking _ ->
           adoption.hear(bank, message, nowMillis);
       case Signal.Answer answer -> {

@@ -216,7 +216,10 @@ public final class Participant implements Decider<BankState> {
     hubs.supply(state);
     hubs.answer(state, stance, () -> health(state, nowMillis), code, witness, nowMillis);
     if (currency != null) {
-      Signal.Claim claim = new Signal.Claim(currency.own(), currency.wanted());
+      String trouble = state.unacceptedLoss().isPresent() ? "lost_data" : "currency";
+      Signal.Claim claim =
+          new Signal.Claim(
+              currency.own(), currency.wanted(), objection(state).isPresent() ? trouble : null);
       // It is news to a hub that has just been reached, and one that waits asks more often.
       long again = claim.wanted() == null ? 0 : nowMillis / Timing.HEARTBEAT_MILLIS;
       // A new leader of the hub either lacks some bank, or begins a new attempt.

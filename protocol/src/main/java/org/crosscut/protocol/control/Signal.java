@@ -66,8 +66,14 @@ public sealed interface Signal
    *
    * @param kept the bank's currency, if it has one; in the answer, the cluster's
    * @param wanted that of a batch which waits for the bank to have one
+   * @param objection the kind of trouble for which the bank refuses every round, if it has one
    */
-  record Claim(@Nullable String kept, @Nullable String wanted) implements Signal {}
+  record Claim(@Nullable String kept, @Nullable String wanted, @Nullable String objection)
+      implements Signal {
+    Claim(@Nullable String kept, @Nullable String wanted) {
+      this(kept, wanted, null);
+    }
+  }
 
   /**
    * A bank's sealed watermark, on its way to its {@link Witness} or back.

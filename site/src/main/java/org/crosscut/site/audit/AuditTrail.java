@@ -1,6 +1,5 @@
 package org.crosscut.site.audit;
 
-import org.crosscut.base.Room;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.crosscut.base.Room;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.site.DiskTurn;
@@ -390,7 +390,13 @@ public final class AuditTrail implements AutoCloseable {
 
   private static List<String> linesOf(Path file) throws IOException {
     try {
-      return Room.make(HEAP_BYTES_A_BYTE * Files.size(file), () -> new String(Disk.salvage(file), UTF_8).lines().filter(line -> !line.isEmpty()).toList());
+      return Room.make(
+          HEAP_BYTES_A_BYTE * Files.size(file),
+          () ->
+              new String(Disk.salvage(file), UTF_8)
+                  .lines()
+                  .filter(line -> !line.isEmpty())
+                  .toList());
     } catch (NoSuchFileException rotatedAway) {
       return List.of();
     }

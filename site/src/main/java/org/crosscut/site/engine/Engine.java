@@ -1,13 +1,11 @@
 package org.crosscut.site.engine;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,6 +26,8 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.engine.Frame.Kind;
 import org.crosscut.site.team.Shortfall;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's end of its engine. The process starts when it is first needed, and again after it has

@@ -1,13 +1,12 @@
 package org.crosscut.site.http;
 
-import java.time.Duration;
-import org.crosscut.site.DiskTurn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.crosscut.site.DiskTurn;
 import org.crosscut.site.Tokens;
 import org.crosscut.site.Tokens.Grant;
 import org.crosscut.site.Tokens.Role;

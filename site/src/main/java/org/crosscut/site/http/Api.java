@@ -1,6 +1,5 @@
 package org.crosscut.site.http;
 
-import org.crosscut.base.Room;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -16,6 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.crosscut.base.Room;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.Tokens.Role;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -24,8 +24,6 @@ import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.databind.ObjectWriter;
 
 /**
  * A voter's HTTPS server. Routes are added first, each with the roles that may call it and, if it

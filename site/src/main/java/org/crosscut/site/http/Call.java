@@ -1,12 +1,12 @@
 package org.crosscut.site.http;
 
-import java.util.function.BooleanSupplier;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.crosscut.site.Tokens.Grant;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;

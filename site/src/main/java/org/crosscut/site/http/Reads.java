@@ -1,15 +1,15 @@
 package org.crosscut.site.http;
 
-import java.util.function.BooleanSupplier;
-import org.crosscut.base.Unavailable;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Room;
 import org.crosscut.base.Room.Claim;
+import org.crosscut.base.Unavailable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,8 @@ final class Reads {
   private static final Duration GRACE = Duration.ofMillis(500);
 
   /** A handler makes many small things that the room does not see, so few are at work at once. */
-  private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 2, 128);
+  private static final int AT_ONCE =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 2, 128);
 
   private final Semaphore readers = new Semaphore(AT_ONCE, true);
 
@@ -103,7 +104,8 @@ final class Reads {
     private void sit(Semaphore seats) {
       try {
         if (!seats.tryAcquire(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
-          throw new ApiError(503, "too many calls are in progress for this node's heap; ask again shortly");
+          throw new ApiError(
+              503, "too many calls are in progress for this node's heap; ask again shortly");
         }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

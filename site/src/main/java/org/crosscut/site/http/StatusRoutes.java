@@ -29,7 +29,10 @@ public final class StatusRoutes {
     voter.node().troubles().watch("disk", voter.log()::optionalFolderTrouble);
     voter.node().troubles().watch("standby", () -> lostStandby(voter));
     for (String kind : voter.node().troubles().kinds()) {
-      voter.node().troubles().watch(kind, () -> voter.tenure().flatMap(own -> own.workersTrouble(kind)));
+      voter
+          .node()
+          .troubles()
+          .watch(kind, () -> voter.tenure().flatMap(own -> own.workersTrouble(kind)));
     }
     MembersRoute.add(api, voter);
     // A node that cannot go on exits by itself, and no restart mends a lost quorum.

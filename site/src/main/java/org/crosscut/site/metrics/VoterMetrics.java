@@ -1,7 +1,7 @@
 package org.crosscut.site.metrics;
 
-import java.time.Duration;
 import java.io.File;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -110,18 +110,16 @@ public final class VoterMetrics {
   private void addDisk() {
     File data = new File(config.data());
     // A network disk that hangs does not even say how full it is, so no scrape asks it.
-    Runnable look = () -> {
-      freeBytes = data.getUsableSpace();
-      sizeBytes = data.getTotalSpace();
-    };
+    Runnable look =
+        () -> {
+          freeBytes = data.getUsableSpace();
+          sizeBytes = data.getTotalSpace();
+        };
     look.run();
     voter.node().repeat("disk-space", Duration.ofSeconds(1), look);
     metrics.gauge(
-        "disk_free_bytes",
-        "Usable space on the data disk.",
-        () -> Optional.of(freeBytes));
-    metrics.gauge(
-        "disk_size_bytes", "The size of the data disk.", () -> Optional.of(sizeBytes));
+        "disk_free_bytes", "Usable space on the data disk.", () -> Optional.of(freeBytes));
+    metrics.gauge("disk_size_bytes", "The size of the data disk.", () -> Optional.of(sizeBytes));
     metrics.gauge(
         "disk_floor_bytes",
         "The free space below which ingest is refused.",

@@ -1,7 +1,7 @@
 package org.crosscut.site.node;
 
-import org.crosscut.base.Troubles;
 import java.util.List;
+import org.crosscut.base.Troubles;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Member;
@@ -88,7 +88,8 @@ record Orders(
       String team,
       int since,
       List<Standing> seats,
-      List<Seat> sound, @Nullable List<Troubles.Trouble> troubles) {
+      List<Seat> sound,
+      @Nullable List<Troubles.Trouble> troubles) {
     List<Legacy.Piece> pieces() {
       return seats.stream()
           .flatMap(standing ->

@@ -1,7 +1,5 @@
 package org.crosscut.site.node;
 
-import java.util.Optional;
-import java.util.TreeMap;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -280,10 +280,12 @@ final class Roll {
   synchronized Optional<String> troubles(String kind) {
     Map<String, List<String>> nodes = new TreeMap<>();
     mates.forEach((name, mate) -> {
-      if (mate.answer == null || mate.answer.troubles() == null || mate.pulse.down(awakeMillis)) return;
+      if (mate.answer == null || mate.answer.troubles() == null || mate.pulse.down(awakeMillis))
+        return;
       mate.answer.troubles().stream()
           .filter(trouble -> trouble.kind().equals(kind))
-          .forEach(trouble -> nodes.computeIfAbsent(trouble.detail(), _ -> new ArrayList<>()).add(name));
+          .forEach(
+              trouble -> nodes.computeIfAbsent(trouble.detail(), _ -> new ArrayList<>()).add(name));
     });
     return nodes.entrySet().stream()
         .map(each -> String.join(", ", each.getValue()) + ": " + each.getKey())

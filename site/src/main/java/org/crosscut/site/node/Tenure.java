@@ -2,8 +2,10 @@ package org.crosscut.site.node;
 
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.protocol.Json;
@@ -30,6 +32,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   private final long term;
   private final long id = new SecureRandom().nextLong();
   private final Crew crew;
+  private final Map<Integer, String> objections = new ConcurrentSkipListMap<>();
   private volatile @Nullable Job<R> job;
   private volatile CommonLevel commonLevel = CommonLevel.UNKNOWN;
 
@@ -95,6 +98,22 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   /** The nodes that do not answer, as of now and not of the last bulletin. */
   public List<String> down() {
     return crew.down();
+  }
+
+  @Override
+  public void noteObjection(int bank, @Nullable String kind) {
+    if (kind == null) objections.remove(bank);
+    else objections.put(bank, kind);
+  }
+
+  /** At the hub, the members that have said that they refuse every round. */
+  public Optional<String> objections() {
+    return objections.entrySet().stream()
+        .filter(each -> voter.members().has(each.getKey()))
+        .map(each ->
+            "%s refuses every round until it has mended its trouble %s"
+                .formatted(voter.node().consortium().nameOf(each.getKey()), each.getValue()))
+        .reduce((first, second) -> first + "; " + second);
   }
 
   /** A worker serves no HTTP, so its leader tells its troubles. */

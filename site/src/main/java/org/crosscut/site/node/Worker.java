@@ -102,7 +102,8 @@ public final class Worker {
         runs.entrySet().stream()
             .filter(run -> run.getValue().sound())
             .map(Map.Entry::getKey)
-            .toList(), voter ? null : node.troubles().current());
+            .toList(),
+        voter ? null : node.troubles().current());
   }
 
   /** To any leader this looks like a restart, so that none counts on what it has said before. */

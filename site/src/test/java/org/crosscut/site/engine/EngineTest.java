@@ -1,7 +1,5 @@
 package org.crosscut.site.engine;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -92,7 +92,8 @@ class EngineTest {
   void anEngineThatCannotStartIsATroubleUntilOneCan(@TempDir Path folder) throws IOException {
     List<String> slip = new ArrayList<>(command);
     slip.add(1, "@" + folder.resolve("options"));
-    try (Engine broken = new Engine(new Engine.Launch(slip, 96 << 20, folder), _ -> new Refusal("full"))) {
+    try (Engine broken =
+        new Engine(new Engine.Launch(slip, 96 << 20, folder), _ -> new Refusal("full"))) {
       broken.doubt();
       broken.tryIfInDoubt();
       assertTrue(broken.startTrouble().orElseThrow().contains("ended with code 1"));
