@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import java.nio.file.StandardOpenOption;
 import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
@@ -141,11 +142,15 @@ final class Checkpoints {
             .anyMatch(Files::notExists);
   }
 
-  /** An empty folder for the files of the next checkpoint. */
+  /**
+   * An empty folder for the files of the next checkpoint. Its manifest lists whatever is there in
+   * the end, so it is made first: a deletion that takes some of the files then takes it too.
+   */
   Path startDraft() throws IOException {
     Disk.createFolder(folder);
     Disk.deleteTree(draft);
-    return Files.createDirectories(draft.resolve("files"));
+    Files.createFile(Files.createDirectory(draft).resolve("manifest"));
+return Files.createDirectory(draft.resolve("files"));
   }
 
   /**
@@ -194,7 +199,7 @@ final class Checkpoints {
 
   /** Makes the draft durable, and then the latest checkpoint. */
   void publishDraft(Checkpoint checkpoint) throws IOException {
-    Files.write(draft.resolve("manifest"), checkpoint.encode());
+    Files.write(draft.resolve("manifest"), checkpoint.encode(), StandardOpenOption.WRITE);
     Map<Path, String> durable = isLatestSynced && !syncFailed ? linkedFromLatest() : Map.of();
     for (Path path : tree(draft)) {
       if (!durable.containsKey(path)) sync(path);

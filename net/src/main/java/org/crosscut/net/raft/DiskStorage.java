@@ -233,7 +233,13 @@ final class DiskStorage implements Storage, Closeable {
     long beganNanos = System.nanoTime();
     if (beganNanos - inspectNanos < 0) return;
     current().log.check();
-    if (checkpoints.isIncomplete()) compactor.replaceLatest();
+    if (checkpoints.isIncomplete()) {
+      // No disk has its state now, so it must not seem ready until a reload has saved that.
+      if (current().applier.applied().voters(config.voters()).isOnly(config.self())) {
+        throw new IOException("the only checkpoint in " + config.folder() + " has lost files");
+      }
+      compactor.replaceLatest();
+    }
     Checkpoint latest = checkpoints.latest();
     inspectNanos =
         beganNanos

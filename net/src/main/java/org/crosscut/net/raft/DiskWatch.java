@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -24,6 +25,12 @@ final class DiskWatch {
   /** Five seconds. They are counted in looks, so that a pause of the process is not a hang. */
   private static final int LOOKS_TO_HANG = 10;
 
+  /** A batch may wait for two syncs, and fails after five seconds. */
+  private static final int LOOKS_OF_A_SLOW_PROBE = 4;
+
+  /** Any disk is slow now and then. */
+  private static final int SLOW_PROBES_IN_A_ROW = 4;
+
   /** Counts the looks at which one write was unfinished. */
   private static final class Wait {
     private OptionalLong write = OptionalLong.empty();
@@ -45,6 +52,8 @@ final class DiskWatch {
   private volatile OptionalLong unfinishedProbe = OptionalLong.empty();
   private volatile @Nullable IOException probeFailure;
   private volatile int waitingLooks;
+private volatile int slowProbes;
+private final AtomicInteger looksAtProbe = new AtomicInteger();
   private volatile long freeBytes = Long.MAX_VALUE;
 
   DiskWatch(LogConfig config) {
@@ -63,25 +72,39 @@ final class DiskWatch {
 
   /** Writes and syncs a few bytes, and makes a file, however long that takes. */
   void probe() {
+    probe(this::writeProbe);
+  }
+
+  void probe(Run.Task write) {
     unfinishedProbe = OptionalLong.of(++probes);
+    looksAtProbe.set(0);
     freeBytes = config.freeBytes().getAsLong();
-    try (FileChannel file = FileChannel.open(config.folder().resolve("probe"), CREATE, WRITE)) {
-      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, probes));
-      file.force(false);
-      // A disk that is out of inodes takes that write, and no new file.
-      Files.delete(Files.write(config.folder().resolve("probe.new"), new byte[0]));
+    try {
+      write.run();
       probeFailure = null;
     } catch (IOException e) {
       probeFailure = e;
     } finally {
       unfinishedProbe = OptionalLong.empty();
+      int before = slowProbes;
+      slowProbes = looksAtProbe.get() > LOOKS_OF_A_SLOW_PROBE ? before + 1 : 0;
     }
+  }
+
+  private void writeProbe() throws IOException {
+    try (FileChannel file = FileChannel.open(config.folder().resolve("probe"), CREATE, WRITE)) {
+      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, probes));
+      file.force(false);
+    }
+    // A disk that is out of inodes takes that write, and no new file.
+    Files.delete(Files.write(config.folder().resolve("probe.new"), new byte[0]));
   }
 
   /** {@code unfinishedWrite} numbers the write to the log that is under way, if any. */
   void look(OptionalLong unfinishedWrite) {
     waitingLooks = Math.max(forProbe.look(unfinishedProbe), forLog.look(unfinishedWrite));
-    folders.look();
+    looksAtProbe.incrementAndGet();
+folders.look();
     optionalFolders.look();
   }
 
@@ -113,6 +136,7 @@ final class DiskWatch {
     return Optional.ofNullable(probeFailure)
         .map(e -> "fails: " + e.getMessage())
         .or(folders::trouble)
+.or(() -> Optional.of("is slow: each sync takes over 2 s").filter(_ -> slowProbes >= SLOW_PROBES_IN_A_ROW))
         .map(fault -> disk + " " + fault);
   }
 }

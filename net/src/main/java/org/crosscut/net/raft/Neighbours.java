@@ -145,7 +145,8 @@ final class Neighbours {
   }
 
   private void judge(Neighbour neighbour, Message reply, long sentNanos) {
-    if (reply instanceof Pulsed pulsed && !pulsed.loading()) {
+    if (self.isLearner(neighbour.name)) return;
+if (reply instanceof Pulsed pulsed && !pulsed.loading()) {
       notePresent(neighbour.name, false);
     } else if (sentNanos - neighbour.presentNanos > 0) {
       neighbour.restarting |=
@@ -156,8 +157,9 @@ final class Neighbours {
 
   /** Five voters outlast a restart beside a dead one as they are. */
   private void bindIfOneIsGone() {
-    if (!self.voters().isTrio() || all.size() != 2 || bonds.own().isPresent()) return;
-    List<Neighbour> left = all.values().stream().filter(each -> !isGone(each)).toList();
+    List<Neighbour> voters = all.values().stream().filter(each -> !self.isLearner(each.name)).toList();
+if (!self.voters().isTrio() || voters.size() != 2 || bonds.own().isPresent()) return;
+    List<Neighbour> left = voters.stream().filter(each -> !isGone(each)).toList();
     if (left.size() != 1 || left.getFirst().said == null) return;
     String partner = left.getFirst().name;
     self.promises()

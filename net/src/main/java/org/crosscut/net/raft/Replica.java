@@ -42,6 +42,10 @@ final class Replica {
   private boolean applying;
   private @Nullable Leadership leadership;
   private @Nullable String followed;
+
+  /** The voter that is known to have won this term, whether or not it still leads. */
+  private @Nullable String winner;
+
   private @Nullable String checkpointSource;
 
   /**
@@ -167,6 +171,18 @@ final class Replica {
     return new Report(term, history, floor(), standing, admitted.lineage(), 0);
   }
 
+  /**
+   * A voter that starts must hear from whoever counts its old acknowledgments. If the term's leader
+   * has stepped down here, or was that voter itself, nobody does any longer.
+   */
+  Report reportTo(String asker) {
+    Report own = report();
+    boolean isOver = config.self().equals(winner) || asker.equals(winner);
+    return isOver && own.standing() == Standing.WHOLE && voters().counted().contains(asker)
+        ? new Report(term, own.history(), own.floor(), Standing.LEADING, own.lineage(), 0)
+        : own;
+  }
+
   void tick() {
     if (leadership == null) {
       election.tick();
@@ -212,6 +228,7 @@ final class Replica {
     if (heardTerm <= term) return false;
     stepDown();
     term = heardTerm;
+winner = null;
     followed = null;
     election.onNewTerm();
     entries.saveTerm(term);
@@ -220,7 +237,8 @@ final class Replica {
 
   void lead() {
     LOG.info("{} is elected in term {}", config.self(), term);
-    leadership = new Leadership(config, run, this);
+    winner = config.self();
+leadership = new Leadership(config, run, this);
     leadership.open();
   }
 
@@ -256,6 +274,7 @@ final class Replica {
     learn(leaderTerm);
     if (leadership != null) throw new IllegalStateException("term " + term + " has two leaders");
     followed = leader;
+winner = leader;
     election.pledge();
     contact.heard();
     return true;

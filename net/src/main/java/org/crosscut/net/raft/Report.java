@@ -36,7 +36,7 @@ record Report(
     UNPROVEN,
     /** It holds all that it may have acknowledged. */
     WHOLE,
-    /** It is whole, and leads in its term. */
+    /** It is whole, and no other voter but the asker can be leading in its term. */
     LEADING
   }
 

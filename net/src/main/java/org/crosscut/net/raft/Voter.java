@@ -58,6 +58,14 @@ final class Voter {
   /** From the last survey. It outlives a replica, but not the process. */
   private Survey.@Nullable Admit admission;
 
+  /**
+   * What it held when it last knew, while it is admitted. A disk that keeps failing is never loaded
+   * for long, and a voter that starts beside it must hear from it all the same.
+   */
+  private Report remembered = Report.LOADING;
+
+  private boolean failing;
+
   private Lineage lineage = Lineage.NONE;
   private long knownTerm;
 
@@ -131,14 +139,20 @@ final class Voter {
       reply.accept(new Pulsed(token, loading, fit, obstacle(), news()));
       return;
     }
-    neighbours.notePresent(from, call instanceof Stamped);
-    if (call instanceof Stamped stamped && replica != null && !bonds.shuns(from)) {
+    boolean onlyLearns = isLearner(from) && !(call instanceof Stamped(var _, Message inner) && !(inner instanceof Message.Barrier));
+    if (!onlyLearns) neighbours.notePresent(from, call instanceof Stamped);
+    if (call instanceof Stamped stamped && replica != null && (onlyLearns || !bonds.shuns(from))) {
       onStamped(replica, from, stamped, hasRoom, reply);
     } else if (call instanceof Ask) {
       tell(from, reply);
     } else {
       reply.accept(new Failed(config.self() + " does not take part"));
     }
+  }
+
+  /** Nothing is promised to a learner by teaching it, so a bond allows that. */
+  boolean isLearner(String voter) {
+    return voters.learners().contains(voter);
   }
 
   Optional<Replica> replica() {
@@ -237,6 +251,7 @@ final class Voter {
     LOG.warn("{} failed, and will reload its disk", config.self(), cause);
     reload();
     waitingFor = "recovering from " + cause;
+failing = true;
     chores.backOff(host.nanos() - loadingNanos < Chores.LONGEST_BACKOFF.toNanos());
   }
 
@@ -275,7 +290,7 @@ final class Voter {
   private void tell(String asker, Consumer<Message> reply) {
     // The asker waits until this voter is free, or the partner's death would then stop them both.
     VoterSet known = replica == null ? committedVoters : replica.committedVoters();
-    Told told = new Told(bonds.shuns(asker) ? Report.LOADING : report(), bonds.onAsk(asker), known);
+    Told told = new Told(bonds.shuns(asker) && !isLearner(asker) ? Report.LOADING : report(asker), bonds.onAsk(asker), known);
     if (replica == null || storage.hung()) {
       reply.accept(told);
     } else {
@@ -285,8 +300,13 @@ final class Voter {
     }
   }
 
-  private Report report() {
-    return replica != null ? replica.report() : loaded != null ? loaded.report : Report.LOADING;
+  private Report report(String asker) {
+    if (replica != null) return replica.reportTo(asker);
+    return loaded != null ? loaded.report : failing && admission != null ? remembered : Report.LOADING;
+  }
+
+  private void remember(History held, Standing standing, Survey.Admit admitted) {
+    remembered = new Report(knownTerm, held, admitted.floor(), standing, lineage, 0);
   }
 
   /** Bounds what this voter has promised, while it is admitted. */
@@ -420,7 +440,8 @@ final class Voter {
   private void open(Found found, Survey.Admit admitted) {
     waitingFor = "starting";
     loaded = null;
-    long term = knownTerm;
+    remember(found.history(), found.damage() == null ? Standing.UNPROVEN : Standing.DAMAGED, admitted);
+long term = knownTerm;
     boolean spends = spendsOrder;
     chores.run(
         () -> {
@@ -430,7 +451,8 @@ final class Voter {
         () -> {
           if (admission == null) return;
           spendsOrder = false;
-          Run run = new Run(host, new Stamp(lineage.lastId(), premise), bonds::shuns, this::fail);
+failing = false;
+          Run run = new Run(host, new Stamp(lineage.lastId(), premise), to -> bonds.shuns(to) && !isLearner(to), this::fail);
           lastRun = run;
           replica =
               new Replica(
@@ -469,7 +491,8 @@ final class Voter {
     last = ended.entries().last();
     committedVoters = ended.committedVoters();
     syncedIndex = ended.entries().durableIndex();
-    ended.stop();
+    if (admission != null) remember(ended.entries().history().upTo(syncedIndex), Standing.UNPROVEN, admission);
+ended.stop();
     surveyor.begin();
   }
 

@@ -87,9 +87,9 @@ public record VoterSet(
     return counted().size() == 1 && voters.contains(name);
   }
 
-  /** Whether it has three voters, and no change has begun. */
+  /** Whether just three voters count. */
   boolean isTrio() {
-    return voters.size() == 3 && !joint() && learners.isEmpty();
+    return voters.size() == 3 && !joint();
   }
 
   /** Those that counted before any change that is under way. */

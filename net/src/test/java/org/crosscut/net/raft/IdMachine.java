@@ -30,6 +30,9 @@ final class IdMachine implements Machine {
 
   final AtomicReference<@Nullable Path> deleteDuringNextCheckpoint = new AtomicReference<>();
 
+  /** Empties the next draft, like a deletion that fails on the folders since they are in use. */
+  final AtomicBoolean emptyNextCheckpoint = new AtomicBoolean();
+
   /** Taken to hold up {@link #apply} and {@link #restore}. */
   final Semaphore gate = new Semaphore(1);
 
@@ -91,6 +94,10 @@ final class IdMachine implements Machine {
     if (damageNextCheckpoint.getAndSet(false)) TestSite.flipByte(folder.resolve("ids"), 0);
     Path doomed = deleteDuringNextCheckpoint.getAndSet(null);
     if (doomed != null) Disk.deleteTree(doomed);
+    if (emptyNextCheckpoint.getAndSet(false)) {
+      Files.delete(folder.resolve("ids"));
+      Files.deleteIfExists(folder.resolveSibling("manifest"));
+    }
     if (!hasBallast()) return;
     if (!Files.exists(ballast)) {
       Files.write(ballast, ballastBytes());

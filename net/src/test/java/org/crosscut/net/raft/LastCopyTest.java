@@ -46,6 +46,20 @@ class LastCopyTest {
   }
 
   @Test
+  void aDraftThatHasLostFilesNeverBecomesTheCheckpoint() throws IOException {
+    try (TestSite site = compacted(1)) {
+      Node node = site.nodes.getFirst();
+      node.machine.emptyNextCheckpoint.set(true);
+      site.append(node, 1, 100);
+      node.log().requestCheckpoint();
+      await("it is emptied", () -> !node.machine.emptyNextCheckpoint.get());
+site.append(node, 5, 100);
+      node.stop();
+      site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
   void aLogThatIsDeletedUnderTheOnlyVoterCostsNothing() throws IOException {
     try (TestSite site = compacted(1)) {
       Node node = site.nodes.getFirst();

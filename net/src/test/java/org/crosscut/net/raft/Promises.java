@@ -202,7 +202,7 @@ final class Promises {
   /** Comes as a call arrives, and returns what looks at its answer. */
   Consumer<Message> onCall(SimulatedVoter caller, SimulatedVoter callee, Message call) {
     if (!(call instanceof Stamped(var _, Message inner))) return _ -> {};
-    boolean shunned = mustShun(callee, caller);
+    boolean shunned = mustShun(callee, caller) && !(teaches(callee, caller) && inner instanceof Message.Barrier);
     return answer -> {
       demand(
           !shunned || answer instanceof Failed,
@@ -218,7 +218,8 @@ final class Promises {
   }
 
   void onSent(SimulatedVoter caller, SimulatedVoter callee, Message call) {
-    if (!(call instanceof Stamped)) return;
+    if (!(call instanceof Stamped(var _, Message inner))) return;
+if (teaches(caller, callee) && !(inner instanceof Vote)) return;
     demand(
         !mustShun(caller, callee),
         Promise.A_BOND_IS_KEPT,
@@ -324,6 +325,10 @@ final class Promises {
         diskWasHarmed || earlier == null || earlier.equals(candidate.name()),
         Promise.ONE_VOTE_A_TERM,
         () -> voter.name() + " in term " + term);
+  }
+
+  private static boolean teaches(SimulatedVoter voter, SimulatedVoter other) {
+    return voter.process().filter(each -> each.voter.isLearner(other.name())).isPresent();
   }
 
   private boolean mustShun(SimulatedVoter voter, SimulatedVoter other) {

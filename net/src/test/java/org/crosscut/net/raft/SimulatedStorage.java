@@ -17,6 +17,7 @@ final class SimulatedStorage implements Storage {
   boolean tearsWrites;
 
   boolean failsNextApply;
+boolean failsEveryWrite;
   private final SimulatedVoter voter;
   private final SimulatedDisk disk;
   private final Simulation world;
@@ -156,6 +157,6 @@ final class SimulatedStorage implements Storage {
   }
 
   private void mayTear() throws IOException {
-    if (tearsWrites && world.random.nextBoolean()) throw new IOException("a planted write error");
+    if (failsEveryWrite || (tearsWrites && world.random.nextBoolean())) throw new IOException("a planted write error");
   }
 }

@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -134,6 +136,38 @@ class VoterChangeTest {
     assertFalse(
         world.runUntil(() -> follower.replica().isPresent(), follower.config.longestElection()));
     assertTrue(world.runUntil(() -> follower.replica().isPresent(), LIMIT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aVoterMayRestartWhileADeadOneIsBeingReplaced(boolean promoted, boolean leads) {
+    Simulation world = settled(3);
+    SimulatedVoter leader = world.leader().orElseThrow();
+    List<SimulatedVoter> followers = world.others(leader);
+    followers.getFirst().crash(false);
+    SimulatedVoter newcomer = world.addMachine();
+    assertEquals("", pursue(world, Kind.ENROL, "v3"));
+    assertTrue(world.runUntil(() -> newcomer.replica().filter(Replica::isCaughtUp).isPresent(), LIMIT));
+    if (promoted) assertEquals("", pursue(world, Kind.PROMOTE, "v3"));
+    world.run(Duration.ofSeconds(2));
+
+    SimulatedVoter restarted = leads ? leader : followers.getLast();
+    restarted.crash(false);
+    world.run(Duration.ofSeconds(5));
+    restarted.start();
+    assertTrue(world.acknowledgesWithin(LIMIT));
+  }
+
+  @Test
+  void aVoterMayRestartBesideOneWhoseDiskKeepsFailing() {
+    Simulation world = settled(3);
+    List<SimulatedVoter> followers = world.others(world.leader().orElseThrow());
+    followers.getFirst().process().orElseThrow().storage.failsEveryWrite = true;
+    world.run(Duration.ofSeconds(45));
+    followers.getLast().crash(false);
+    world.run(Duration.ofSeconds(1));
+    followers.getLast().start();
+    assertTrue(world.acknowledgesWithin(Duration.ofSeconds(10)));
   }
 
   private static Simulation settled(int voters) {
