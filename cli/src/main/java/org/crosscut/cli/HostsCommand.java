@@ -47,6 +47,13 @@ final class HostsCommand extends FolderAction {
       description = "Make only this site's keys, secret and tokens. Default: every site's.")
   private @Nullable String site;
 
+  @Option(
+      names = "--like",
+      paramLabel = "FILE",
+      description =
+          "With --site, to replace a lost folder or ca.key: keep the nodes that this voter's node.json has.")
+  private @Nullable Path like;
+
   @Mixin private ListFlags layout;
 
   @Option(
@@ -72,10 +79,13 @@ final class HostsCommand extends FolderAction {
 
   @Override
   void run(Terminal terminal) throws IOException {
-    Topology topology = layout.read(list);
+    NodeConfig before = like == null ? null : NodeConfig.read(like);
+    if (before != null && !before.site().equals(site))
+      throw new Failure("--like needs --site " + before.site() + ".");
+    Topology topology = before == null ? layout.read(list) : layout.read(list).withNodesOf(before);
     String address = Objects.requireNonNullElse(bind, topology.defaultBind());
     ClusterFolder made = new ClusterFolder(folder);
-    if (made.isMade() && topology.sites().containsKey(NodeConfig.STANDBY)) {
+    if (before == null && made.isMade() && topology.sites().containsKey(NodeConfig.STANDBY)) {
       addStandby(made, topology, terminal);
       return;
     }
@@ -85,6 +95,7 @@ final class HostsCommand extends FolderAction {
         new ClusterFolder.Settings(
             address, data, null, audit, capture, policy.applyTo(NodeConfig.Policy.DEFAULT)),
         own);
+    if (before != null) made.takeVotersOf(before);
     printNodes(
         made, own.stream().flatMap(name -> topology.members(name).stream()).toList(), terminal);
     if (site != null) {

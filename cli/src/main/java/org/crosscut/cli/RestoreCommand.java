@@ -73,6 +73,11 @@ final class RestoreCommand extends Action {
     }
     terminal.print("%s now holds %s.", voter.name(), BackupCommand.describe(backup));
     terminal.print("Next run 'overrule' for each voter of %s, and start them.", backup.site());
+    if (backup.predatesLevel()) {
+      terminal.print(
+          "The site will be held at level %d, until 'crosscut level DIR %s --release'.",
+          backup.level(), backup.site());
+    }
   }
 
   /** A backup of release 0.5 names no cluster, but a bank's shows which secrets it has had. */

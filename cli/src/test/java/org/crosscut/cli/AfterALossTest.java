@@ -28,6 +28,7 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -115,6 +116,37 @@ class AfterALossTest {
             Request.putJson(
                 "/v1/sources/default", "{\"statuses\": {\"HELD\": \"" + meaning + "\"}}"))
         .orFail();
+  }
+
+  @Test
+  @KnownBug("an update with no version that is sent again after a restore replaces a newer one")
+  void aFeedThatGoesOnBeforeTheLostBatchesAreSentAgainKeepsItsUpdate() {
+    try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("north"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      SiteClient north = cluster.client().site("north");
+      update(north, 100);
+      succeed("backup", dir, "north", "--out", scratch.resolve("monday"));
+      update(north, 200);
+      cluster.kill("north-1");
+      Folders.delete(cluster.data("north-1"));
+      succeed("restore", scratch.resolve("monday"), dir);
+      succeed("start", dir, "north-1");
+      for (int amount : List.of(300, 200, 300)) update(north, amount);
+      Reply again = north.send(Request.transfers("probe", updateTo(300))).orFail();
+      assertEquals(1, again.json().path("repeated").asInt(), again.text());
+    }
+  }
+
+  private static void update(SiteClient bank, int amount) {
+    bank.send(Request.transfers("to " + amount, updateTo(amount))).orFail();
+  }
+
+  private static byte[] updateTo(int amount) {
+    return ("from_bank,from_account,to_bank,to_account,transaction_id,operation,amount\nnorth,1,north,2,T1,update,"
+            + amount)
+        .getBytes(UTF_8);
   }
 
   /** The log is idle, so only its folders' ages tell a snapshot from the present. */

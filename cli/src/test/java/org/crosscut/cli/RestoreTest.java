@@ -4,14 +4,18 @@ import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.protocol.Json;
+import org.crosscut.site.NodeConfig;
 import org.crosscut.site.backup.Backup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +34,7 @@ class RestoreTest {
     assertContains(
         succeed("restore", backupOf("hub"), "--config", nodes.resolve("hub-1/node.json")),
         "does not name its cluster");
+    assertTrue(Files.exists(nodes.resolve("hub-1/data/level.hold")));
   }
 
   @Test
@@ -39,6 +44,19 @@ class RestoreTest {
     succeed("restore", backupOf("hub"), "--config", home.resolve("node.json"));
     assertEquals(NOBODY, Files.getAttribute(home.resolve("data"), "unix:uid"));
     assertEquals(NOBODY, Files.getAttribute(home.resolve("data/log/lineage"), "unix:uid"));
+  }
+
+  @Test
+  void aSiteThatIsMadeAgainKeepsItsVoters() throws IOException {
+    Path first = nodes().resolve("north-1/node.json");
+    VoterSet voting = new VoterSet(5, List.of("north-2"), List.of(), List.of(), List.of("north-1"));
+    NodeConfig second =
+        NodeConfig.read(
+            Files.writeString(first, Files.readString(first).replace("north-1", "north-2")));
+    Files.write(first, Json.write(second.withMembers(second.members(), voting)));
+    Path again = scratch.resolve("again");
+    succeed("hosts", again, scratch.resolve("hosts"), "--site", "north", "--like", first);
+    assertEquals(voting, NodeConfig.read(again.resolve("nodes/north-2/node.json")).voting());
   }
 
   private Path nodes() throws IOException {

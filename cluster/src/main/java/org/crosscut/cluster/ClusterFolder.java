@@ -22,6 +22,7 @@ import org.crosscut.base.files.Disk;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.tls.KeyFolders;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
@@ -170,6 +171,16 @@ public record ClusterFolder(Path path) {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    });
+  }
+
+  /** Has a site that was made again know of the changes of its voters. */
+  public void takeVotersOf(NodeConfig voter) {
+    VoterSet voting = voter.voting();
+    if (voting == null) return;
+    locked(() -> {
+      new VoterFiles(this, voter.site()).record(voting);
+      voting.removed().forEach(name -> SiteKeys.revoke(this, voter.site(), name));
     });
   }
 

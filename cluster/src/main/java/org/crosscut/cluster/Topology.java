@@ -130,6 +130,17 @@ public record Topology(Map<String, List<Member>> sites) {
     return sites.getOrDefault(site, List.of());
   }
 
+  /** The same, but that node's site has the nodes that it lists. */
+  public Topology withNodesOf(NodeConfig node) {
+    requireSite(node.site());
+    if (!node.voterSet().voters().contains(node.name())) {
+      throw new Failure(node.name() + " is no voter. Give the node.json of a present one.");
+    }
+    Map<String, List<Member>> all = new LinkedHashMap<>(sites);
+    all.put(node.site(), node.members());
+    return new Topology(all);
+  }
+
   void requireSite(String site) {
     if (!sites.containsKey(site)) {
       throw ClusterFile.noSuchSite(site, sites.keySet());

@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import java.nio.file.StandardOpenOption;
 import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -150,7 +150,7 @@ final class Checkpoints {
     Disk.createFolder(folder);
     Disk.deleteTree(draft);
     Files.createFile(Files.createDirectory(draft).resolve("manifest"));
-return Files.createDirectory(draft.resolve("files"));
+    return Files.createDirectory(draft.resolve("files"));
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +52,8 @@ final class DiskWatch {
   private volatile OptionalLong unfinishedProbe = OptionalLong.empty();
   private volatile @Nullable IOException probeFailure;
   private volatile int waitingLooks;
-private volatile int slowProbes;
-private final AtomicInteger looksAtProbe = new AtomicInteger();
+  private volatile int slowProbes;
+  private final AtomicInteger looksAtProbe = new AtomicInteger();
   private volatile long freeBytes = Long.MAX_VALUE;
 
   DiskWatch(LogConfig config) {
@@ -104,7 +104,7 @@ private final AtomicInteger looksAtProbe = new AtomicInteger();
   void look(OptionalLong unfinishedWrite) {
     waitingLooks = Math.max(forProbe.look(unfinishedProbe), forLog.look(unfinishedWrite));
     looksAtProbe.incrementAndGet();
-folders.look();
+    folders.look();
     optionalFolders.look();
   }
 
@@ -136,7 +136,9 @@ folders.look();
     return Optional.ofNullable(probeFailure)
         .map(e -> "fails: " + e.getMessage())
         .or(folders::trouble)
-.or(() -> Optional.of("is slow: each sync takes over 2 s").filter(_ -> slowProbes >= SLOW_PROBES_IN_A_ROW))
+        .or(() ->
+            Optional.of("is slow: each sync takes over 2 s")
+                .filter(_ -> slowProbes >= SLOW_PROBES_IN_A_ROW))
         .map(fault -> disk + " " + fault);
   }
 }

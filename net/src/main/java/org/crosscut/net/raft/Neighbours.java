@@ -146,7 +146,7 @@ final class Neighbours {
 
   private void judge(Neighbour neighbour, Message reply, long sentNanos) {
     if (self.isLearner(neighbour.name)) return;
-if (reply instanceof Pulsed pulsed && !pulsed.loading()) {
+    if (reply instanceof Pulsed pulsed && !pulsed.loading()) {
       notePresent(neighbour.name, false);
     } else if (sentNanos - neighbour.presentNanos > 0) {
       neighbour.restarting |=
@@ -157,8 +157,9 @@ if (reply instanceof Pulsed pulsed && !pulsed.loading()) {
 
   /** Five voters outlast a restart beside a dead one as they are. */
   private void bindIfOneIsGone() {
-    List<Neighbour> voters = all.values().stream().filter(each -> !self.isLearner(each.name)).toList();
-if (!self.voters().isTrio() || voters.size() != 2 || bonds.own().isPresent()) return;
+    List<Neighbour> voters =
+        all.values().stream().filter(each -> !self.isLearner(each.name)).toList();
+    if (!self.voters().isTrio() || voters.size() != 2 || bonds.own().isPresent()) return;
     List<Neighbour> left = voters.stream().filter(each -> !isGone(each)).toList();
     if (left.size() != 1 || left.getFirst().said == null) return;
     String partner = left.getFirst().name;

@@ -228,7 +228,7 @@ final class Replica {
     if (heardTerm <= term) return false;
     stepDown();
     term = heardTerm;
-winner = null;
+    winner = null;
     followed = null;
     election.onNewTerm();
     entries.saveTerm(term);
@@ -238,7 +238,7 @@ winner = null;
   void lead() {
     LOG.info("{} is elected in term {}", config.self(), term);
     winner = config.self();
-leadership = new Leadership(config, run, this);
+    leadership = new Leadership(config, run, this);
     leadership.open();
   }
 
@@ -274,7 +274,7 @@ leadership = new Leadership(config, run, this);
     learn(leaderTerm);
     if (leadership != null) throw new IllegalStateException("term " + term + " has two leaders");
     followed = leader;
-winner = leader;
+    winner = leader;
     election.pledge();
     contact.heard();
     return true;

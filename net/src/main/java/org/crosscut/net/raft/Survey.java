@@ -297,8 +297,9 @@ record Survey(
   }
 
   /**
-   * Whether whole voters that meet every majority have answered, their leader among them, if it still leads. Only the
-   * leader is sure to have the entries that this voter acknowledged and that are not yet committed.
+   * Whether whole voters that meet every majority have answered, their leader among them, if it
+   * still leads. Only the leader is sure to have the entries that this voter acknowledged and that
+   * are not yet committed.
    */
   private boolean hasLiveQuorum(Lineage site, long term) {
     List<String> whole = those(each -> each.belongsTo(site) && each.isWhole());

@@ -139,7 +139,10 @@ final class Voter {
       reply.accept(new Pulsed(token, loading, fit, obstacle(), news()));
       return;
     }
-    boolean onlyLearns = isLearner(from) && !(call instanceof Stamped(var _, Message inner) && !(inner instanceof Message.Barrier));
+    boolean onlyLearns =
+        isLearner(from)
+            && !(call instanceof Stamped(var _, Message inner)
+                && !(inner instanceof Message.Barrier));
     if (!onlyLearns) neighbours.notePresent(from, call instanceof Stamped);
     if (call instanceof Stamped stamped && replica != null && (onlyLearns || !bonds.shuns(from))) {
       onStamped(replica, from, stamped, hasRoom, reply);
@@ -251,7 +254,7 @@ final class Voter {
     LOG.warn("{} failed, and will reload its disk", config.self(), cause);
     reload();
     waitingFor = "recovering from " + cause;
-failing = true;
+    failing = true;
     chores.backOff(host.nanos() - loadingNanos < Chores.LONGEST_BACKOFF.toNanos());
   }
 
@@ -290,7 +293,11 @@ failing = true;
   private void tell(String asker, Consumer<Message> reply) {
     // The asker waits until this voter is free, or the partner's death would then stop them both.
     VoterSet known = replica == null ? committedVoters : replica.committedVoters();
-    Told told = new Told(bonds.shuns(asker) && !isLearner(asker) ? Report.LOADING : report(asker), bonds.onAsk(asker), known);
+    Told told =
+        new Told(
+            bonds.shuns(asker) && !isLearner(asker) ? Report.LOADING : report(asker),
+            bonds.onAsk(asker),
+            known);
     if (replica == null || storage.hung()) {
       reply.accept(told);
     } else {
@@ -302,7 +309,9 @@ failing = true;
 
   private Report report(String asker) {
     if (replica != null) return replica.reportTo(asker);
-    return loaded != null ? loaded.report : failing && admission != null ? remembered : Report.LOADING;
+    return loaded != null
+        ? loaded.report
+        : failing && admission != null ? remembered : Report.LOADING;
   }
 
   private void remember(History held, Standing standing, Survey.Admit admitted) {
@@ -440,8 +449,9 @@ failing = true;
   private void open(Found found, Survey.Admit admitted) {
     waitingFor = "starting";
     loaded = null;
-    remember(found.history(), found.damage() == null ? Standing.UNPROVEN : Standing.DAMAGED, admitted);
-long term = knownTerm;
+    remember(
+        found.history(), found.damage() == null ? Standing.UNPROVEN : Standing.DAMAGED, admitted);
+    long term = knownTerm;
     boolean spends = spendsOrder;
     chores.run(
         () -> {
@@ -451,8 +461,13 @@ long term = knownTerm;
         () -> {
           if (admission == null) return;
           spendsOrder = false;
-failing = false;
-          Run run = new Run(host, new Stamp(lineage.lastId(), premise), to -> bonds.shuns(to) && !isLearner(to), this::fail);
+          failing = false;
+          Run run =
+              new Run(
+                  host,
+                  new Stamp(lineage.lastId(), premise),
+                  to -> bonds.shuns(to) && !isLearner(to),
+                  this::fail);
           lastRun = run;
           replica =
               new Replica(
@@ -491,8 +506,9 @@ failing = false;
     last = ended.entries().last();
     committedVoters = ended.committedVoters();
     syncedIndex = ended.entries().durableIndex();
-    if (admission != null) remember(ended.entries().history().upTo(syncedIndex), Standing.UNPROVEN, admission);
-ended.stop();
+    if (admission != null)
+      remember(ended.entries().history().upTo(syncedIndex), Standing.UNPROVEN, admission);
+    ended.stop();
     surveyor.begin();
   }
 

@@ -13,7 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskWatchTest {
   @Test
   void syncsThatStayJustShortOfAHangAreATrouble(@TempDir Path folder) {
-    DiskWatch watch = new DiskWatch(LogConfig.of(folder, "a", VoterSet.first(List.of("a"))).withFreeBytes(() -> Long.MAX_VALUE));
+    DiskWatch watch =
+        new DiskWatch(
+            LogConfig.of(folder, "a", VoterSet.first(List.of("a")))
+                .withFreeBytes(() -> Long.MAX_VALUE));
     for (int probe = 0; probe < 4; probe++) {
       assertEquals(Optional.empty(), watch.trouble());
       watch.probe(() -> {

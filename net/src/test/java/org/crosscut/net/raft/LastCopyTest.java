@@ -53,7 +53,7 @@ class LastCopyTest {
       site.append(node, 1, 100);
       node.log().requestCheckpoint();
       await("it is emptied", () -> !node.machine.emptyNextCheckpoint.get());
-site.append(node, 5, 100);
+      site.append(node, 5, 100);
       node.stop();
       site.startAll().assertNothingLost();
     }

@@ -202,7 +202,8 @@ final class Promises {
   /** Comes as a call arrives, and returns what looks at its answer. */
   Consumer<Message> onCall(SimulatedVoter caller, SimulatedVoter callee, Message call) {
     if (!(call instanceof Stamped(var _, Message inner))) return _ -> {};
-    boolean shunned = mustShun(callee, caller) && !(teaches(callee, caller) && inner instanceof Message.Barrier);
+    boolean shunned =
+        mustShun(callee, caller) && !(teaches(callee, caller) && inner instanceof Message.Barrier);
     return answer -> {
       demand(
           !shunned || answer instanceof Failed,
@@ -219,7 +220,7 @@ final class Promises {
 
   void onSent(SimulatedVoter caller, SimulatedVoter callee, Message call) {
     if (!(call instanceof Stamped(var _, Message inner))) return;
-if (teaches(caller, callee) && !(inner instanceof Vote)) return;
+    if (teaches(caller, callee) && !(inner instanceof Vote)) return;
     demand(
         !mustShun(caller, callee),
         Promise.A_BOND_IS_KEPT,

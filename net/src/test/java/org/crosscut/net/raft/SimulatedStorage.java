@@ -17,7 +17,7 @@ final class SimulatedStorage implements Storage {
   boolean tearsWrites;
 
   boolean failsNextApply;
-boolean failsEveryWrite;
+  boolean failsEveryWrite;
   private final SimulatedVoter voter;
   private final SimulatedDisk disk;
   private final Simulation world;
@@ -157,6 +157,7 @@ boolean failsEveryWrite;
   }
 
   private void mayTear() throws IOException {
-    if (failsEveryWrite || (tearsWrites && world.random.nextBoolean())) throw new IOException("a planted write error");
+    if (failsEveryWrite || (tearsWrites && world.random.nextBoolean()))
+      throw new IOException("a planted write error");
   }
 }

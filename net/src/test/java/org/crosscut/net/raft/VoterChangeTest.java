@@ -1,7 +1,5 @@
 package org.crosscut.net.raft;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +12,8 @@ import java.util.Set;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.net.raft.VoterChange.Kind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scenes of a {@link Simulation} that a {@link Storm} seldom or never sets up. */
 class VoterChangeTest {
@@ -147,7 +147,8 @@ class VoterChangeTest {
     followers.getFirst().crash(false);
     SimulatedVoter newcomer = world.addMachine();
     assertEquals("", pursue(world, Kind.ENROL, "v3"));
-    assertTrue(world.runUntil(() -> newcomer.replica().filter(Replica::isCaughtUp).isPresent(), LIMIT));
+    assertTrue(
+        world.runUntil(() -> newcomer.replica().filter(Replica::isCaughtUp).isPresent(), LIMIT));
     if (promoted) assertEquals("", pursue(world, Kind.PROMOTE, "v3"));
     world.run(Duration.ofSeconds(2));
 

@@ -18,6 +18,8 @@ import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.audit.AuditTrail;
+import org.crosscut.site.level.Raiser;
 import org.crosscut.site.node.Home;
 
 /**
@@ -131,6 +133,8 @@ public record Backup(
       }
       // It may name old keys. The voter writes its own as it starts.
       Files.deleteIfExists(draft.resolve(Home.FILE));
+      if (backup.predatesLevel()) Disk.write(draft.resolve(Raiser.HOLD_FILE), new byte[0]);
+      for (String trail : AuditTrail.FOLDERS) AuditTrail.skipLostLines(draft.resolve(trail));
       handOver(draft, Files.getOwner(data));
       // The log comes last: before it, the folder is as good as empty, and known to be a copy.
       Path log = draft.resolve(NodeConfig.LOG_FOLDER);
@@ -142,6 +146,11 @@ public record Backup(
       Disk.deleteTree(draft);
     }
     return backup;
+  }
+
+  /** Whether a restore holds the site's level. */
+  public boolean predatesLevel() {
+    return level < Levels.OFFERED.newest();
   }
 
   /** Throws if the voter's data folder holds anything. */

@@ -1,5 +1,7 @@
 package org.crosscut.site.level;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +10,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.crosscut.base.Levels;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.raft.ReplicatedLog;
-import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig.Member;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * call returns the callee's {@link Levels}, as JSON.
  */
 public final class Raiser {
+  /** In a restored data folder, until the log has a hold: the backup may be from before one. */
+  public static final String HOLD_FILE = "level.hold";
+
   private static final Logger LOG = LoggerFactory.getLogger(Raiser.class);
   private static final String METHOD = "site.levels";
   private static final Duration PAUSE = Duration.ofMillis(100);
@@ -35,15 +40,22 @@ public final class Raiser {
   private volatile List<String> awaited = List.of();
   private long dueMillis = Node.monotonicMillis();
 
+  private boolean owesHold;
+
   private Raiser(Node node, ReplicatedLog log, SiteLevel level) {
+    owesHold = Files.exists(node.path(HOLD_FILE));
     this.node = node;
     this.log = log;
     this.level = level;
   }
 
   /** Has a voter or a worker say what it offers. */
-  public static void answer(Rpc rpc) {
-    rpc.handle(METHOD, (_, _) -> Json.write(Levels.OFFERED));
+  public static void answer(Node node) {
+    Levels least = new Levels(Levels.OFFERED.oldest(), Levels.OFFERED.oldest());
+    node.rpc()
+        .handle(
+            METHOD,
+            (_, _) -> Json.write(Files.exists(node.path(HOLD_FILE)) ? least : Levels.OFFERED));
   }
 
   public static Raiser start(Node node, ReplicatedLog log, SiteLevel level) {
@@ -72,7 +84,22 @@ public final class Raiser {
     return log.isAbreast() ? level.trouble() : Optional.empty();
   }
 
+  private void hold() {
+    try {
+      log.appendControl(level.holding(true)).join();
+      Files.deleteIfExists(node.path(HOLD_FILE));
+      Disk.sync(Disk.parent(node.path(HOLD_FILE)));
+      owesHold = false;
+    } catch (CompletionException | IOException e) {
+      LOG.debug("the hold of a restored level is not yet complete: {}", e.toString());
+    }
+  }
+
   private void step() {
+    if (owesHold) {
+      if (isCurrent()) hold();
+      return;
+    }
     // Not isLeader, which is false for as long as the level is below those on offer.
     if (level.logged() >= Levels.OFFERED.newest()
         || !log.leader().equals(Optional.of(node.config().name()))) {

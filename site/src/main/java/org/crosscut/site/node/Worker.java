@@ -61,7 +61,7 @@ public final class Worker {
         .handle(
             Orders.METHOD,
             (leader, body) -> Json.write(obey(leader, Json.read(body, Orders.class))));
-    Raiser.answer(node.rpc());
+    Raiser.answer(node);
     node.repeat("connections", UPKEEP, this::connect);
     if (!node.config().self().voter()) {
       node.repeat("greeting", UPKEEP, this::greetIfForgotten);
