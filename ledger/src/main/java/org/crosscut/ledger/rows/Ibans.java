@@ -33,6 +33,11 @@ final class Ibans {
 
   private static final Predicate<String> MASKED =
       Pattern.compile("^..\\d*([*#\u2022\u2026]|\\.\\.|XX)").asPredicate();
+
+  /** One UUID or digest in eighty starts as an IBAN does. */
+  private static final Predicate<String> HEXADECIMAL =
+      Pattern.compile("[A-F]{2}[\\d-]*[A-F][\\dA-F-]*|[A-F]{2}[\\d-]{30,}").asMatchPredicate();
+
   private static final Map<String, Code> CODES = codes();
   private static final Code USUAL_CODE = new Code(4, 8);
 
@@ -93,7 +98,7 @@ final class Ibans {
         text.length() > 4 && isCapital(text.charAt(0)) && isCapital(text.charAt(1))
             ? PATTERNS[country(text.charAt(0), text.charAt(1))]
             : null;
-    if (pattern == null) return "";
+    if (pattern == null || HEXADECIMAL.test(text)) return "";
     boolean whole =
         isDigit(text.charAt(2)) && text.length() >= Math.min(pattern.length() - 2, SHORTEST);
     if (!whole && !MASKED.test(text)) return "";

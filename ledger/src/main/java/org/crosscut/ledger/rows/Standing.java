@@ -50,10 +50,6 @@ final class Standing {
       "pending pdng declined denied failed failure rejected rjct cancelled canceled canc void"
           + " voided expired";
 
-  /** How exports write that a time is not set. */
-  private static final Predicate<String> NO_TIME =
-      Pattern.compile("0|nat|(0000|0001|1970-01-01|9999).*").asMatchPredicate();
-
   private final String name;
   final int field;
   private final Column column;
@@ -257,8 +253,7 @@ final class Standing {
     if (mayMarkSides && value.equals("C") && !declared.contains(word)) return null;
     Says says = words.get(word);
     if (says != null || !holdsTimes) return says;
-    if (Ids.isPlaceholder(word) || NO_TIME.test(word)) return Says.PAYMENT;
-    return Character.isDigit(word.charAt(0)) ? Says.DELETE : null;
+    return DeletionTimes.said(word);
   }
 
   boolean isOperation() {
