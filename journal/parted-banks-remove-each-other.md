@@ -15,3 +15,6 @@ That can still happen, and the first removal is then lost with its clerk. But th
 **Cost.** If one of two banks is lost with the hub, an operator must act. Below level 3 a muster lasts only as long as its leader.
 
 **Test.** `LostSitesTest`, and `OnePublisher` in the simulation.
+
+**What the simulation still found.** Two of 15,000 seeds ended with two publishers. In one, a clerk's new leader told the hub that no change was logged, and its forerunner's proposal then was.
+From level 3 a leader logs itself before it answers a poll, which voids such proposals. In the other, a hub that had just sent such a letter stood by, and vouched for its old members. It no longer does.

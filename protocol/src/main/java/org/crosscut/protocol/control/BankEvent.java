@@ -6,6 +6,7 @@ import java.time.Instant;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Register;
 import org.jspecify.annotations.Nullable;
 
 /** A round's entry in a bank's log. {@link BankState} says when each takes effect. */
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Moved", value = BankEvent.Moved.class),
   @JsonSubTypes.Type(name = "Withdrawn", value = BankEvent.Withdrawn.class),
   @JsonSubTypes.Type(name = "Introduced", value = BankEvent.Introduced.class),
+  @JsonSubTypes.Type(name = "Sworn", value = BankEvent.Sworn.class),
   @JsonSubTypes.Type(name = "Seated", value = BankEvent.Seated.class),
   @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
   @JsonSubTypes.Type(name = "Lost", value = BankEvent.Lost.class),
@@ -86,8 +88,15 @@ public sealed interface BankEvent {
   /** It takes back its motion about the bank of that name. */
   record Withdrawn(String name) implements BankEvent {}
 
-  /** These changes of the members have been carried. */
-  record Seated(Membership members) implements BankEvent {}
+  /** This leader is about to answer a poll. From level 3 on. */
+  record Sworn(Register.Clerk clerk) implements BankEvent {}
+
+  /**
+   * These changes of the members have been carried.
+   *
+   * @param by present if no log has them yet, from level 3 on
+   */
+  record Seated(Membership members, Register.@Nullable Clerk by) implements BankEvent {}
 
   /** The hub goes by the same members as this log, for the first time. */
   record Introduced() implements BankEvent {}

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * any              → the same  Spending, in the newest round joined
  * any              → the same  Fenced, unless its epoch is older
- * any              → the same  Moved, Withdrawn, Seated, Introduced
+ * any              → the same  Moved, Withdrawn, Sworn, Introduced; Seated, unless by an earlier clerk
  * </pre>
  *
  * <p>Joined and Served count only in the epoch that is logged, however late they come.
@@ -247,7 +247,10 @@ public record BankState(
           closed(clusterings, publishedBy);
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
       case BankEvent.Withdrawn(String name) -> with(register.withdrawing(name));
-      case BankEvent.Seated(Membership members) -> with(register.learning(members));
+      case BankEvent.Sworn e -> with(register.keptBy(e.clerk()));
+      case BankEvent.Seated e
+          when e.by() == null || (e.by().equals(register.clerk()) && e.by().epoch() == epoch()) ->
+          with(register.learning(e.members()));
       case BankEvent.Introduced() -> with(register.afterIntroduction());
       case BankEvent.Missed e when missed(e.round()) ->
           with(new Loss(e.round(), false, lostMark(), doubt()));

@@ -153,6 +153,14 @@ final class Banks {
     return newest.size() == circle.size();
   }
 
+  /** The same, and none knows of a newcomer that the hub may not. */
+  private boolean allMembersHeard() {
+    int known = circle.edition().changes();
+    return allHeard()
+        && newest.values().stream()
+            .allMatch(report -> report.stance().edition().changes() <= known);
+  }
+
   /** Whether the bank serves this round's clustering. */
   boolean serves(int bank, long round) {
     return report(bank).filter(report -> report.served().round() == round).isPresent();
@@ -195,7 +203,7 @@ final class Banks {
   boolean mayServeMoreThan(HubState state) {
     return state.current() == null
         && (newestLogged() > state.latestAttempt().round()
-            || !(allHeard() || state.sawLastEnding()));
+            || !(allMembersHeard() || state.sawLastEnding()));
   }
 
   /** The highest number of a round in any bank's log. */
@@ -281,7 +289,7 @@ final class Banks {
                     || (report.attempt().round() == round && report.cut() != null));
     boolean witnessed =
         newest.entrySet().stream().anyMatch(bank -> isWitness(bank.getKey(), bank.getValue()));
-    return allHeard() && witnessed && !open ? false : null;
+    return allMembersHeard() && witnessed && !open ? false : null;
   }
 
   /** A hub's settings may list a newcomer as if it were a founder, until it has logged a change. */

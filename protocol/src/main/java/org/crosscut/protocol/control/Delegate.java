@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.crosscut.base.Levels;
 import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Register;
 import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
 
@@ -16,19 +18,23 @@ final class Delegate {
   private static final long ABSTAINS = 0;
 
   private final Charter charter;
+  private final long tenure;
   private final Circle circle;
   private final Effects<BankEvent, ?> effects;
   private final Map<Integer, Signal.Members> letters = new TreeMap<>();
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private final Pacer oaths = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Spell discord = new Spell();
   private Membership.@Nullable Edition hubsEdition;
   private Agenda agenda = Agenda.NONE;
+  private boolean sworn;
 
   /** What it has proposed to its log, which may yet take effect. */
   private Signal.@Nullable Members unlogged;
 
-  Delegate(Charter charter, Circle circle, Effects<BankEvent, ?> effects) {
+  Delegate(Charter charter, long tenure, Circle circle, Effects<BankEvent, ?> effects) {
     this.charter = charter;
+    this.tenure = tenure;
     this.circle = circle;
     this.effects = effects;
   }
@@ -44,11 +50,24 @@ final class Delegate {
   }
 
   /** Logs what is news in each letter, and tells its sender what that lacked. */
-  void step(Fence fence, long nowMillis) {
+  void step(BankState state, long nowMillis) {
+    Fence fence = state.fence();
+    Register.Clerk self =
+        effects.level() >= Levels.GUARDS ? new Register.Clerk(tenure, fence.epoch()) : null;
+    sworn = self == null || self.equals(state.register().clerk());
+    if (!sworn && unlogged != null && unlogged.poll() != null) unlogged = null;
+    if (self != null
+        && !sworn
+        && agenda.poll() != null
+        && effects.isUnrivalled()
+        && oaths.due(self, nowMillis)) {
+      effects.propose(new BankEvent.Sworn(self));
+    }
     Membership own = circle.members();
     if (unlogged != null && own.merged(unlogged.members()).equals(own)) unlogged = null;
     letters.forEach((hub, letter) -> {
-      if (letter.poll() != null && !(agrees() && letter.poll().equals(agenda.poll()))) return;
+      if (letter.poll() != null && !(sworn && agrees() && letter.poll().equals(agenda.poll())))
+        return;
       Membership theirs = letter.members();
       boolean fits =
           charter.configured().agreesWith(theirs) && charter.site() < theirs.banks().size();
@@ -61,7 +80,7 @@ final class Delegate {
     BankEvent next =
         fence.taken() < unlogged.taken()
             ? new BankEvent.Fenced(fence.taking(unlogged.taken()))
-            : new BankEvent.Seated(unlogged.members());
+            : new BankEvent.Seated(unlogged.members(), unlogged.poll() == null ? null : self);
     if (proposals.due(next, nowMillis)) effects.propose(next);
   }
 
@@ -72,7 +91,7 @@ final class Delegate {
 
   Stance stance(List<Motion> motions, boolean seconded) {
     Long confirms = agenda.poll();
-    if (confirms != null && isLogging()) confirms = ABSTAINS;
+    if (confirms != null && (isLogging() || !sworn)) confirms = ABSTAINS;
     return new Stance(
         circle.edition(),
         motions,

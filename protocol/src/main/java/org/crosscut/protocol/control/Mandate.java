@@ -130,6 +130,12 @@ final class Mandate {
         && state.ended().getLast().requestedBy() != null;
   }
 
+  /** Whether the other hub may take this one's members for the consortium's. */
+  boolean vouches(HubState state) {
+    Muster muster = muster(state);
+    return isWhole(state) && (muster == null || muster.heir() == null);
+  }
+
   boolean follows(Stances.Heard heard, HubState state) {
     return stances.agrees(heard) && heard.fence().epoch() == state.epoch();
   }

@@ -81,7 +81,7 @@ public final class Participant implements Decider<BankState> {
     this.bank = charter.site();
     this.circle = new Circle(charter.configured());
     circle.follow(state);
-    this.delegate = new Delegate(charter, circle, effects);
+    this.delegate = new Delegate(charter, tenure, circle, effects);
     this.tenure = tenure;
     this.charter = charter;
     this.effects = effects;
@@ -178,7 +178,7 @@ public final class Participant implements Decider<BankState> {
       withdraw(state, nowMillis);
       return;
     }
-    delegate.step(state.fence(), nowMillis);
+    delegate.step(state, nowMillis);
     if (witness != null) {
       if (charter.standby()) witness.expect(hubs.other(), nowMillis);
       witness.compare(state, hubs.publisher(), nowMillis);

@@ -101,14 +101,14 @@ final class Registrar {
     return agenda;
   }
 
-  boolean isWhole(HubState state) {
-    return mandate.isWhole(state);
+  boolean vouches(HubState state) {
+    return mandate.vouches(state);
   }
 
   /** An empty log cannot tell a new consortium from an old one until it has heard a bank. */
   boolean mayLackAClustering(HubState state, long nowMillis) {
     return stances.where(_ -> true).isEmpty()
-        ? !isWhole(state)
+        ? !mandate.isWhole(state)
         : !stances
             .inReach(
                 nowMillis,

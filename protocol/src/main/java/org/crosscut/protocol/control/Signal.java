@@ -89,7 +89,7 @@ public sealed interface Signal
    * @param epoch the newest that it has logged, which is its own if it is taking over
    * @param latest the round of the clustering that it holds
    * @param members absent from a hub of release 0.5
-   * @param whole whether its log is known to have lost no change of them
+   * @param whole whether its log is known to have lost no change of them, and none is under way
    * @param stamp for its {@link Echoes}
    */
   record Call(

@@ -89,7 +89,7 @@ final class Understudy implements Decider<HubState> {
             sharedLatest,
             effects.level(),
             circle.edition(),
-            registrar.isWhole(state),
+            registrar.vouches(state),
             registrar.agenda().unlessEmpty(),
             0);
     if (calls.due(call, nowMillis)) {

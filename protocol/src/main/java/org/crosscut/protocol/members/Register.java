@@ -11,9 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param motions its admin's, until they are carried, overtaken or withdrawn
  * @param introduced whether this log has ever agreed with the hub on the members. Until then it may
  *     be on the new disks of an old bank, whose settings miss those that joined since.
+ * @param clerk the last, from level 3 on
  */
-public record Register(@Nullable Membership members, List<Motion> motions, boolean introduced) {
-  public static final Register EMPTY = new Register(null, List.of(), false);
+public record Register(
+    @Nullable Membership members, List<Motion> motions, boolean introduced, @Nullable Clerk clerk) {
+  public static final Register EMPTY = new Register(null, List.of(), false, null);
+
+  /**
+   * A leader that answers the polls of an epoch. What an earlier one was sent is void, so it cannot
+   * reach the log after the hub has been told that it did not.
+   */
+  public record Clerk(long tenure, long epoch) {}
 
   /** The motion replaces any about the same name or number. */
   public Register moving(Motion motion) {
@@ -31,13 +39,18 @@ public record Register(@Nullable Membership members, List<Motion> motions, boole
   }
 
   public Register afterIntroduction() {
-    return new Register(members, motions, true);
+    return new Register(members, motions, true, clerk);
+  }
+
+  public Register keptBy(Clerk next) {
+    return new Register(members, motions, introduced, next);
   }
 
   private Register of(@Nullable Membership members, Stream<Motion> motions) {
     return new Register(
         members,
         motions.filter(motion -> members == null || members.isOpen(motion)).toList(),
-        introduced);
+        introduced,
+        clerk);
   }
 }

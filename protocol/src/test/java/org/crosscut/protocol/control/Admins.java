@@ -151,9 +151,11 @@ final class Admins {
 
   /** As the runbook says, a hub whose banks cannot tell it of the members is made again. */
   void remakeStrandedHubs() {
-    assertTrue(
-        world.hubs.stream().filter(hub -> hub.health().nextRound() > 0).count() < 2,
-        "OnePublisher");
+    List<SimulatedHub> able =
+        world.hubs.stream().filter(hub -> hub.health().nextRound() > 0).toList();
+    assertTrue(able.size() < 2, "OnePublisher");
+    // What only a removed clerk has logged never came about.
+    able.forEach(hub -> all = hub.members());
     for (SimulatedHub hub : world.hubs) {
       if (isStranded(hub.members())) {
         hub.listed = all().banks().size();

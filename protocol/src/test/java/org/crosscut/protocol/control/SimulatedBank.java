@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.crosscut.protocol.Manifest;
-import org.crosscut.protocol.members.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** A bank whose upload says who made it from what, and whose labels repeat what the hub merged. */
@@ -64,7 +63,9 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     if (state.open() && !before.open()) {
       cuts.put(state.attempt().round(), position);
     }
-    if (event instanceof BankEvent.Seated(Membership members)) world.admins.logged(members);
+    if (event instanceof BankEvent.Seated seated && !state.equals(before)) {
+      world.admins.logged(seated.members());
+    }
     if (world.founders < world.names.size() && !world.admins.hasLeft(site)) {
       assertTrue(state.loss() == null || state.loss().round() == 0, "ANewcomerHasLostNothing");
     }

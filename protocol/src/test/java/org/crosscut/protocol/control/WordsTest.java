@@ -2,11 +2,13 @@ package org.crosscut.protocol.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Register;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +72,21 @@ class WordsTest {
     scene.admins.move(1, motion);
     scene.pass(3);
     assertEquals(1, scene.world.members().changes());
+  }
+
+  @Test
+  void aChangeThatAClerksEarlierLeaderProposedIsVoidOnceTheNextHasAnswered() {
+    Register.Clerk first = new Register.Clerk(1, 0);
+    BankEvent late = new BankEvent.Seated(scene.world.members().after(Admins.remove(2)), first);
+    BankState sworn = scene.bank(0).state.apply(new BankEvent.Sworn(first), "bank0");
+    assertNotEquals(sworn, sworn.apply(late, "bank0"));
+
+    for (BankEvent since :
+        List.of(
+            new BankEvent.Sworn(new Register.Clerk(2, 0)), new BankEvent.Fenced(new Fence(1, 0)))) {
+      BankState later = sworn.apply(since, "bank0");
+      assertEquals(later, later.apply(late, "bank0"));
+    }
   }
 
   @Test
