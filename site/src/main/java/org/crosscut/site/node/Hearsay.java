@@ -44,10 +44,13 @@ public final class Hearsay<T> {
     try {
       byte[] json = Files.readAllBytes(file);
       saved = null;
-      if (Files.exists(digest) && !Arrays.equals(Files.readAllBytes(digest), digestOf(json))) {
+      boolean hasDigest = Files.exists(digest);
+      if (hasDigest && !Arrays.equals(Files.readAllBytes(digest), digestOf(json))) {
         throw new IOException("its checksum does not match");
       }
-      return List.of(Json.read(json, type));
+      List<T> all = List.of(Json.read(json, type));
+      if (hasDigest) saved = Set.copyOf(all);
+      return all;
     } catch (NoSuchFileException _) {
       return List.of();
     } catch (IOException | JacksonException e) {

@@ -36,5 +36,6 @@ class HearsayTest {
       Files.write(stored, sound);
     }
     assertEquals(HEARD, file.read(Revoked[].class));
+    assertFalse(file.save(HEARD));
   }
 }
