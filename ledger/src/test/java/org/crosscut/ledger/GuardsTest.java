@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import org.crosscut.testing.KnownBug;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -341,6 +343,32 @@ class GuardsTest {
       bank.nowMillis += Window.DAY_MILLIS;
     }
     assertCounts("outside 1", bank.postFile("all", csv(",copy", "a,x,ZZ,y,1,71"), OUTSIDERS));
+  }
+
+  @Test
+  @KnownBug("a forgotten undated id closes only the week after it came")
+  void anUndatedIdThatIsBookedWeeksLaterCountsOnce() {
+    bank.intake.limitNames(0);
+    bank.post(ids("a,x,a,y,1,,T1"));
+    bank.passDays(14, 0);
+    assertEquals(0, bank.post(ids("a,x,a,y,1,@13,T1"), "Unchecked", "skip").owned());
+  }
+
+  @Test
+  @KnownBug("a receipt from before level 3 has no record of its payer's bank")
+  void aCorrectionOfAnEarlyReceiptsAccountReplacesIt() {
+    bank.mayGuard = false;
+    bank.post(ids("ZZ,wrong,a,q,3,@0,1"), OUTSIDERS);
+    bank.mayGuard = true;
+    bank.post(ids("ZZ,right,a,q,3,@0,1"), "Outsiders", "true", "Correct", "true");
+    assertEquals("q<3", bank.outsideTotals());
+  }
+
+  @Test
+  @KnownBug("it is skipped as a mirror with no id, since a refusal would stop the feed")
+  void aReceiptWithNoIdFromABankThatHasLeftIsSaved() {
+    bank.seat(Replica.BANKS, Set.of(2));
+    assertCounts("outside 1", bank.post(ids("c,p,a,q,3,@0,")));
   }
 
   @Test
