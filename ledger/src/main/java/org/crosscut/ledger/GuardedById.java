@@ -331,8 +331,13 @@ final class GuardedById extends ById {
     Known known = known(slot, row);
     Known former = formerSlot == NONE ? null : known(formerSlot, row);
     if (former != null && row.role != Role.MIRROR) return new Found(formerSlot, formerSlot, former);
-    if (known != null) return new Found(slot, slot, known);
-    return former != null && wasReceipt(former, row) ? new Found(formerSlot, slot, former) : null;
+    // The old rules may have recorded an outdated version, which was no payment, as a mirror's.
+    if (former != null
+        && (known == null || (!known.content().payment() && known.version() < former.version()))
+        && wasReceipt(former, row)) {
+      return new Found(formerSlot, slot, former);
+    }
+    return known == null ? null : new Found(slot, slot, known);
   }
 
   /** Banks are numbered as they join, so one that was a member at the time is another bank. */
