@@ -33,8 +33,8 @@ and a time for a version. Then their totals by bank, names, loads and accounts w
 ## The model
 
 `RolesModelTest` sends twelve nights as ids, files, named loads or a stream, while two banks join, two leave, the level rises and a window erases. Under the old rules all 12 of its stories fail.
-With more seeds it found five mistakes in the new ones. A payer's account that was corrected across a join was not followed. The check at level 2 overlooked mirrors that move a receipt, and outdated ones that double it.
-An outdated version that the old rules had recorded as a mirror's hid the receipt. And a disjoint source took an early day's rows for its own, if all were with non-members.
+With more seeds it found six mistakes in the new ones. A payer's account that was corrected across a join was not followed. The check at level 2 overlooked mirrors that move a receipt, and outdated ones that double it.
+An outdated version that the old rules had recorded as a mirror's hid the receipt. A receipt that they had deleted came back as a mirror. And a disjoint source took an early day's rows for its own, if all were with non-members.
 
 ## Cost
 

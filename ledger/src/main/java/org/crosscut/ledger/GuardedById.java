@@ -345,7 +345,7 @@ final class GuardedById extends ById {
     Content saved = receipt.content();
     boolean mayBeItsBank =
         receipt.banks() == 0
-            ? saved.payee().is(content(mirror).payee())
+            ? !saved.payment() || saved.payee().is(content(mirror).payee())
             : mirror.otherBank() >= receipt.banks();
     return hasJoined(saved, mirror) || (mayBeItsBank && areOrdered(receipt, mirror));
   }

@@ -85,7 +85,8 @@ class RolesModelTest {
   }
 
   static Stream<Arguments> stories() {
-    return IntStream.concat(IntStream.rangeClosed(1, Integer.getInteger("seeds", 3)), IntStream.of(16))
+    return IntStream.concat(
+            IntStream.rangeClosed(1, Integer.getInteger("seeds", 3)), IntStream.of(16))
         .boxed()
         .flatMap(seed -> Stream.of(Habit.values()).map(habit -> Arguments.of(habit, seed)));
   }
