@@ -4,6 +4,6 @@
 
 **Cause.** Offsets were trimmed before names were looked up.
 
-**Fix.** A row at a saved offset is decided if its id is surely new or its version higher. It is still trimmed where the id may be forgotten, or the stream may have sent it with none.
+**Fix.** At a saved offset, an unknown id is [refused](saved-offsets-under-new-ids.md), and a higher version applies. It is still trimmed where the id may be forgotten, or the stream may have sent it with none.
 
 **Test.** `GuardsTest.offsetsThatStartAgainHideNoNewIdButStillTrimWhatHasNoName`.

@@ -51,8 +51,22 @@ final class Admission {
     return true;
   }
 
+  /** An unknown id at a saved offset is a new payment, or else an old one under another id. */
+  boolean admitsAtSavedOffset(Transfer row) {
+    if (!wouldKnow(row)) return false;
+    if (sender.unchecked() != Unchecked.REFUSE || !guards(row))
+      return sender.unchecked() == Unchecked.ADD;
+    throw new Refused(
+        Refusal.ofRow(
+            Refusal.CONFLICT,
+            row,
+            "this offset is saved, but with another id. If the stream's offsets have started again,"
+                + " give it a new name. If only the ids have changed, send the header Unchecked:"
+                + " skip"));
+  }
+
   /** Whether a stream that had sent the row before would have left a name that is still known. */
-  boolean wouldKnow(Transfer row) {
+  private boolean wouldKnow(Transfer row) {
     if (isBeforeHorizon(row)) return false;
     List<Use> uses = ofOtherFeeds.computeIfAbsent(row.day, this::ofOtherFeedsOn);
     int own =

@@ -95,7 +95,9 @@ final class GuardedByContent extends ByContent {
       movable = stands(formerClaim) ? movable : 0;
       erased = isErased(claim) || isErased(formerClaim);
     }
-    Day day = row.role == Role.MIRROR ? new Day() : day(row);
+    // Until it has moved, a receipt that is a mirror by now is among its day's saved rows.
+    boolean isReceipt = common && row.copy > saved.kept && row.day != Bins.UNDATED && !row.again;
+    Day day = row.role == Role.MIRROR && !isReceipt ? new Day() : day(row);
     int moves = Math.min(missing, movable);
     if (missing > 0
         && missing > moves

@@ -53,6 +53,14 @@ final class GuardedById extends ById {
     addName(row, Alias.OTHER_ENTRY);
     addName(row, Alias.REVERSAL);
     if (hasOutside || row.role != Role.MIRROR) payers.add(row);
+    var _ = slotApart(row);
+  }
+
+  /** The name of a receipt whose id and account number another non-member has used before it. */
+  private int slotApart(Transfer row) {
+    return row.has(Alias.BY_BANK) && (hasOutside || row.role != Role.MIRROR)
+        ? slots.add(row.high(Alias.BY_BANK), row.low(Alias.BY_BANK), space(row, Role.FROM_OUTSIDER))
+        : NONE;
   }
 
   private void addName(Transfer row, Alias alias) {
@@ -78,6 +86,11 @@ final class GuardedById extends ById {
       decideUnknown(row);
       return;
     }
+    if (isAnotherBanks(found, row)) {
+      slotOf[row.index] = slotApart(row);
+      decideUnknown(row);
+      return;
+    }
     Known known = found.known;
     if (known.content().role().isOutside()) meetsOutside.set(row.index);
     if (hasMoved(known, row)) {
@@ -86,7 +99,6 @@ final class GuardedById extends ById {
     }
     String difference = difference(known, row);
     Succession succession = succession(difference.isEmpty(), known, row);
-    if (!difference.isEmpty() && mayBeAnotherBanks(found, row)) succession = Succession.CONFLICTS;
     if (row.version != version(known, row)) {
       row.version = Facts.NO_VERSION;
       difference += ", and only one of their versions is a time";
@@ -133,7 +145,8 @@ final class GuardedById extends ById {
 
   /**
    * A saved offset settles only what the name cannot, since a feed's counter may start again: a row
-   * that is surely new, has a higher version, or whose bank has joined since, is decided as any is.
+   * that its sender says is new, has a higher version, or whose bank has joined since, is decided
+   * as any is.
    */
   @Override
   void decideTrimmed(Transfer row) {
@@ -145,7 +158,7 @@ final class GuardedById extends ById {
             ? row.payment
                 && !row.beforeChangeover
                 && formerDays.version(row).isEmpty()
-                && admission.wouldKnow(row)
+                && admission.admitsAtSavedOffset(row)
             : version(found.known, row) > found.known.version() || becomesMembers(found.known, row);
     if (isNew) {
       decide(row);
@@ -223,6 +236,7 @@ final class GuardedById extends ById {
 
   private void point(Transfer row, int day) {
     if (!row.has(Alias.BY_BANK) || row.role == Role.MIRROR) return;
+    if (slotOf[row.index] == slotApart(row)) return;
     int other = payers.slotOf(row);
     Known known = other == NONE || other == slotOf[row.index] ? null : known(other, row);
     payers.set(row, slotOf[row.index], day, known != null && known.content().payment());
@@ -244,16 +258,16 @@ final class GuardedById extends ById {
   }
 
   /** Two non-members may use one id and one account number, and no version orders their rows. */
-  private boolean mayBeAnotherBanks(Found found, Transfer row) {
+  private boolean isAnotherBanks(Found found, Transfer row) {
     Content saved = found.known.content();
     return row.has(Alias.BY_BANK)
         && row.role != Role.MIRROR
         && found.slot == slotOf[row.index]
         && found.known.banks() > 0
         && !payers.knows(row)
-        && !batch.sender().correct()
         && saved.payment()
-        && !saved.payee().is(content(row).payee());
+        && (!saved.payee().is(content(row).payee())
+            || (!areOrdered(found.known, row) && !difference(found.known, row).isEmpty()));
   }
 
   private boolean wouldCorrect(Known known, Transfer row) {
@@ -314,6 +328,11 @@ final class GuardedById extends ById {
   }
 
   private @Nullable Found searchAsEitherEntry(Transfer row) {
+    int apart = slotApart(row);
+    Known known = apart == NONE ? null : known(apart, row);
+    if (known != null && known.content().role().isOutside()) {
+      return new Found(apart, row.role == Role.MIRROR ? slotOf[row.index] : apart, known);
+    }
     Found found = search(row, slotOf[row.index], formerSlot(row, row.high, row.low));
     if (found != null || !row.has(Alias.OTHER_ENTRY)) return found;
     Found other = search(row, Alias.OTHER_ENTRY);

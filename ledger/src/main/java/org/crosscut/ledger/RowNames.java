@@ -20,7 +20,7 @@ import org.crosscut.ledger.store.Decimal;
  *
  * <pre>
  * By id      = way:u8 minus:u8 [day:u32] [payer:bytes [payee:bytes]] [source:bytes] id:string
- * By bank    = way+16:u8 minus:u8 [day:u32] [payee:bytes] [source:bytes] id:string bank:string
+ * By bank    = way+16:u8 minus:u8 [day:u32] [source:bytes] id:string bank:string
  * By content = way:u8 day:u32 payer:bytes payee:bytes (amount:Decimal | 255:u8 written:string)
  * way        = 0 for undated rows, 1 for dated ones, or 8 for ids plus 1, 2, 4 by day, account, source
  * </pre>
@@ -104,10 +104,9 @@ final class RowNames {
       spell(way, parts, true, row.day, id, payer, payee);
       name(row, Alias.REVERSAL);
     }
-    boolean numberedByPayer = parts.payer() && !parts.payee();
-    if (!outsider.isEmpty() && !numberedByPayer) {
-      NameParts anyPayer = new NameParts(parts.day(), false, parts.payee(), parts.source());
-      spell(way | BY_BANK, anyPayer, minus, row.day, id, payer, payee);
+    // With ids by account, another account's row is another payment.
+    if (!outsider.isEmpty() && !parts.payer()) {
+      spell(way | BY_BANK, parts, minus, row.day, id, payer, payee);
       message.writeString(outsider);
       name(row, Alias.BY_BANK);
     }

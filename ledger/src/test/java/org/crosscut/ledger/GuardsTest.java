@@ -70,7 +70,6 @@ class GuardsTest {
     bank.post(ids("a,x,b,y,5,@0,1", "ZZ,p,a,q,3,@0,1"), OUTSIDERS);
     assertRefused("conflict", () -> bank.post(ids("a,z,ZZ,y,9,@1,1"), OUTSIDERS));
     assertRefused("conflict", () -> bank.post(ids("ZZ,p,a,q,4,@0,1"), OUTSIDERS));
-    assertRefused("conflict", () -> bank.post(changes("YY,p,a,r,4,@0,1,7,insert"), OUTSIDERS));
   }
 
   @Test
@@ -288,9 +287,10 @@ class GuardsTest {
     String first = changes("a,x,a,y,1,@0,T1,,insert", "a,x,a,y,2,@0,T1,,update");
     bank.post(first, offsets);
     bank.post(first, offsets);
-    assertCounts(
-        "owned 1 corrected 1",
-        bank.post(changes("a,x,a,y,4,@0,T2,,insert", "a,x,a,y,8,@0,T1,1,insert"), offsets));
+    String next = changes("a,x,a,y,4,@0,T2,,insert", "a,x,a,y,8,@0,T1,1,insert");
+    assertRefused("conflict", () -> bank.post(next, offsets));
+    assertCounts("repeated 1 corrected 1", bank.post(next, "Load", "s 0 1", "Unchecked", "skip"));
+    assertCounts("owned 1 repeated 1", bank.post(next, "Load", "another 0 1"));
     bank.post(csv("", "a,p,a,q,1"), "Load", "s 2 2");
     bank.post(ids("a,p,a,q,1,@0,T3"), "Load", "s 2 2");
     assertEquals(Map.of("x>a:y", 12f, "p>a:q", 1f), bank.graph());
@@ -303,6 +303,36 @@ class GuardsTest {
     bank.post(changes("a,x,a,y,1,@0,T1,,delete", "a,x,a,y,4,@0,T2,,update"));
     assertCounts("skipped 2", bank.postFile("f", file));
     assertRefused("conflict", () -> bank.postFile("another", file));
+  }
+
+  @Test
+  void withIdsByAccountEachOfANonMembersCustomersHasItsOwn() {
+    String rows = changes("ZZ,p,a,q,1,@0,1,1,insert", "ZZ,r,a,q,2,@0,1,2,insert");
+    assertCounts("outside 2", bank.post(rows, "Outsiders", "true", "Profile", BY_ACCOUNT));
+  }
+
+  @Test
+  void twoNonMembersMayShareAnAccountNumberAndAnId() {
+    String rows = changes("ZZ,p,a,q,1,@0,1,1,insert", "d,p,a,r,2,@0,1,2,insert");
+    assertCounts("outside 2", bank.post(rows, OUTSIDERS));
+    assertCounts("repeated 2", bank.post(rows, OUTSIDERS));
+    bank.seat(WITH_D, Set.of());
+    assertCounts("mirrored 1 repeated 1", bank.post(rows, OUTSIDERS));
+    assertCounts("repeated 2", bank.post(rows, OUTSIDERS));
+    assertEquals("q<1", bank.outsideTotals());
+  }
+
+  @Test
+  void aDayStillGrowsAfterItsReceiptsHaveBecomeMirrors() {
+    String day = dated("a,x,a,y,1,@0", "d,p,a,q,2,@0");
+    bank.postFile("f", day, OUTSIDERS);
+    bank.seat(WITH_D, Set.of());
+    byte[] grown = dated("a,x,a,y,1,@0", "d,p,a,q,2,@0", "a,x,a,y,3,@0").getBytes(UTF_8);
+    for (int moved = 0; moved < 2; moved++) {
+      DayCount count = bank.intake.preview(grown, bank.ofFile("g"), false).days().getFirst();
+      assertEquals(DayCount.Finding.GROWN, count.verdict());
+      bank.postFile("f", day);
+    }
   }
 
   @Test
