@@ -50,7 +50,7 @@ class StandbyTest {
     SimulatedHub standby = world.hubs.getLast();
     assertEquals(world.hub.state.clusterings(), standby.state.clusterings());
     assertEquals(world.hub.stored, standby.stored);
-    assertEquals(Map.of(0, "of 0", 1, "of 1", 2, "of 2"), standby.marks);
+    assertEquals(Map.of(0, "of 0#1#0", 1, "of 1#1#0", 2, "of 2#1#0"), standby.marks);
     assertEquals(
         world.hub.state.ended().getLast().requestedAt(),
         standby.state.ended().getLast().requestedAt());
