@@ -223,7 +223,9 @@ class RestoredSitesTest {
       if (overruled) succeed("overrule", dir, "hub", "--accept-loss");
       cluster.launch("hub-1");
       String unknown = overruled ? "has no record" : "only the banks can tell";
-      assertTrue(Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains(unknown)), () -> firstRound(cluster));
+      assertTrue(
+          Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains(unknown)),
+          () -> firstRound(cluster));
       cluster.launch("bank1-1");
       cluster.launch("bank2-1");
       assertTrue(

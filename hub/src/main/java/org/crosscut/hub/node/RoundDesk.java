@@ -313,7 +313,7 @@ final class RoundDesk {
 
   /** How the round with this id stands. */
   Standing round(String id) {
-    boolean behind = mayBeBehind();
+    boolean behind = !voter.ready();
     Optional<Standing> found =
         rounds().stream().filter(round -> Long.toString(round.id()).equals(id)).findFirst();
     if (found.isEmpty() && behind) {
@@ -349,6 +349,9 @@ final class RoundDesk {
     boolean forgotten =
         voter.state().ended().stream()
             .anyMatch(round -> round.forgotten() && Long.toString(round.round()).equals(id));
+    if (found.isEmpty() && !forgotten && mayBeBehind()) {
+      throw new CatchingUp();
+    }
     return found.orElseThrow(
         () -> new ApiError(404, forgotten ? Ended.FORGOTTEN : "the hub remembers no round " + id));
   }
