@@ -18,3 +18,6 @@ That can still happen, and the first removal is then lost with its clerk. But th
 
 **What the simulation still found.** Two of 15,000 seeds ended with two publishers. In one, a clerk's new leader told the hub that no change was logged, and its forerunner's proposal then was.
 From level 3 a leader logs itself before it answers a poll, which voids such proposals. In the other, a hub that had just sent such a letter stood by, and vouched for its old members. It no longer does.
+
+Six of the next 27,515 seeds failed. One had two publishers: the hub removed a clerk whose admission of a newcomer only the standby had heard of. It now logs that letter first too.
+The others are not explained: `ANumberIsGivenOnce` in 204409, 217343 and 219985, just after a hub was emptied, and `OneResultARound` in 206218 and 210329, once every founder had left.

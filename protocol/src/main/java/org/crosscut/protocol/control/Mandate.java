@@ -31,7 +31,7 @@ final class Mandate {
   /** Stands in for the log's, until the site's level lets that have one. */
   private @Nullable Muster remembered;
 
-  /** By the count of changes, the bank that this leader was about to tell that it is the last. */
+  /** By the count of changes, the bank that this leader was about to make an heir. */
   private final Map<Integer, Integer> heirs = new HashMap<>();
 
   Mandate(
@@ -108,7 +108,8 @@ final class Mandate {
       return false;
     }
     List<Integer> rest = change.next().numbers();
-    if (rest.size() > 1) return true;
+    // The clerk of an admission and its newcomer would outnumber the other bank of two.
+    if (rest.size() > 1 && !(change.admits() && circle.size() == 2)) return true;
     Muster due = present(state).withHeir(rest.getFirst());
     heirs.put(due.changes(), rest.getFirst());
     if (due.equals(muster(state)) || !(due.isLike(muster(state)) || due.isLike(remembered))) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes how many those members had been through
  * @param overrule the log's latest by then, if it has had any
- * @param heir a bank that may since have been told that it is the last member
+ * @param heir a bank that may since have been told of a change with which it can go on without the
+ *     other of two
  */
 public record Muster(long epoch, int changes, @Nullable String overrule, @Nullable Integer heir) {
   Muster withHeir(@Nullable Integer bank) {

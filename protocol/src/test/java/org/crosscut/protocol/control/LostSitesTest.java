@@ -47,6 +47,21 @@ class LostSitesTest {
   }
 
   @Test
+  void norDoesOneThatMayHaveGivenThatBankANewcomer() {
+    Scene scene = new Scene(2, 2);
+    scene.admins.move(0, Admins.admit(2));
+    scene.admins.move(1, Admins.admit(2));
+    scene.until(() -> scene.bank(0).state.register().members() != null);
+    scene.part(0, 1, scene.hub.site);
+    scene.part(1, scene.standby.site);
+    scene.hub.loseLeader(0, 1000);
+    scene.expel(0, 1);
+    scene.pass(30);
+
+    scene.assertImpasse(1, "--without bank0");
+  }
+
+  @Test
   void aHubThatWasOnlyRestartedRemovesOneBankOfTwo() {
     Scene scene = new Scene(2, 2);
     scene.cut(1, scene.standby.site);
