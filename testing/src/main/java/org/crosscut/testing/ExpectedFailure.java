@@ -36,6 +36,6 @@ final class ExpectedFailure implements InvocationInterceptor {
     } catch (AssertionError shown) {
       abort("Known bug: " + bug + " (" + shown.getMessage() + ")");
     }
-    fail("This passes now. Remove @KnownBug, and its row in docs/known-issues.md: " + bug);
+    fail("This passes now. Remove @KnownBug, and its row in the README: " + bug);
   }
 }

@@ -7,9 +7,9 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a JUnit test that shows an open bug, which {@code docs/known-issues.md} lists. The test
- * runs, and one of its assertions must fail; it is then reported as skipped. If it passes, or
- * throws anything else, the build fails.
+ * Marks a JUnit test that shows an open bug, which the README lists. The test runs, and one of its
+ * assertions must fail; it is then reported as skipped. If it passes, or throws anything else, the
+ * build fails.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
