@@ -422,4 +422,18 @@ class GuardsTest {
     for (int again = 0; again < 2; again++) bank.post(toD, "Load", "s 0 0", "Unchecked", "add");
     assertEquals(1, bank.ledger.totals().get(3).ownedRows());
   }
+
+  @Test
+  @KnownBug("in a batch, an update that changes the sign and has no old image leaves the old row")
+  void anUpdateToTheOtherSignIsRefusedAsInAFile() {
+    bank.post(changes("a,x,b,y,5,@0,1,1,insert"));
+    assertThrows(Exception.class, () -> bank.post(changes("a,x,b,y,-5,@0,1,2,update")));
+  }
+
+  @Test
+  @KnownBug("a batch whose op column marks only debits, as D, is counted as skipped")
+  void debitsThatPassForDeletesAreRefusedAsInAFile() {
+    String debits = csv(",booking_date,transaction_id,op", "a,x,b,y,5,@0,1,D");
+    assertThrows(Exception.class, () -> bank.post(debits));
+  }
 }

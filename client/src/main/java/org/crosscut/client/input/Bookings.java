@@ -87,11 +87,13 @@ final class Bookings {
     Kind kind = reversal ? Kind.REVERSAL : detail.returned() ? Kind.RETURN : Kind.PAYMENT;
     End other = kind == Kind.PAYMENT ? detail.far() : partyOfUndone(detail);
     if (dossier.filling != null) tell(dossier.filling, detail, kind, other);
-    if (other.account().isEmpty() && kind != Kind.PAYMENT) {
+    if (other.account().isEmpty() && kind != Kind.PAYMENT && !detail.isFee()) {
       Optional<End> found =
           referencesOf(detail).flatMap(ref -> dossier.survey().partyOf(ref).stream()).findFirst();
+      // The deposit of a cheque seldom names its drawer, and then was no transfer.
+      boolean returnsTransfer = detail.returned() && !detail.family().equals("RCHQ");
       if (found.isEmpty()
-          && (detail.returned() || !detail.refs().reference("UETR", "TxId").isEmpty())) {
+          && (returnsTransfer || !detail.refs().reference("UETR", "TxId").isEmpty())) {
         return undoesUnknown(amount);
       }
       other = found.orElse(other);
@@ -173,14 +175,15 @@ final class Bookings {
    */
   private boolean restores(Detail detail, String pair, String value) {
     boolean opposite = !detail.debit();
+    boolean codedSo = (detail.debit() ? PAYING : RECEIVING).contains(detail.family());
+    boolean hasPayment =
+        dossier.seen.contains(Kind.PAYMENT, opposite, pair, "")
+            || (detail.debit() ? RECEIVING : PAYING).contains(detail.family());
+    if (isOther(detail.near()) && hasPayment && !codedSo && !detail.returned()) return false;
     if (dossier.seen.contains(Kind.RETURN, opposite, pair, value)) return true;
     if (isOther(detail.near())) return false;
     if (dossier.seen.contains(Kind.REVERSAL, opposite, pair, value)) return true;
-    if (dossier.seen.contains(Kind.PAYMENT, opposite, pair, "")
-        || (detail.debit() ? RECEIVING : PAYING).contains(detail.family())) {
-      return false;
-    }
-    boolean codedSo = (detail.debit() ? PAYING : RECEIVING).contains(detail.family());
+    if (hasPayment) return false;
     boolean inDoubt = detail.debit() ? codedSo || detail.returned() : codedSo && detail.returned();
     if (inDoubt && dossier.filling == null) {
       throw new BadInput(
@@ -213,7 +216,11 @@ final class Bookings {
             ? List.of(detail.near())
             : Stream.of(detail.near(), detail.far()).filter(this::isAtOwnBank).toList();
     if (sides.size() == 1 && detail.ibans().contains(sides.getFirst())) {
-      survey.seeIban(heading, sides.getFirst().account());
+      String iban = sides.getFirst().account();
+      // A receipt may have been paid to a virtual IBAN.
+      if ((kind == Kind.PAYMENT && detail.debit()) || Survey.holds(iban, heading)) {
+        survey.seeIban(heading, iban);
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import org.crosscut.ledger.rows.Misread;
  *
  * @param isPart whether its amount is said to be its part of the entry's, and not only instructed
  * @param charges the most by which charges, interest and tax make the entry differ from that
+ * @param isFee whether it is coded as a charge, and names no account but perhaps the near one
  * @param family of its bank transaction code
  * @param near the party on the entry's side: the debtor of a debit, or the creditor of a credit
  * @param far the other party
@@ -26,6 +27,7 @@ record Detail(
     BigDecimal charges,
     boolean debit,
     boolean returned,
+    boolean isFee,
     String family,
     End near,
     End far,
@@ -34,6 +36,7 @@ record Detail(
   private static final Set<String> RETURNS =
       Set.of("RRTN", "RPCR", "UPDD", "RCDD", "PRDD", "UPCQ", "CQRV", "ARET", "AREV");
 
+  private static final Set<String> FEES = Set.of("CHRG", "FEES", "COMM");
   private static final List<String> KINDS_OF_AMOUNT = List.of("TxAmt", "CntrValAmt", "InstdAmt");
 
   static Detail of(Element transaction, Element entry) {
@@ -47,6 +50,8 @@ record Detail(
     End far = party(transaction, debit ? "Cdtr" : "Dbtr", ibans);
     Element amount = amountOf(transaction, entry.get("Amt").currency);
     Element instructed = transaction.get("AmtDtls").get("InstdAmt").get("Amt");
+    String code =
+        firstOf(familyOf(transaction).text("SubFmlyCd"), familyOf(entry).text("SubFmlyCd"));
     return new Detail(
         transaction.get("Refs"),
         amount,
@@ -56,6 +61,7 @@ record Detail(
         chargesOf(transaction, amount, entry),
         debit,
         transaction.get("RtrInf").exists() || isReturn(transaction) || isReturn(entry),
+        FEES.contains(code) && far.account().isEmpty(),
         firstOf(familyOf(transaction).text("Cd"), familyOf(entry).text("Cd")),
         near,
         far,

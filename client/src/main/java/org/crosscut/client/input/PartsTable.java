@@ -144,7 +144,7 @@ final class PartsTable implements Table {
 
   /** One writer ends the last line of all its parts, or of none. */
   private void requireLikeEnds() {
-    if (table instanceof TextTable text) {
+    if (table instanceof TextTable text && text.hasRows()) {
       someEndLine |= text.endsLine();
       if (!text.endsLine()) unended = parts.all.get(index).file();
     }

@@ -150,7 +150,8 @@ final class Statements implements Message {
       partial |= isUnexplained(rest);
       boolean alone = details.size() == 1 && !partial;
       for (Detail detail : details) {
-        out.accept(bookings().of(detail, alone && !isComparable(detail) ? whole : detail.amount()));
+        boolean isWhole = alone && (detail.isFee() || !isComparable(detail));
+        out.accept(bookings().of(detail, isWhole ? whole : detail.amount()));
       }
       if (partial) {
         out.accept(Payment.leftOut(Entry.NOT_ITEMIZED, rest.toPlainString(), whole.currency));
@@ -164,6 +165,8 @@ final class Statements implements Message {
 
   /** Whether nothing accounts for what the entry's transactions leave of its amount. */
   private boolean isUnexplained(BigDecimal rest) {
+    // A fee may quote the amount of the payment that it is for.
+    if (details.size() == 1 && details.getFirst().isFee()) return false;
     boolean allStated =
         !partial
             && details.stream().allMatch(details.size() == 1 ? Detail::isPart : this::isComparable);

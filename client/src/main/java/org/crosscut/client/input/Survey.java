@@ -29,9 +29,8 @@ final class Survey {
   End byIban(End account) {
     Set<String> given = ibans.getOrDefault(withoutBranch(account), Set.of());
     if (given.isEmpty()) return account;
-    String number = account.account().replaceAll("^0+|\\W", "").toUpperCase(Locale.ROOT);
     List<String> own =
-        given.stream().filter(iban -> given.size() == 1 || iban.contains(number)).toList();
+        given.stream().filter(iban -> given.size() == 1 || holds(iban, account)).toList();
     if (own.size() != 1)
       own = given.stream().filter(iban -> iban.endsWith(account.account())).toList();
     if (own.size() != 1) {
@@ -40,6 +39,11 @@ final class Survey {
               .formatted(Misread.show(account.account()), given.iterator().next()));
     }
     return new End(account.bank(), own.getFirst());
+  }
+
+  static boolean holds(String iban, End account) {
+    String number = account.account().replaceAll("^0+|\\W", "").toUpperCase(Locale.ROOT);
+    return Ids.canonical(iban).contains(number);
   }
 
   static End withoutBranch(End account) {

@@ -47,6 +47,7 @@ final class TextTable implements Table {
   private final RowShape shape;
   private final InputOptions options;
   private boolean lastWasChecked;
+  private boolean hasRows;
   private long lastLine;
   private boolean ended;
   private final LastField lastField;
@@ -195,6 +196,7 @@ final class TextTable implements Table {
         lastLine = row.line();
         lastWasChecked = !row.isBlank() && !repeatsTheTop(row);
         if (lastWasChecked) {
+          hasRows = true;
           shape.check(row);
           lastField.see(row);
           return row;
@@ -233,6 +235,10 @@ final class TextTable implements Table {
 
   private static List<String> simplified(List<String> names) {
     return names.stream().map(Row::simplify).toList();
+  }
+
+  boolean hasRows() {
+    return hasRows;
   }
 
   /** Ask after the last row. */

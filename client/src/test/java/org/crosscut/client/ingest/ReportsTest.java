@@ -245,4 +245,33 @@ class ReportsTest extends Loading {
     }
     assertSaved(5, "40");
   }
+
+  @Test
+  void feesAndBouncedChequesWithNoPartyAreLeftOut() throws IOException {
+    String paid = entry(1, "1", -700, detail(UETR, X_TO_Y));
+    String quoted = in("AmtDtls/TxAmt", money("Amt", 700));
+    String fee = entry(1, "2", -5, code("ICDT", "CHRG"), detail(UETR, quoted));
+    String refund = entry(1, "3", 5, code("ICDT", "CHRG"), detail(UETR, RETURN));
+    String bounced = entry(1, "4", -50, code("RCHQ", "UPCQ"));
+    load(messages(camt("1", paid, fee, refund, bounced)), NAMES);
+    assertSaved(1, "700");
+  }
+
+  @Test
+  void aReceiptAtAVirtualIbanDoesNotRenameItsAccount() throws IOException {
+    String virtual = Y_TO_X.replace(in("Othr/Id", "x"), in("IBAN", "DE89370400440532013000"));
+    String paid = entry(1, "1", -1, detail("", X_TO_Y));
+    load(messages(camt("1", paid, entry(1, "2", 2, detail("", virtual)))), NAMES);
+    assertEquals(BigDecimal.ONE, banks.pairs(0).get("x,b,y"));
+  }
+
+  @Test
+  void aReversedReceiptDoesNotRestoreAnEqualReturnedPayment() throws IOException {
+    String received = entry(1, "1", 7, detail("", Y_TO_X));
+    String paid = entry(1, "2", -7, detail("", X_TO_Y));
+    String returned = entry(1, "3", 7, detail("", X_TO_Y, RETURN));
+    String reversed = entry(1, "4", -7, REVERSAL, code("RCDT", "ESCT"), detail("", Y_TO_X));
+    load(messages(camt("1", received, paid, returned, reversed)), NAMES);
+    assertSaved(2, "0");
+  }
 }

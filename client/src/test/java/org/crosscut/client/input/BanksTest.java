@@ -2,6 +2,7 @@ package org.crosscut.client.input;
 
 import static org.crosscut.client.input.Reading.assertRefused;
 import static org.crosscut.client.input.Reading.rows;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -135,5 +137,30 @@ class BanksTest {
     TransferInput input = TransferInput.open(all, InputOptions.DEFAULT);
     assertEquals(List.of("AAAANL2A", "BBBBDEFFXXX"), input.banks());
     assertEquals(2, input.files().getFirst().read(_ -> {}).rows());
+  }
+
+  @Test
+  @KnownBug("a bank whose BIC shares eight characters with a member's is taken for its branch")
+  void aCooperativeBankIsNoBranchOfItsCentralBank() throws IOException {
+    assertRefused(
+        file(FIVE, "a,x,RLNWATWWGTD,y,1"),
+        withOutsiders("'bank_names': {'RLNWATWWXXX': 'b'}"),
+        "RLNWATWWGTD=outsider");
+  }
+
+  @Test
+  void aBranchMayBeDeclaredAnOutsider() throws IOException {
+    assertEquals(
+        List.of("~a/x>?/y 1"),
+        rows(
+            file(FIVE, "a,x,RLNWATWWGTD,y,1"),
+            withOutsiders("'bank_names': {'RLNWATWWXXX': 'b', 'RLNWATWWGTD': 'outsider'}")));
+  }
+
+  @Test
+  @KnownBug("with no from_bank, a payer whose bank code pays only within the bank is refused")
+  void aBankMayHaveTwoBankCodes() throws IOException {
+    Path file = file(NO_BANKS + ",to_bank", GERMAN + ",DE02120300000000202051,1,a");
+    assertEquals(1, assertDoesNotThrow(() -> rows(file, InputOptions.DEFAULT)).size());
   }
 }

@@ -210,4 +210,11 @@ class PartsTest {
       System.setIn(real);
     }
   }
+
+  @Test
+  void aPartWithOnlyItsHeaderSaysNothingOfLineEnds() throws IOException {
+    write("part-0.csv", HEADER + "a,x,b,y,1");
+    write("part-1.csv", HEADER.strip());
+    assertEquals(List.of("a/x>b/y 1"), rows(folder, DEFAULT));
+  }
 }
