@@ -98,6 +98,20 @@ final class Advice {
         .formatted(place, bank, rows);
   }
 
+  static String mayUndoCorrection(String place, String bank) {
+    return correctedSince(place, bank)
+        + " If such corrections are to stay, add --resume. If this file undoes them, add --correct.";
+  }
+
+  static String correctionStays(String place, String bank) {
+    return correctedSince(place, bank) + " Such corrections stay. Only --correct would undo them.";
+  }
+
+  private static String correctedSince(String place, String bank) {
+    return "%s: this file was loaded before, and the row has since been corrected or deleted at %s."
+        .formatted(place, bank);
+  }
+
   private static String common(CheckedFile file, String whose, DayCount day) {
     return "%s: %,d of the %,d rows%s%s equal saved ones, and have no ids."
         .formatted(

@@ -40,6 +40,7 @@ final class CheckedFile implements AutoCloseable {
   private InputFile.@Nullable Summary summary;
   private long rows;
   private long spooled;
+  private long digestOfRows;
 
   /**
    * The rows that stand in one bank's spool.
@@ -142,6 +143,7 @@ final class CheckedFile implements AutoCloseable {
       paidByOthers[payee] |= payer != Transfer.OUTSIDER;
     }
     rows++;
+    digestOfRows += row.digest + row.onJoining;
   }
 
   private void spool(int bank, Settlement.Line row, Kind kind) {
@@ -207,6 +209,10 @@ final class CheckedFile implements AutoCloseable {
   /** One for each bank that it has rows for. */
   List<Content> contents() {
     return contents;
+  }
+
+  LoadNote.Extent extent() {
+    return new LoadNote.Extent(settlement.allRows(), settlement.rowsOfNonMembers(), digestOfRows);
   }
 
   Spool spool(int bank) {

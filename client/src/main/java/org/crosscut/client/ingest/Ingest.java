@@ -290,6 +290,7 @@ public final class Ingest implements AutoCloseable {
       if (shares.stream().noneMatch(Share::isOvertaken)) {
         Set<Integer> again = new HashSet<>();
         verdicts.forEach(verdict -> again.addAll(verdict.judge()));
+        verdicts.forEach(verdict -> verdict.judgeCorrections().ifPresent(reporter::note));
         verdicts.forEach(verdict -> verdict.carryOut(again));
         Tasks.map(shares, Share::requireSomethingToReverse);
       }

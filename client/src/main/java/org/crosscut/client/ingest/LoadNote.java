@@ -14,9 +14,9 @@ import org.crosscut.client.Failure;
 
 /**
  * What a bank remembers of a file's first run, so that a later run knows the file and chooses as
- * that one did. As text it is {@code load/WHOLE/PART/MEMBERS/SOURCE/NAME/WORD/AGAIN/PATH}. {@code
- * AGAIN} is {@code *} for all the file's days, or runs of days as {@code GAP+LENGTH}. The path is
- * for people.
+ * that one did. As text it is {@code load/WHOLE/PART/MEMBERS/SOURCE/NAME/EXTENT/WORD/AGAIN/PATH}.
+ * {@code EXTENT} is three fields. {@code AGAIN} is {@code *} for all the file's days, or runs of
+ * days as {@code GAP+LENGTH}. The path is for people.
  *
  * @param whole a digest of the file's rows for all banks, in any order
  * @param part and of those for this bank, whichever other banks are members
@@ -26,10 +26,17 @@ import org.crosscut.client.Failure;
  * @param again the days whose rows are added beside any equal ones
  */
 record LoadNote(
-    long whole, long part, long members, long source, long name, Word word, Set<Integer> again) {
+    long whole,
+    long part,
+    long members,
+    long source,
+    long name,
+    Extent extent,
+    Word word,
+    Set<Integer> again) {
   private static final Pattern FORM =
       Pattern.compile(
-          "load/" + "(\\p{XDigit}{1,16})/".repeat(5) + "(NONE|SAME|FURTHER)/([-+*,0-9]*)/.*");
+          "load/" + "(\\p{XDigit}{1,16})/".repeat(8) + "(NONE|SAME|FURTHER)/([-+*,0-9]*)/.*");
   private static final Pattern RUN = Pattern.compile("(-?\\d{1,10})\\+(\\d{1,10})");
   private static final int MAX_PATH_CHARS = 200;
   private static final int MAX_AGAIN_CHARS = 2000;
@@ -42,6 +49,21 @@ record LoadNote(
   }
 
   /**
+   * What can be compared of a whole file once banks have joined or left.
+   *
+   * @param rows all that it has
+   * @param unsent those with no member at either end
+   * @param digest of the rows that are sent, each once, as if every bank were a member
+   */
+  record Extent(long rows, long unsent, long digest) {
+    static final Extent UNKNOWN = new Extent(0, 0, 0);
+
+    boolean mayBe(Extent other) {
+      return rows == other.rows && (unsent != other.unsent || digest == other.digest);
+    }
+  }
+
+  /**
    * Empty for another sender's note.
    *
    * @param days those of the file at hand, of which {@link #again} is a part
@@ -51,11 +73,11 @@ record LoadNote(
     if (!parts.matches()) {
       return Optional.empty();
     }
-    long[] digests = new long[5];
+    long[] digests = new long[8];
     for (int at = 0; at < digests.length; at++) {
       digests[at] = Long.parseUnsignedLong(parts.group(at + 1), 16);
     }
-    Set<Integer> again = parts.group(7).equals("*") ? days : within(parts.group(7), days);
+    Set<Integer> again = parts.group(10).equals("*") ? days : within(parts.group(10), days);
     return Optional.of(
         new LoadNote(
             digests[0],
@@ -63,7 +85,8 @@ record LoadNote(
             digests[2],
             digests[3],
             digests[4],
-            Word.valueOf(parts.group(6)),
+            new Extent(digests[5], digests[6], digests[7]),
+            Word.valueOf(parts.group(9)),
             again));
   }
 
@@ -89,13 +112,16 @@ record LoadNote(
     }
     String path = file.toAbsolutePath().normalize().toString();
     String end = path.substring(Math.max(0, path.length() - MAX_PATH_CHARS));
-    return "load/%x/%x/%x/%x/%x/%s/%s/%s"
+    return "load/%x/%x/%x/%x/%x/%x/%x/%x/%s/%s/%s"
         .formatted(
             whole,
             part,
             members,
             source,
             name,
+            extent.rows,
+            extent.unsent,
+            extent.digest,
             word,
             runs,
             URLEncoder.encode(end, UTF_8).replace("%2F", "/"));

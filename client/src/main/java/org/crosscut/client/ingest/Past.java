@@ -123,6 +123,7 @@ final class Past {
             members,
             source,
             itsName,
+            LoadNote.Extent.UNKNOWN,
             byName && added(load) < owned ? Word.FURTHER : Word.NONE,
             byName ? file.days() : Set.of());
     return Optional.of(new Earlier(share, load, note, true));
@@ -136,6 +137,7 @@ final class Past {
   private boolean isWholeFile(Earlier one) {
     return one.note.whole() == whole
         || (one.note.members() != members
+            && one.note.extent().mayBe(file.extent())
             && all.stream()
                 .allMatch(other -> other.hasSameRows() || !other.load.id().equals(one.load.id())));
   }
@@ -261,6 +263,7 @@ final class Past {
   }
 
   LoadNote note(Share share, Word word, Set<Integer> again) {
-    return new LoadNote(whole, share.content.lastingDigest(), members, source, name, word, again);
+    return new LoadNote(
+        whole, share.content.lastingDigest(), members, source, name, file.extent(), word, again);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +50,9 @@ final class Share {
 
   /** Of all banks together, or their batches would outlive the young space of the heap. */
   private static final int BATCHES_IN_ALL = 36;
+
+  /** The id of a load that is only ever a dry run. */
+  private static final String NO_LOAD = "dry-run";
 
   /** A batch, and a bank from which some of its rows move their payee. */
   private record Move(int batch, String from) {}
@@ -184,6 +188,37 @@ final class Share {
   /** Unlike the {@linkplain #count counts}, the dry runs' receipts also cover mirrors. */
   boolean anyPreview(Predicate<Receipt> test) {
     return Stream.of(previews).anyMatch(preview -> preview != null && test.test(preview));
+  }
+
+  /** Whether the dry runs found anything to save, or the bank is empty. */
+  boolean hasChanges() {
+    return Stream.of(previews).anyMatch(preview -> preview == null || preview.changes() > 0);
+  }
+
+  /**
+   * The first line that the bank leaves out because it was corrected after this file's earlier
+   * load. In a load that the bank has never seen, such a row is a conflict.
+   */
+  OptionalInt firstCorrectedSince() {
+    Map<String, String> asFirstLoad = new HashMap<>(headers);
+    asFirstLoad.put("File", new FileLoad(NO_LOAD, holdings.basis(), NO_LOAD).toString());
+    for (int index = 0; index < previews.length && !overtaken; index++) {
+      Receipt preview = previews[index];
+      if (preview == null || preview.skipped() == 0) continue;
+      Batch batch = batch(index, _ -> true);
+      try {
+        var _ = bank.preview(batch.csv(), asFirstLoad, false);
+      } catch (Refused refused) {
+        switch (refused.refusal().cause()) {
+          case Refusal.CONFLICT -> {
+            return OptionalInt.of(batch.lineInFile(refused.refusal().line()));
+          }
+          case Refusal.STALE_BASIS -> overtaken = true;
+          default -> throw explained(batch, refused);
+        }
+      }
+    }
+    return OptionalInt.empty();
   }
 
   /** Returns whether another load has come between. */

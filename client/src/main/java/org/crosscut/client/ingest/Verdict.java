@@ -2,6 +2,7 @@ package org.crosscut.client.ingest;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosscut.client.Failure;
@@ -48,6 +49,27 @@ final class Verdict {
       }
     }
     return again;
+  }
+
+  /**
+   * An earlier load that comes again after corrections is either older than they are, or undoes
+   * them. If a bank lacks some of it, as after a restore, that load is finished and they stay.
+   *
+   * @return what to say of corrections that stay
+   * @throws Failure if the run could do nothing but undo them, and the user must say whether to
+   */
+  Optional<String> judgeCorrections() {
+    if (!file.hasIds() || !past.isRepeat() || file.input.corrects()) return Optional.empty();
+    for (Share share : shares) {
+      var line = share.firstCorrectedSince();
+      if (line.isEmpty()) continue;
+      String place = file.input.at(line.getAsInt());
+      if (doubts != Doubts.SAVED && shares.stream().noneMatch(Share::hasChanges)) {
+        throw new Failure(Advice.mayUndoCorrection(place, share.bankName()));
+      }
+      return Optional.of(Advice.correctionStays(place, share.bankName()));
+    }
+    return Optional.empty();
   }
 
   private DayCount sum(int day) {

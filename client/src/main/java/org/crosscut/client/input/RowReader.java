@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class RowReader {
   private static final int MOST_NAMES = 100_000;
   private static final int OUTSIDERS_SHOWN = 10;
+  static final String NO_MEMBER = "no member at either end";
   private static final Predicate<String> GROUPED_ALIKE =
       Pattern.compile("[1-9]\\d{0,2}([,.'\\h])\\d{3}(\\1\\d{3})*\\n.*\\d\\1\\d{3}[.,]\\d.*")
           .asMatchPredicate();
@@ -180,7 +181,7 @@ final class RowReader {
       requireOutsiders(outsider, amount);
       if (outsiders.size() < MOST_NAMES) outsiders.merge(outsider, 1L, Long::sum);
       if (from == to) {
-        return skipped("no member at either end");
+        return skipped(NO_MEMBER);
       }
     }
     if (holder != null && !holder.equals(fromBank) && !holder.equals(toBank)) {

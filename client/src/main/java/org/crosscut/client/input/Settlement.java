@@ -76,6 +76,8 @@ public final class Settlement implements AutoCloseable {
   private final Worth worth = new Worth();
   private final Line shown = new Line();
   private int lastLine;
+  private long allRows;
+  private long rowsOfNonMembers;
 
   private Notes notes = new Notes(0, false, scratch);
 
@@ -138,6 +140,16 @@ public final class Settlement implements AutoCloseable {
   /** The columns of the {@link Line}s. */
   public String header() {
     return form.header();
+  }
+
+  /** After the reading: how many rows the file has, also those that are skipped. */
+  public long allRows() {
+    return allRows;
+  }
+
+  /** How many of those have no member at either end. */
+  public long rowsOfNonMembers() {
+    return rowsOfNonMembers;
   }
 
   /** Ask after the reading. */
@@ -333,6 +345,8 @@ public final class Settlement implements AutoCloseable {
   }
 
   private Summary settle(Summary read) {
+    allRows = read.rows() + read.skipped().values().stream().mapToLong(Long::longValue).sum();
+    rowsOfNonMembers = read.skipped().getOrDefault(RowReader.NO_MEMBER, 0L);
     notes = new Notes(lastLine, hasVersions(), scratch);
     reported.stream().forEach(notes::leaveOut);
     changes.settle(notes);

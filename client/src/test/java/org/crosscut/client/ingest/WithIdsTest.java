@@ -77,6 +77,28 @@ class WithIdsTest extends Loading {
     assertSaved(transfers, amount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"--correct, 100", "--resume, 200"})
+  void anEarlierLoadMayBeOlderThanACorrectionOrUndoIt(String advice, String amount) {
+    Path first = file(",txn_id", "a,1,b,2,100,T1");
+    load(first);
+    load(file(",txn_id", "a,1,b,2,200,T1"), "--correct");
+    assertRefused(first, "--as-new", "line 2");
+    follow(first, advice);
+    assertSaved(1, amount);
+  }
+
+  @Test
+  void aLoadThatOneBankLacksIsFinishedBesideAnothersCorrections() {
+    Path file = file(",txn_id", "a,1,a,2,1,T1", "b,1,b,2,10,T2");
+    banks.ignoreBatchesAt(0);
+    load(file);
+    banks.ignoreBatchesAt(-1);
+    load(file(",txn_id", "b,1,b,2,20,T2"), "--correct");
+    load(file);
+    assertSaved(2, "21");
+  }
+
   @Test
   void idsThatBeginAgainTheNextDayNeedAScope() {
     load(file(WITH_IDS, "a,1,b,2,1,2027-03-01,1"));

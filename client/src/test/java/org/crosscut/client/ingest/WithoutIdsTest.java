@@ -83,6 +83,37 @@ class WithoutIdsTest extends Loading {
     assertSaved(4, "23");
   }
 
+  @ParameterizedTest
+  @CsvSource({"--resume, 10", "--as-new, 20"})
+  void aNewcomersRowsMakeItAnotherFile(String advice, int paid) {
+    load(file("", rows(0, 10)));
+    banks.seatThird(true);
+    follow(file("", rows(0, 10) + "c,1,c,2,7"), advice);
+    assertEquals(paid, banks.paid(0).intValueExact());
+    assertEquals(7, banks.paid(2).intValueExact());
+  }
+
+  @Test
+  void theLackOfALeaversRowsMakesItAnotherFile() {
+    banks.seatThird(true);
+    load(file("", rows(0, 10) + "c,1,c,2,7"));
+    banks.seatThird(false);
+    follow(file("", rows(0, 10)), "--as-new");
+    assertEquals(20, banks.paid(0).intValueExact());
+  }
+
+  @Test
+  void aFileWithRowsWithinANonMemberIsKnownAfterItJoinsAndLeaves() {
+    Path file = file("", rows(0, 10) + "a,1,c,2,5", "c,1,c,2,7");
+    load(file, "--outsiders");
+    banks.seatThird(true);
+    load(file, "--as-new");
+    assertEquals(7, banks.paid(2).intValueExact());
+    banks.seatThird(false);
+    load(file, "--outsiders --as-new");
+    assertEquals(15, banks.paid(0).intValueExact());
+  }
+
   @Test
   void aBanksOwnFileIsItsPartOfOneForAll() {
     load(file("", "a,1,a,2,1", "b,1,b,2,10"));
