@@ -150,7 +150,8 @@ final class Admins {
   }
 
   /** As the runbook says, a hub whose banks cannot tell it of the members is made again. */
-  void remakeStrandedHubs() {
+  boolean remakeStrandedHubs() {
+    boolean remade = false;
     List<SimulatedHub> able =
         world.hubs.stream().filter(hub -> hub.health().nextRound() > 0).toList();
     assertTrue(able.size() < 2, "OnePublisher");
@@ -163,8 +164,10 @@ final class Admins {
             .filter(bank -> hasLeft(bank.site))
             .forEach(bank -> bank.leaders.clear());
         world.time.after(1000, hub::wipe);
+        remade = true;
       }
     }
+    return remade;
   }
 
   private boolean isStranded(Membership listed) {

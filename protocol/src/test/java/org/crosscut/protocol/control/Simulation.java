@@ -189,8 +189,8 @@ final class Simulation {
     stormy = false;
     time.runFor(45_000);
     if (changing) {
-      admins.remakeStrandedHubs();
-      time.runFor(25_000);
+      boolean remade = admins.remakeStrandedHubs();
+      if (remade) time.runFor(25_000);
     }
     long next = publisher().state.nextRound();
     publisher().request();
