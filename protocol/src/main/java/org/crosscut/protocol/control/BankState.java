@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -100,6 +101,7 @@ public record BankState(
       return (long) Arrays.asList(round, mark, String.valueOf(doubt)).hashCode() << 1 | 1;
     }
 
+    @JsonIgnore
     public boolean isErasure() {
       return ERASED_EARLY.equals(mark);
     }
