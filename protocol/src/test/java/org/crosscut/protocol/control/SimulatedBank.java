@@ -67,7 +67,9 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
       world.admins.logged(seated.members());
     }
     if (world.founders < world.names.size() && !world.admins.hasLeft(site)) {
-      assertTrue(state.loss() == null || (state.loss().round() == 0 && doubt.overrule() != null), "ANewcomerHasLostNothing");
+      assertTrue(
+          state.loss() == null || (state.loss().round() == 0 && doubt.overrule() != null),
+          "ANewcomerHasLostNothing");
     }
     world.invariants.afterCommit();
   }
