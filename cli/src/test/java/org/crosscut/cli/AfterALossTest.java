@@ -87,6 +87,48 @@ class AfterALossTest {
     }
   }
 
+  @Test
+  void aNewSourceStopsNoOtherAndAReplayCountsNoRowTwice() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("north"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      SiteClient north = cluster.client().site("north");
+      Reply skipped = skipThenSaveUnderAnotherKey(north, "before");
+      RestoredSitesTest.awaitWitness(cluster.data("hub-1").resolve("watermarks"));
+      succeed("backup", dir, "north", "--out", scratch.resolve("monday"));
+      north.send(held("lost")).orFail();
+      RestoredSitesTest.awaitWitness(cluster.data("hub-1").resolve("watermarks"));
+      cluster.kill("north-1");
+      Folders.delete(cluster.data("north-1"));
+      succeed("restore", scratch.resolve("monday"), dir);
+      succeed("start", dir, "north-1");
+      awaitRefusal("had at least 2 rows", "status", dir, "--check");
+
+      north.send(Request.putJson("/v1/sources/archive", "{}")).orFail();
+      Reply lost = north.ask("north-1", held("lost"));
+      assertEquals(200, lost.status(), lost.text());
+      assertEquals(skipped.text(), north.ask("north-1", held("before")).text());
+
+      var _ = skipThenSaveUnderAnotherKey(north, "after");
+      Reply unknowable = north.ask("north-1", held("after"));
+      assertEquals(409, unknowable.status(), unknowable.text());
+      awaitRefusal("and has 3", "status", dir, "--check");
+    }
+  }
+
+  private static Reply skipThenSaveUnderAnotherKey(SiteClient bank, String key) {
+    declareHeld(bank, "none");
+    Reply skipped = bank.send(held(key)).orFail();
+    declareHeld(bank, "payment");
+    bank.send(held(key + " again")).orFail();
+    return skipped;
+  }
+
+  private static Request held(String key) {
+    return Request.transfers(key, HELD.getBytes(UTF_8));
+  }
+
   private static void moveOneDiskOfTwo(LocalCluster cluster) throws IOException {
     Path dir = cluster.folder().path();
     succeed("add-voter", dir, "north");

@@ -142,6 +142,12 @@ public final class Intake {
         });
   }
 
+  /** Whether rows that another batch has saved would be saved again: only a new key names them. */
+  public boolean takesAllAsNew(String key, byte[] csv, Terms terms) {
+    return ledger.find(RowNames.ofKey(key)) == null
+        && withRoom(csv, () -> parse(key, csv, terms, true, null).batch().way().equals(Way.KEYS));
+  }
+
   /**
    * Keeps a source's profile in the log, in place of any that it had, and returns it as it is kept.
    *

@@ -63,7 +63,7 @@ record Aftermath(
     if (marks
         .lacked(loss)
         .map(Mark::context)
-        .filter(had -> had.profiles() != marks.digestOfProfiles())
+        .filter(had -> !marks.hasProfiles(had.profiles()))
         .isPresent()) {
       throw new Unavailable(
           ("this bank was restored, and has lost a change of its sources' profiles. Declare the source %s again, as it was when"
@@ -74,23 +74,29 @@ record Aftermath(
 
   /**
    * No watermark tells of a profile that changed in the last second before the loss. So a batch
-   * whose rows an older profile has skipped is read once more, if that saves no row twice.
+   * whose rows a profile has skipped since the loss is read once more, if that saves no row twice.
    */
   Receipt submit(Intake intake, String key, byte[] csv, Terms terms) {
+    // The leap tells the backup's receipts, which stand, from those given since.
+    if (voter.log().isLeader()) leap().exceptionally(_ -> new byte[0]).join();
     Receipt first = intake.submit(key, csv, terms);
     if (!first.replayed() || first.skipped() == 0 || voter.state().unacceptedLoss().isEmpty())
       return first;
     voter.log().awaitCurrent();
+    if (first.position() < positions.last().to()) return first;
     long declaredAt = ledger.declaredAt(terms.source());
     if (declaredAt < first.position()) return first;
     Receipt now = intake.preview(csv, terms, false).receipt();
     if (now.skipped() >= first.skipped() || now.corrected() > 0) return first;
-    if (now.repeated() < first.changes() + first.repeated()) {
+    String again = new Sha256().add(key).hex() + " read again";
+    boolean savedSince = ledger.watermark().position() > first.position();
+    if (now.repeated() < first.changes() + first.repeated()
+        || (savedSince && intake.takesAllAsNew(again, csv, terms))) {
       throw new ApiError(
           409,
-          "under the restored profile, this key has skipped rows that are now payments, and saved others that have no id. Send only the skipped ones, under a new key");
+          "under the restored profile, this key has skipped rows that are now payments, and without ids they might count twice. Unless another batch has saved them, send only the skipped ones, under a new key");
     }
-    return intake.submit(new Sha256().add(key).hex() + " read again", csv, terms);
+    return intake.submit(again, csv, terms);
   }
 
   /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */
