@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import java.nio.ByteBuffer;
 import org.crosscut.site.node.Node;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
@@ -38,6 +39,21 @@ final class Jetty {
     config.jetty.modifyServer(server -> server.setErrorHandler(Jetty::refuse));
     config.jetty.modifyServletContextHandler(
         context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
+    config.jetty.modifyHttpConfiguration(
+        http -> http.addCustomizer((request, _) -> withoutRevalidation(request)));
+  }
+
+  /** An ETag stands for a reply's {@link Notes} alone, yet Javalin would answer 304 by it. */
+  private static Request withoutRevalidation(Request request) {
+    if (!request.getHeaders().contains(HttpHeader.IF_NONE_MATCH)) return request;
+    HttpFields others =
+        HttpFields.build(request.getHeaders()).remove(HttpHeader.IF_NONE_MATCH).asImmutable();
+    return new Request.Wrapper(request) {
+      @Override
+      public HttpFields getHeaders() {
+        return others;
+      }
+    };
   }
 
   /**

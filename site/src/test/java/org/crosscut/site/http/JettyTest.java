@@ -36,6 +36,27 @@ class JettyTest {
     assertEquals(Set.of(200), statuses);
   }
 
+  @Test
+  void aReplyIsSentWholeThoughItsTagIsTheCallers() throws Exception {
+    String tag = "\"notes\"";
+    Javalin server =
+        Javalin.create(
+                config -> {
+                  Jetty.wrap(config, new Bodies(_ -> true));
+                  config.routes.get("/", request -> request.header("ETag", tag).result("news"));
+                })
+            .start("127.0.0.1", 0);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest again =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + "/"))
+              .header("If-None-Match", tag)
+              .build();
+      assertEquals("news", client.send(again, HttpResponse.BodyHandlers.ofString()).body());
+    } finally {
+      server.stop();
+    }
+  }
+
   private static void stopUnderLoad(Set<Integer> statuses) throws InterruptedException {
     Javalin server =
         Javalin.create(
