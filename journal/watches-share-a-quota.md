@@ -17,6 +17,6 @@ All six come from sending watched links through the lists' pool, scores and quot
 Each bank names its own accounts by pseudonyms, so one that is reached twice is one node. The bank ranks and remembers these flows itself, one for each account, and `Omissions` says what was cut.
 
 **Cost.** A bank that watches, or is asked, reads the cut up to three more times, and the asked accounts' shards up to three times. This was not timed at full size. Each pair of peers swaps two more small messages, or three with over nine banks.
-Watched flows get new ids once. Beyond the account's own counterparties, the bank can only count other banks' members, so one that replaces another there is no change. The old way stays for rounds at level 2.
+Watched flows get new ids once. Beyond its own accounts' counterparties, the bank can only count other banks' members, so one that replaces another there is no change. The old way stays for rounds at level 2.
 
 **Test.** `FlowsTest`.

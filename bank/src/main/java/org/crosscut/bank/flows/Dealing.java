@@ -29,6 +29,13 @@ record Dealing(
           .thenComparingInt(Dealing::other)
           .thenComparing(Dealing::isIncoming);
 
+  /** What the links of one pair have in common. */
+  record Pair(int account, boolean isIncoming, int peer, int other) {}
+
+  Pair pair() {
+    return new Pair(account, isIncoming, peer, other);
+  }
+
   /** As the other end has it, if that is this bank's too. */
   Dealing turned(Directory directory) {
     return new Dealing(

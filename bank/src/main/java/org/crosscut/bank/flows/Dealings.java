@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Books;
@@ -29,24 +29,38 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
   /** Of each account, in each direction. */
   static final int MOST_KEPT = 64;
 
-  /** An account's links in one direction, one for each pair. Threads may add in any order. */
+  /** An account's links in one direction. Threads may add in any order. */
   static final class Side {
     private final NavigableSet<Dealing> largest = new TreeSet<>(Dealing.LARGEST_FIRST);
+    private final NavigableSet<Dealing> earlier = new TreeSet<>(Dealing.LARGEST_FIRST);
     private int count;
 
-    private synchronized void add(Dealing dealing) {
-      count++;
-      largest.add(dealing);
-      if (largest.size() > MOST_KEPT) largest.pollLast();
+    private synchronized void add(Dealing dealing, boolean isLast) {
+      if (isLast) count++;
+      NavigableSet<Dealing> kept = isLast ? largest : earlier;
+      kept.add(dealing);
+      if (kept.size() > MOST_KEPT) kept.pollLast();
     }
 
+    /** Of pairs. */
     synchronized int count() {
       return count;
     }
 
+    /** One for each pair. */
     synchronized List<Dealing> largest() {
       return List.copyOf(largest);
     }
+
+    /** Those, and then the pairs' earlier links. */
+    synchronized List<Dealing> all() {
+      return Stream.concat(largest.stream(), earlier.stream()).toList();
+    }
+  }
+
+  private interface Visitor {
+    /** A pair's last link is its largest. */
+    void accept(Dealing link, boolean isLast);
   }
 
   /** How a peer names a link: by the tag of this bank's account, and the {@link Dealing#check}. */
@@ -61,7 +75,7 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     read(
         shards,
         sides::containsKey,
-        one -> sides.get(one.account()).get(one.isIncoming() ? 1 : 0).add(one));
+        (one, isLast) -> sides.get(one.account()).get(one.isIncoming() ? 1 : 0).add(one, isLast));
     return sides;
   }
 
@@ -73,7 +87,7 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     read(
         accounts.stream().map(account -> account % Snapshot.SHARDS).distinct().toArray(),
         accounts::get,
-        one -> {
+        (one, _) -> {
           Name name = new Name(one.peer(), directory.tag(one.account()), one.check(directory));
           if (names.contains(name)) {
             found.merge(
@@ -85,7 +99,7 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     return found;
   }
 
-  private void read(int[] shards, IntPredicate isWanted, Consumer<Dealing> visitor) {
+  private void read(int[] shards, IntPredicate isWanted, Visitor visitor) {
     var readers = new org.crosscut.base.Pool<>(() -> new Reader(this, isWanted, visitor));
     Parallel.forEach(shards.length, i -> readers.use(reader -> reader.read(shards[i])));
   }
@@ -94,11 +108,11 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     private final ShardSource cut;
     private final Directory directory;
     private final IntPredicate isWanted;
-    private final Consumer<Dealing> visitor;
+    private final Visitor visitor;
     private final DaySums sums = new DaySums();
     private final PairDays days;
 
-    Reader(Dealings of, IntPredicate isWanted, Consumer<Dealing> visitor) {
+    Reader(Dealings of, IntPredicate isWanted, Visitor visitor) {
       this.cut = of.cut;
       this.directory = of.directory;
       this.isWanted = isWanted;
@@ -114,12 +128,11 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     private void batch() {
       int found = days.read(sums);
       for (int link = 0; link < found; link++) {
-        // A pair's last link is its largest, and stands for all.
-        if (link + 1 == found || days.pair(link + 1) != days.pair(link)) offer(link);
+        offer(link, link + 1 == found || days.pair(link + 1) != days.pair(link));
       }
     }
 
-    private void offer(int link) {
+    private void offer(int link, boolean isLast) {
       int pair = days.pair(link);
       int other = sums.other(pair);
       boolean isMirror = sums.isIncoming(pair);
@@ -140,8 +153,8 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
               days.firstDay() + days.day(link),
               days.size(link),
               payments.toArray());
-      if (near) visitor.accept(dealing);
-      if (far) visitor.accept(dealing.turned(directory));
+      if (near) visitor.accept(dealing, isLast);
+      if (far) visitor.accept(dealing.turned(directory), isLast);
     }
   }
 }

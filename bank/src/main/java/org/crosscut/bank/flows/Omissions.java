@@ -13,7 +13,7 @@ import org.crosscut.protocol.outcome.Flow;
  * @param links the account's, of which the largest are {@code shown}
  * @param overQuota those shown that were not followed, for want of quota
  * @param unanswered those that were not followed, since the other bank did not or could not answer
- * @param isCutShort whether it had no room for more accounts
+ * @param isCutShort whether it had no room for more accounts, or a peer no quota for more links
  */
 record Omissions(int links, int shown, int overQuota, int unanswered, boolean isCutShort) {
   /** Empty if nothing is left out. */
@@ -34,7 +34,9 @@ record Omissions(int links, int shown, int overQuota, int unanswered, boolean is
               .formatted(unanswered, shown));
     }
     if (isCutShort)
-      sentences.add("The flow is cut off at %d accounts.".formatted(Flow.MOST_ACCOUNTS));
+      sentences.add(
+          "The flow is cut off, since another bank's quota for answers is used up or the flow has %d accounts."
+              .formatted(Flow.MOST_ACCOUNTS));
     return sentences.stream().reduce((first, second) -> first + " " + second);
   }
 

@@ -58,6 +58,11 @@ record Quotas(int accounts) {
     return accounts / 200;
   }
 
+  /** The links that a {@link Tracing} shows to one peer: no more than the hub may get. */
+  int answered() {
+    return submitted();
+  }
+
   /** The links that it picks because they continue those of watched accounts. */
   int sequels() {
     return accounts / 25;

@@ -103,6 +103,11 @@ record Scoring(
     return sizesApart <= LIKE_SIZES[0];
   }
 
+  /** Within three times, as where a mule keeps a part or splits the rest unevenly. */
+  static boolean areRoughlyAlike(int sizesApart) {
+    return sizesApart <= LIKE_SIZES[1];
+  }
+
   /** For a link of which an account has so many at the bank, and so many if of its kind. */
   double rarity(double rate, double rateOfKind, int kind) {
     double rarer = Math.min(StrictMath.log(rate / rateOfKind), mostKind);

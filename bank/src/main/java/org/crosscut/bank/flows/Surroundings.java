@@ -36,8 +36,11 @@ final class Surroundings {
   /** By node of this bank, its number in the ledger. */
   private final Map<Integer, Integer> own = new HashMap<>();
 
-  /** By node, for those and for the watched account's counterparties. */
-  private final Map<Integer, Integer> tags = new HashMap<>();
+  /** Of those, and of their counterparties in the flow. */
+  private final Map<Key, Integer> tags = new HashMap<>();
+
+  /** For an account that this bank knows by its tag, the key by which the tracing reached it. */
+  private final Map<Key, Key> reached = new HashMap<>();
 
   private boolean isCutShort;
 
@@ -53,24 +56,40 @@ final class Surroundings {
     this.tracing = tracing;
     this.largest = links.getFirst().size();
     int account = links.getFirst().account();
-    int centre = node(new Key(directory.bank(), false, tracing.pseudonym(account)));
-    name(centre, account);
-    // Of a counterparty's two links, only one may have been followed.
-    Map<Key, Key> followed = new HashMap<>();
+    Key watched = new Key(directory.bank(), false, tracing.pseudonym(account));
+    name(watched, account);
     Queue<Tracing.Step> open = new ArrayDeque<>();
     for (Dealing link : links) {
       Tracing.Step step = steps.get(link);
       if (step == null) continue;
-      followed.put(farEnd(link), keyOf(step));
+      recognise(link, step);
+      recogniseBeyond(step);
       open.add(step);
     }
     for (Dealing link : links) {
-      int next = node(followed.getOrDefault(farEnd(link), farEnd(link)));
+      Key next = reached.getOrDefault(farEnd(link), farEnd(link));
       tags.put(next, link.otherTag());
       if (link.peer() == directory.bank()) name(next, link.other());
-      join(centre, next, link.isIncoming(), link);
+      join(node(watched), node(next), link.isIncoming(), link);
     }
     while (!open.isEmpty()) goOn(open.remove(), open);
+  }
+
+  /** Each link with an end at this bank says who is at its other end. */
+  private void recogniseBeyond(Tracing.Step step) {
+    Tracing.Visit here = tracing.visit(step);
+    for (int i = 0; i < step.onward().size(); i++) {
+      Tracing.Step next = step.onward().get(i).next();
+      if (here != null) recognise(here.onward().get(i), next);
+      Tracing.Visit there = tracing.visit(next);
+      if (there != null) recognise(there.arrival(), step);
+      recogniseBeyond(next);
+    }
+  }
+
+  private void recognise(Dealing link, Tracing.Step atFarEnd) {
+    reached.put(farEnd(link), keyOf(atFarEnd));
+    tags.put(keyOf(atFarEnd), link.otherTag());
   }
 
   private Key farEnd(Dealing link) {
@@ -84,6 +103,7 @@ final class Surroundings {
   }
 
   private void goOn(Tracing.Step step, Queue<Tracing.Step> open) {
+    isCutShort |= step.isCutShort();
     Tracing.Visit here = tracing.visit(step);
     for (int i = 0; i < step.onward().size(); i++) {
       Tracing.Branch branch = step.onward().get(i);
@@ -96,7 +116,7 @@ final class Surroundings {
       Tracing.Visit there = tracing.visit(branch.next());
       if (there != null) {
         link = there.arrival();
-        name(next, link.account());
+        name(keyOf(branch.next()), link.account());
       }
       join(node(keyOf(step)), next, branch.isIncoming(), link);
       open.add(branch.next());
@@ -107,9 +127,9 @@ final class Surroundings {
     return nodes.computeIfAbsent(key, _ -> nodes.size());
   }
 
-  private void name(int node, int account) {
-    own.put(node, account);
-    tags.put(node, directory.tag(account));
+  private void name(Key key, int account) {
+    own.put(node(key), account);
+    tags.put(key, directory.tag(account));
   }
 
   private void join(int near, int far, boolean isIncoming, @Nullable Dealing link) {
@@ -132,12 +152,12 @@ final class Surroundings {
 
   /** A lasting hash for each account. Those that this bank cannot tell apart are only counted. */
   long[] members() {
-    List<Integer> banks = banks();
+    List<Key> keys = List.copyOf(nodes.keySet());
     long[] unknown = new long[spec.banks().size()];
-    long[] hashes = new long[banks.size()];
+    long[] hashes = new long[keys.size()];
     for (int node = 0; node < hashes.length; node++) {
-      Integer tag = tags.get(node);
-      int bank = banks.get(node);
+      Integer tag = tags.get(keys.get(node));
+      int bank = keys.get(node).bank();
       hashes[node] =
           Hashing.mix(
               spec.numberOf(bank), tag == null ? 0 : 1, tag == null ? unknown[bank]++ : tag);

@@ -2,10 +2,12 @@ package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Asks    = Envelope("flow-ask-N", 1, Symbols(count (tagHigh tagLow check allowance){count}))
  * Answers = Envelope("flow-answer-N", 1, Symbols((isKnown [Step])*))      only if any was asked
- * Step    = pseudonym ticket count (bank isIncoming Step){count}
+ * Step    = pseudonym ticket isCutShort count (bank isIncoming Step){count}
  * </pre>
  */
 final class Tracing {
@@ -54,8 +56,9 @@ final class Tracing {
    *
    * @param pseudonym this round's, and not the one that the hub sees
    * @param ticket by which its own bank finds the {@link Visit}
+   * @param isCutShort whether its bank has left out links, for its {@link Quotas#answered}
    */
-  record Step(int bank, int pseudonym, int ticket, List<Branch> onward) {}
+  record Step(int bank, int pseudonym, int ticket, boolean isCutShort, List<Branch> onward) {}
 
   /** {@code isIncoming} says that the next account is the payer. */
   record Branch(boolean isIncoming, Step next) {}
@@ -63,8 +66,12 @@ final class Tracing {
   /** What is behind one of this bank's steps: the link that led there, and one for each branch. */
   record Visit(Dealing arrival, List<Dealing> onward) {}
 
-  /** A link to follow, or one that has led here, and how many may continue it. */
-  private record Lead(Dealing link, int allowance) {}
+  /**
+   * A link to follow, or one that has led here, and how many may continue it.
+   *
+   * @param asker the bank that gets the answer, which is this one for its own watches
+   */
+  private record Lead(Dealing link, int allowance, int asker) {}
 
   private record Ask(Dealings.Name name, int allowance) {}
 
@@ -74,20 +81,30 @@ final class Tracing {
   private final Peers peers;
   private final LongUnaryOperator scrambler;
   private final Map<List<Integer>, Visit> visits = new HashMap<>();
+
+  /** By asker, how many more links it may be shown. */
+  private final int[] unspent;
+
   private int tickets;
 
-  Tracing(int banks, Dealings dealings, Peers peers, LongUnaryOperator scrambler) {
+  Tracing(int banks, Dealings dealings, Peers peers, Quotas quotas, LongUnaryOperator scrambler) {
     this.banks = banks;
     this.dealings = dealings;
     this.directory = dealings.directory();
     this.peers = peers;
     this.scrambler = scrambler;
+    this.unspent = new int[banks];
+    Arrays.fill(unspent, quotas.answered());
+    unspent[directory.bank()] = Integer.MAX_VALUE;
   }
 
   /** Where each link leads, unless the other bank lacks it or cannot be asked. */
   Map<Dealing, Step> follow(List<Dealing> links) {
     List<Lead> leads =
-        links.stream().filter(this::canAsk).map(link -> new Lead(link, ALLOWANCE)).toList();
+        links.stream()
+            .filter(this::canAsk)
+            .map(link -> new Lead(link, ALLOWANCE, directory.bank()))
+            .toList();
     Map<Dealing, Step> steps = new IdentityHashMap<>();
     follow(1, leads).forEach((lead, step) -> steps.put(lead.link, step));
     return steps;
@@ -186,12 +203,14 @@ final class Tracing {
     for (Ask ask : heard.stream().flatMap(List::stream).toList()) {
       arrivals
           .get(ask.name.peer())
-          .add(Optional.ofNullable(found.get(ask.name)).map(link -> new Lead(link, ask.allowance)));
+          .add(
+              Optional.ofNullable(found.get(ask.name))
+                  .map(link -> new Lead(link, ask.allowance, ask.name.peer())));
     }
     for (Lead lead : asked.get(directory.bank())) {
       arrivals
           .get(directory.bank())
-          .add(Optional.of(new Lead(lead.link.turned(directory), lead.allowance)));
+          .add(Optional.of(new Lead(lead.link.turned(directory), lead.allowance, lead.asker)));
     }
     return arrivals;
   }
@@ -202,11 +221,15 @@ final class Tracing {
             arrivals.stream()
                 .filter(lead -> lead.allowance > 0)
                 .mapToInt(lead -> lead.link.account()));
-    List<List<Lead>> onward =
+    List<List<Dealing>> best =
         arrivals.stream()
-            .map(arrival ->
-                onward(
-                    arrival, sides.getOrDefault(arrival.link.account(), List.of()), hop + 1 < HOPS))
+            .map(one -> best(one, sides.getOrDefault(one.link.account(), List.of()), hop == 1))
+            .toList();
+    int[] granted = grant(arrivals, best);
+    List<List<Lead>> onward =
+        IntStream.range(0, arrivals.size())
+            .mapToObj(
+                i -> onward(arrivals.get(i), best.get(i).subList(0, granted[i]), hop + 1 < HOPS))
             .toList();
     Map<Lead, Step> beyond =
         hop == HOPS ? Map.of() : follow(hop + 1, onward.stream().flatMap(List::stream).toList());
@@ -218,6 +241,7 @@ final class Tracing {
               directory.bank(),
               pseudonym(arrival.account()),
               secret(2, tickets++),
+              granted[i] < best.get(i).size(),
               new ArrayList<>());
       Visit visit = new Visit(arrival, new ArrayList<>());
       for (Lead lead : onward.get(i)) {
@@ -232,25 +256,55 @@ final class Tracing {
     return steps;
   }
 
-  /** The links that best continue one. They share what is left of its allowance. */
-  private List<Lead> onward(Lead arrival, List<Dealings.Side> sides, boolean goesOn) {
+  /**
+   * The links that best continue one, each of another pair. A watched account's link stands for all
+   * of its pair's.
+   */
+  private List<Dealing> best(Lead arrival, List<Dealings.Side> sides, boolean isWatched) {
     record Claim(Dealing link, int points) {}
     Dealing from = arrival.link;
-    List<Dealing> best =
+    Stream<Dealing> ofItsPair =
         sides.stream()
-            .flatMap(side ->
-                side.largest().stream()
-                    .map(link -> new Claim(link, points(from, link, side.count()))))
-            .filter(claim -> claim.points > 0)
-            .sorted(Comparator.comparingInt(claim -> -claim.points))
-            .map(Claim::link)
-            .filter(link ->
-                canAsk(link) && (link.peer() != from.peer() || link.otherTag() != from.otherTag()))
-            .limit(Math.min(arrival.allowance, MOST_AT_AN_ACCOUNT))
-            .toList();
+            .flatMap(side -> side.all().stream())
+            .filter(
+                link -> isWatched && link.pair().equals(from.pair()) && link.date() != from.date());
+    List<Claim> claims = new ArrayList<>();
+    for (Dealing start : Stream.concat(Stream.of(from), ofItsPair).toList()) {
+      for (Dealings.Side side : sides) {
+        side.all().forEach(link -> claims.add(new Claim(link, points(start, link, side.count()))));
+      }
+    }
+    Map<Dealing.Pair, Dealing> best = new LinkedHashMap<>();
+    claims.stream()
+        .filter(claim -> claim.points > 0)
+        .sorted(Comparator.comparingInt(claim -> -claim.points))
+        .map(Claim::link)
+        .filter(link ->
+            canAsk(link) && (link.peer() != from.peer() || link.otherTag() != from.otherTag()))
+        .forEachOrdered(link -> best.putIfAbsent(link.pair(), link));
+    return best.values().stream().limit(Math.min(arrival.allowance, MOST_AT_AN_ACCOUNT)).toList();
+  }
+
+  /** How many of each one's links fit its asker's quota: each one's best, then its second. */
+  private int[] grant(List<Lead> arrivals, List<List<Dealing>> best) {
+    int[] granted = new int[arrivals.size()];
+    for (int turn = 0; turn < MOST_AT_AN_ACCOUNT; turn++) {
+      for (int i = 0; i < granted.length; i++) {
+        int asker = arrivals.get(i).asker;
+        if (turn < best.get(i).size() && unspent[asker] > 0) {
+          unspent[asker]--;
+          granted[i]++;
+        }
+      }
+    }
+    return granted;
+  }
+
+  /** The links that continue one share what is left of its allowance. */
+  private static List<Lead> onward(Lead arrival, List<Dealing> best, boolean goesOn) {
     int rest = goesOn ? arrival.allowance - best.size() : 0;
     return IntStream.range(0, best.size())
-        .mapToObj(i -> new Lead(best.get(i), Math.ceilDiv(rest - i, best.size())))
+        .mapToObj(i -> new Lead(best.get(i), Math.ceilDiv(rest - i, best.size()), arrival.asker))
         .toList();
   }
 
@@ -265,6 +319,7 @@ final class Tracing {
       // The money may have been split among them all, or gathered from them.
       apart = Math.min(apart, Math.abs(next.size() + Sizes.of(links) - Sizes.of(1) - from.size()));
     }
+    if (!Scoring.areRoughlyAlike(apart)) return 0;
     return Scoring.MAIN.joint(turn, apart, Math.abs(days))
         + LENT_POINTS
         - Scoring.points(Scoring.MAIN.crowding(links));
@@ -273,6 +328,7 @@ final class Tracing {
   private static void write(SymbolWriter out, Step step) {
     out.put(SECRET, step.pseudonym);
     out.put(SECRET, step.ticket);
+    out.put(FLAG, step.isCutShort ? 1 : 0);
     out.put(COUNT, step.onward.size());
     for (Branch branch : step.onward) {
       out.put(BANK, branch.next.bank);
@@ -282,7 +338,8 @@ final class Tracing {
   }
 
   private Step read(SymbolReader in, int bank, int hop) {
-    Step step = new Step(bank, in.get(SECRET), in.get(SECRET), new ArrayList<>());
+    Step step =
+        new Step(bank, in.get(SECRET), in.get(SECRET), in.get(FLAG) == 1, new ArrayList<>());
     for (int left = in.getBelow(COUNT, hop == HOPS ? 1 : MOST_AT_AN_ACCOUNT + 1);
         left > 0;
         left--) {

@@ -313,6 +313,80 @@ class FlowsTest extends Rounds {
     assertEquals(List.of(1L, 3, 0), List.of(trail.first().round(), trail.joined(), trail.left()));
   }
 
+  @Test
+  void aWatchedCycleWithALinkOverTheQuotaHasEachPaymentOnce() {
+    List<Integer> ring = List.of(at(0, 0), at(1, 0), at(2, 0));
+    IntStream.range(0, 3)
+        .forEach(n -> weeks.pay(ring.get(n), ring.get((n + 1) % 3), 1e8, LAST_DAY - 5 + n));
+    List<String> watched = ids(IntStream.range(0, 40).mapToObj(n -> at(0, n)).toList());
+    watchlists = _ -> watched;
+    FlowCase flow = around(ring.getFirst(), round());
+    assertEquals(
+        2,
+        flow.arrows().stream()
+            .flatMap(arrow -> arrow.payments().stream())
+            .filter(p -> p.amount().doubleValue() >= 1e8)
+            .count());
+  }
+
+  @Test
+  void laterAndLargerPaymentsOfItsPairsCutNoWatchedChain() {
+    List<Integer> chain = List.of(at(0, 0), at(1, 0), at(2, 0), at(3, 0));
+    IntStream.range(0, 3)
+        .forEach(n -> weeks.pay(chain.get(n), chain.get(n + 1), 1e6, LAST_DAY - 12 + n));
+    weeks.pay(chain.get(0), chain.get(1), 1e9, LAST_DAY - 1);
+    weeks.pay(chain.get(1), chain.get(2), 1e7, LAST_DAY - 3);
+    watchlists = _ -> ids(chain.subList(0, 1));
+    assertLeadsAlong(around(chain.getFirst(), round()), chain, Set.of(1e6, 1e9));
+  }
+
+  @Test
+  void aWatchedFlowChangesWhenAnOwnMulesPayeeIsReplaced() {
+    weeks.pay(at(0, 0), at(0, 1), 1e8, LAST_DAY - 5);
+    weeks.pay(at(0, 1), at(1, 0), 1e8, LAST_DAY - 4);
+    watchlists = _ -> ids(List.of(at(0, 0)));
+    round();
+    weeks.pay(at(0, 1), at(1, 0), -1e8, LAST_DAY - 4);
+    weeks.pay(at(0, 1), at(1, 1), 1e8, LAST_DAY - 4);
+    round();
+    Trail trail = file(0).watchedFlows().trails().getFirst();
+    assertEquals(List.of(1, 1), List.of(trail.joined(), trail.left()));
+  }
+
+  @Test
+  void aBankShowsAWatcherNoUnlikePaymentAndNoMorePairsThanTheHubMayGet() {
+    List<Integer> watched = IntStream.range(0, 5).mapToObj(n -> at(0, n)).toList();
+    watchlists = _ -> ids(watched);
+    // These use up the watcher's quota, so nothing else is followed.
+    IntStream.range(0, 15).forEach(n -> weeks.pay(at(0, n % 5), at(1, n), 1e7, LAST_DAY - 5));
+    IntStream.range(0, 15).forEach(n -> weeks.pay(at(1, n), at(2, n), 8e7, LAST_DAY - 4));
+    assertEquals(0, foreignPairs(watched, round()));
+
+    IntStream.range(15, 165).forEach(n -> weeks.pay(at(1, n % 15), at(2, n), 1e7, LAST_DAY - 4));
+    long shown = foreignPairs(watched, round());
+    assertTrue(shown > 0 && shown <= accountsAt(1).count() / 50, shown + " pairs");
+    String omitted = file(0).omittedAround(ids(watched).getFirst()).orElseThrow();
+    assertTrue(omitted.contains("another bank"), omitted);
+  }
+
+  private long foreignPairs(List<Integer> watched, FlowTable atHub) {
+    return watched.stream()
+        .flatMap(account -> around(account, atHub).arrows().stream())
+        .filter(arrow -> arrow.payments().isEmpty())
+        .count();
+  }
+
+  /** The last first. */
+  private IntStream accountsAt(int bank) {
+    return IntStream.range(0, ACCOUNTS)
+        .map(a -> ACCOUNTS - 1 - a)
+        .filter(a -> weeks.bank(a) == bank);
+  }
+
+  private int at(int bank, int place) {
+    return accountsAt(bank).skip(place).findFirst().orElseThrow();
+  }
+
   /** Other banks' accounts have no names, so this goes by their banks and the known amounts. */
   private void assertLeadsAlong(FlowCase flow, List<Integer> path, Set<Double> amounts) {
     List<Integer> reached = List.of(0);
