@@ -117,3 +117,246 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [`overrule` and `replace` acted on the wrong folder, or refused](overrule-and-replace.md)
 - [`reconcile` crashed during an upgrade](reconcile-during-an-upgrade.md)
 - [`verify` compared the wrong things](verify-compares-the-wrong-things.md)
+
+## Bugs of release 0.5, and of their fixes
+
+- [6,000 bad records in a row caused no stop (G24)](bad-records-over-partitions.md)
+- [A BIC that was declared with XXX covered nothing else (I11)](bic-with-xxx.md)
+- [A `group.id` in the client's file split a topic between banks (G17)](group-id-of-the-config.md)
+- [A bad mapped page could escape the check for damage](late-fault-of-a-mapped-file.md)
+- [A bank restored from before its feed passed lost records (CA18)](restore-from-before-the-feed.md)
+- [A bank that had had a loss could not read its own checkpoint (RB4)](a-loss-spoils-the-checkpoint.md)
+- [A bank that was lost with the hub could not be removed (M6)](bank-lost-with-the-hub.md)
+- [A bank whose engine could not start was healthy (T13)](an-engine-that-cannot-start.md)
+- [A bank with only standing orders lost them (B1)](standing-orders-at-one-bank.md)
+- [A bank's own pairs vouched for their payees (E1)](own-pairs-counted-twice.md)
+- [A change of members falsified a ring's past (V5, V14, C3)](past-shrinks-with-the-members.md)
+- [A changeover on a half-loaded day saved that half again (P9)](changeover-within-an-old-file.md)
+- [A checkpoint was published without its files (J4)](a-checkpoint-without-its-files.md)
+- [A compressed backlog filled the heap (G16)](compressed-backlog-fills-the-heap.md)
+- [A corrected full reversal had nothing to reverse (B25)](corrected-full-reversal.md)
+- [A corrected payee left its old mirror (B24)](corrected-payee-left-its-mirror.md)
+- [A correction restarted an undated row's window (CA14)](correction-restarted-the-window.md)
+- [A credit that arrived alone was saved as a payment (G9)](lone-credit-in-a-topic.md)
+- [A delete with only its key was dropped (I6)](a-delete-with-only-its-key.md)
+- [A deleted topic of dead letters held up the feed (G14)](deleted-topic-of-letters.md)
+- [A dismissal erased that of another clustering (V3, V4, H4)](one-dismissal-for-each-id.md)
+- [A dismissed watched flow hid a new member (VB4)](dismissed-watched-flow-hides-a-member.md)
+- [A download that broke off logged a stack trace (J26)](a-broken-download-logs-a-stack-trace.md)
+- [A failed sync of the audit log was forgotten (Y4)](a-failed-audit-sync-was-forgotten.md)
+- [A failing disk and a restart stopped the site (H1)](a-failing-disk-and-a-restart.md)
+- [A fan-in lacked the payers at its own bank (V11)](fan-lacks-its-inner-payers.md)
+- [A feed stopped a load halfway (J11, B18)](feed-during-a-load.md)
+- [A file could not come again after corrections (OA9)](file-again-after-corrections.md)
+- [A file dropped receipts from non-members that shared an id (B4, I34)](ids-of-non-members-in-a-file.md)
+- [A file ignored the default source's profile (B22)](default-profile-for-files.md)
+- [A file of 0.3 with a decomposed accent was saved again (P8)](old-files-with-accents.md)
+- [A file of 0.4 was saved again after an admission (P16)](old-files-after-an-admission.md)
+- [A file of 0.4 with a failed row was saved again (P4)](old-files-with-failed-rows.md)
+- [A file of 0.4 with a late booking was saved again (P5)](old-files-with-late-bookings.md)
+- [A file of receipts from 0.4 was saved again (P7)](old-files-of-receipts.md)
+- [A file that undid a correction passed in silence (CB5)](a-file-that-undoes-a-correction.md)
+- [A file that was cut inside its last field was saved (I3)](cut-inside-the-last-field.md)
+- [A file's delete with no version recorded none (B20)](version-of-a-merged-row.md)
+- [A flag let an unknown source pass (CA7)](unknown-source-with-a-flag.md)
+- [A flag that was an object counted as paid (CA9)](nested-flag-counts-as-paid.md)
+- [A format with hh for HH read mornings as midnight (CA23)](hours-with-no-half-of-the-day.md)
+- [A hub that woke from a pause served an old clustering unmarked (RA1)](paused-hub-drops-the-mark.md)
+- [A hung disk hung the metrics (T5)](a-hung-disk-hangs-the-metrics.md)
+- [A later payment cut a watched chain (VB3)](later-payment-cuts-a-watched-chain.md)
+- [A lead listed strangers as having left it (V6, V15, C5)](strangers-listed-as-left.md)
+- [A leader with a slow disk kept the lead (H12)](a-slow-leader-kept-the-lead.md)
+- [A live and a staging cluster each saved half of a topic (CA10)](two-clusters-share-a-group.md)
+- [A live row's far date in `deleted_at` deleted it (IB1)](far-dates-are-no-deletions.md)
+- [A load with ids killed a voter of 96 MiB (B17)](ids-killed-a-small-voter.md)
+- [A long profile ended `consume` with 431 (G29)](long-profile-gets-431.md)
+- [A look-up got 304 after a new clustering (VB2)](not-modified-after-a-new-clustering.md)
+- [A loss to retention was passed if the topic had been empty (G13)](retention-after-an-empty-run.md)
+- [A lost bank's consent blocked its own removal (M5)](lost-clerk-blocks-its-removal.md)
+- [A lost standby's alert said that rounds were refused (T11)](a-lost-standby-pages-of-refused-rounds.md)
+- [A masked or mistyped IBAN became the bank's own account (I25)](masked-ibans-as-own.md)
+- [A member's name in other case was a non-member's (CA22)](a-member-in-other-case.md)
+- [A merged ring's id lost a successor that dropped out (V7)](merged-id-loses-its-successor.md)
+- [A mirror that is slightly off passes as exact income (CA13)](mirror-that-is-slightly-off.md)
+- [A moved voter was not announced (H13)](a-moved-voter-is-not-announced.md)
+- [A name was declared for a bank that is no member (I26)](a-name-for-no-member.md)
+- [A named load counted twice after a join (M10)](named-load-after-a-join.md)
+- [A named load counted twice after it had been resumed (B7)](load-id-after-resume.md)
+- [A nested `transaction.id` became the transfer's id (G6)](nested-field-becomes-the-id.md)
+- [A nested field in Parquet was taken for the transfer's status (CA25)](a-nested-status-in-parquet.md)
+- [A new decimal mark scaled JSON numbers (G12)](new-decimal-mark-scales-amounts.md)
+- [A new source doubled the rows of release 0.4 (P6)](new-source-over-release-0-4.md)
+- [A new source stopped all others during a loss (RB2)](new-source-stopped-ingest-during-a-loss.md)
+- [A pacs.008 and a statement counted one payment twice (I14)](one-payment-two-references.md)
+- [A page that stood open deleted a colleague's case (V2)](old-tab-deletes-a-case.md)
+- [A part that was cut to no bytes was passed over (I22)](emptied-parts.md)
+- [A partition that was given as INPUT lost its column (I5)](partition-given-by-itself.md)
+- [A payee that moved to another bank left its mirror (CA16)](mirror-of-a-moved-payee.md)
+- [A payment that was booked and settled on different days was refused (I33)](settled-and-booked-on-two-days.md)
+- [A payment that was booked, reversed and booked again counted 0 (I1)](booked-reversed-and-booked-again.md)
+- [A payment to a non-member was skipped under a known id (B5)](non-member-conflict-skipped.md)
+- [A pending row took back the payment that it had become (I16, B10)](pending-rows-loaded-again.md)
+- [A rebuilt hub had a bank free published labels (M2)](rebuilt-hub-frees-labels.md)
+- [A rebuilt hub said that nothing had been published (RA8)](rebuilt-hub-denies-clusterings.md)
+- [A receipt that was corrected after a join stayed in the total (CA17)](receipt-corrected-after-a-join.md)
+- [A removed bank took a rebuilt hub (M13)](removed-bank-takes-a-rebuilt-hub.md)
+- [A replay after a restore counted rows twice (RB1)](replay-after-a-restore-counted-twice.md)
+- [A replay after a restore undoes a newer update (OA1)](a-replay-undoes-a-newer-update.md)
+- [A replayed cut of 0.2 erased rows in silence (P21, J2)](rows-that-0-2-erased.md)
+- [A restart made a voter forget a worker that was down (T4, OA4)](added-worker-is-forgotten.md)
+- [A restart while a dead voter was being replaced stopped the site (RA2)](restart-while-replacing-a-voter.md)
+- [A restore as root locked the node out (P12)](restore-as-root.md)
+- [A restore revived a withdrawn word (P1, P2, M7)](restore-revives-a-word.md)
+- [A restored audit log gave its numbers again (P13)](a-restore-gives-audit-numbers-again.md)
+- [A restored bank gave positions twice (RA3)](positions-after-a-restore.md)
+- [A restored bank read batches by the backup's profile (OA2)](restore-reads-by-an-old-profile.md)
+- [A restored bank's records were read by the backup's profile (G11)](restore-rereads-by-an-old-profile.md)
+- [A return that named no party was left out like a fee (I30)](returns-with-no-parties.md)
+- [A return that only its code marked was a new payment (I12)](returns-by-their-code.md)
+- [A ring was steady on the word of a restored bank (OA8)](steady-on-a-guess.md)
+- [A rollback during the hub's outage went unnoticed (P20, J1)](only-the-hub-was-a-witness.md)
+- [A rolling export was refused after a join (CB2)](rolling-export-after-a-join.md)
+- [A rollout could stop a site (Y3)](a-rollout-could-stop-a-site.md)
+- [A rotated token ended a running feed (G28)](rotated-token-ends-the-feed.md)
+- [A round's key was forgotten at a takeover (M11)](round-key-lost-at-a-takeover.md)
+- [A round's number left with the only bank that knew it (J13)](number-leaves-with-a-bank.md)
+- [A second analyst's note erased the first (V1)](second-note-erases-the-first.md)
+- [A single payment was a chain (V13)](single-payment-is-a-chain.md)
+- [A site at level 1 was cut off by its neighbours' upgrade (OA6)](upgrade-cuts-off-level-one.md)
+- [A standby that had been cut off skipped a clustering for good (RA9)](standby-skips-a-clustering.md)
+- [A start on empty disks erased the count of lost rows (OA3)](empty-start-forgot-the-lost-rows.md)
+- [A statement that was headed by a domestic number split its account (I35)](a-statement-headed-by-a-number.md)
+- [A statement with no references counted twice when it was fetched again (I15)](a-statement-fetched-again.md)
+- [A stored profile did not say whose a statement is (I20)](stored-names-and-the-holder.md)
+- [A stream was forgotten before its rows (B12)](stream-forgotten-before-its-rows.md)
+- [A stream's rows never became edges after a join (M9)](stream-resent-after-a-join.md)
+- [A takeover gave an earlier refusal a false cause (RA4)](takeover-gives-a-false-cause.md)
+- [A time outranked every numbered version (CA24)](times-outranked-numbers.md)
+- [A topic that moved back caused no stop (G20)](topic-moves-back.md)
+- [A topic with no id that was made again was read on (G2)](remade-topic-without-id.md)
+- [A truncated partition was read on once it had grown (G4)](truncated-partition-read-on.md)
+- [A value that was declared for one column changed the others (I7)](one-value-for-every-column.md)
+- [A voter that could not audit still made changes (V19, H6)](changed-without-a-record.md)
+- [A voter that lagged denied a pinned case (H3, J12)](lagging-voter-denies-a-case.md)
+- [A watched flow counted a payment twice (VB1)](watched-flow-counts-a-payment-twice.md)
+- [A word that was withdrawn unheard still counted (M1)](withdrawn-word-counts.md)
+- [A worker's troubles showed nowhere (T9)](a-workers-troubles-show-nowhere.md)
+- [A wrong rate could not be corrected (CA5)](wrong-rate-could-not-be-corrected.md)
+- [A zeroed refund replaced its payment (B28)](zeroed-refund.md)
+- [Accounts that a spreadsheet had grouped in thousands were new accounts](accounts-grouped-in-thousands.md)
+- [Accounts were shown while the audit log could not be synced (H5)](accounts-shown-while-syncs-fail.md)
+- [An answered draft did not load its file (I27)](drafts-that-did-not-load.md)
+- [An erased batch could not be sent again (P22)](keys-of-erased-batches.md)
+- [An export replaced the user's own files (CA1)](export-destroys-the-input.md)
+- [An id outlived its last transfer (B26)](ids-booked-ahead.md)
+- [An insert after its delete was refused (I24)](an-insert-after-its-delete.md)
+- [An island of two accounts showed their payment to every site (T3)](island-shows-its-amount.md)
+- [An odd stream ended `consume` at every start (G18)](odd-stream-ends-consume.md)
+- [An old version came back once its correction was forgotten (CA15)](old-version-after-its-correction-left.md)
+- [An open transaction hid the backlog (CA11)](open-transaction-hides-the-backlog.md)
+- [An outage multiplied dead letters (CA19)](outage-multiplies-dead-letters.md)
+- [An unclean election in a quiet partition was missed (G5)](unclean-election-in-a-quiet-partition.md)
+- [An undated payment could not be given its day (B9)](a-day-could-not-be-added.md)
+- [An update of a row from release 0.4 counted beside it (OA7)](changes-of-rows-from-0-4.md)
+- [An update of the sign or the payer left the old row too (I29)](updates-that-change-the-name.md)
+- [An update that came as an insert and a delete erased its payment (I2)](an-update-as-insert-and-delete.md)
+- [An upgrade of the brokers made a topic count twice (G3)](broker-upgrade-counts-a-topic-twice.md)
+- [Another cluster's backup was restored, and expelled a bank (P3)](another-clusters-backup.md)
+- [Any outage let a parted standby depose the hub (RA5, OA11)](parted-standby-is-promoted.md)
+- [Applicants that were admitted out of order waited in silence (M8, M14, M15)](applicants-out-of-order.md)
+- [Audit lines did not say which lead was meant (V20)](audit-lines-name-no-lead.md)
+- [Audit lines named no bank or voter (P11)](audit-lines-name-no-bank.md)
+- [Changes in parts were applied in the order of their names (CA8)](parts-in-the-order-of-text.md)
+- [Correcting a non-member's account left both receipts (J10)](corrected-non-member-account.md)
+- [Corrections before a changeover were skipped (CA6)](corrections-before-a-changeover.md)
+- [Damaged Parquet could load (Y5)](parquet-without-checksums.md)
+- [Debits and credits were read as deletes and creates (CA12)](debits-read-as-deletes.md)
+- [Deletes overtook their inserts after partitions were added (G25)](deletes-overtake-inserts.md)
+- [Deletes passed on a day that had no ids (CA3)](deletes-on-a-day-without-ids.md)
+- [Deletes under other names were read as payments (I23)](deletes-under-other-names.md)
+- [Delta's change feed was applied in the order of its rows (I17)](changes-in-the-order-of-rows.md)
+- [Different dead letters shared an origin (G27)](origins-repeat-in-a-new-topic.md)
+- [Erased rows were called already saved (B27)](erased-rows-passed-for-saved.md)
+- [Every site saw who watches, and the hub the order of payments (T6, J33)](every-site-sees-a-watch.md)
+- [Forgotten mirrors got owned rows refused (B13)](mirrors-moved-the-horizon.md)
+- [Four voters of five wait for the fifth (H10)](four-of-five-wait-for-the-fifth.md)
+- [Households became rings when a bank left (M4)](households-after-a-departure.md)
+- [Hubs never caught up once every founder had left (J28)](every-founder-leaves.md)
+- [In a file, a later version lost its booking day (B8)](day-of-a-merged-row.md)
+- [Like rows changed after a departure (M12)](like-rows-after-a-departure.md)
+- [Many light payments between small communities pass the traffic bound (LA1)](small-communities-pass-the-bound.md)
+- [Messages could contradict their own totals (I21)](totals-of-messages.md)
+- [NULL or NOTPROVIDED passed for a non-member (I9)](placeholder-for-a-bank.md)
+- [Nested fields dropped payments and fixed the currency (G23)](nested-fields-drop-payments.md)
+- [Next month's standing orders passed for a grown file (J3)](undated-files-that-grow.md)
+- [No Italian IBAN matched its bank's code (I8)](italian-bank-codes.md)
+- [Offsets that started again hid new ids (CA26)](offsets-hid-new-ids.md)
+- [On Kubernetes, a changed secret revoked no token (Y1)](a-changed-secret-revokes-nothing.md)
+- [On Kubernetes, a round could kill its voter (Y2)](a-round-could-kill-its-pod.md)
+- [One file counted twice under two sources (B23)](ids-by-source-never-in-doubt.md)
+- [One flipped bit at a voter banned another (H2)](one-bit-bans-a-voter.md)
+- [One flipped bit kept a voter from starting (H8)](one-bit-in-whereabouts.md)
+- [One large record stopped the feed at every start (G15)](large-record-stops-the-feed.md)
+- [One moved disk of two counted as a loss (H11)](one-moved-disk-of-two.md)
+- [One record in dollars made dead letters of 300 in euros (G21)](good-records-blamed-for-a-currency.md)
+- [One round without the search renamed every flow (V22)](round-without-flows-renames-them.md)
+- [One row that was booked ahead closed today (CA2)](horizon-closed-today.md)
+- [Ordinary folders of parts were refused (I28)](ordinary-parts-refused.md)
+- [Other banks' IBANs became the file's own accounts (I10)](other-banks-ibans-as-own.md)
+- [Padded ids in Parquet counted twice (CA21)](padded-ids-in-parquet.md)
+- [Partitions by reporting bank escaped their guard (I19)](partitions-by-a-full-bic.md)
+- [Parts of a failed write, and unfinished copies, were read (I18)](uncommitted-parts.md)
+- [Payments with non-members counted twice if they came in two ways (B14)](non-members-in-two-ways.md)
+- [Payments with non-members were dropped before the horizon (B15)](non-members-before-the-horizon.md)
+- [Pinned cases kept a voter down (V17)](pinned-cases-keep-a-voter-down.md)
+- [Readers of cases killed a voter (V18)](readers-of-cases-kill-a-voter.md)
+- [Receipts replaced each other under ids by account (CB1)](receipts-replaced-under-account-scope.md)
+- [Receipts with no id were dropped as mirrors (CA4)](nameless-receipts-in-batches.md)
+- [Refused tokens left no address (T7)](refused-tokens-leave-no-address.md)
+- [Removing the voter that computes hung the round (H14, E4)](removed-voter-hangs-the-round.md)
+- [Resent dead letters counted twice after a restore (G10)](restore-counts-resent-letters-twice.md)
+- [Resuming a named load left out its rest (B19)](resuming-a-named-load.md)
+- [Saved offsets counted twice under other ids (CB3)](saved-offsets-under-new-ids.md)
+- [Skipping legs dropped a payment with its own id (B2)](legs-that-share-an-id.md)
+- [Standing orders were lost after a join (CB4)](standing-orders-after-a-join.md)
+- [Standing orders with non-members were saved only once (B6)](non-member-standing-orders.md)
+- [Stricter readers refused or misread ordinary files (IB5)](ordinary-files-after-stricter-readers.md)
+- [The advice to add `--header` turned payments round (G7)](second-header-in-a-topic.md)
+- [The console misled after changes (C1, C2, C4, C6, C7, C8, C9, C10)](console-from-night-to-night.md)
+- [The fee for a return was read as a reversal (IB4)](fee-taken-for-a-return.md)
+- [The hub was healthy while a bank refused every round (T10)](a-healthy-hub-with-no-rounds.md)
+- [The ledger's rules of level 3](rules-of-level-3.md)
+- [The members of a case or a flow were downloaded without amounts (V12)](members-download-lacks-amounts.md)
+- [The model of sweeps failed on two further seeds (J29)](sweep-model-on-an-empty-ledger.md)
+- [The replaced files of a Delta or Iceberg table were read (I4)](replaced-files-of-a-table.md)
+- [The reversal of a return did not bring its payment back (I13)](the-reversal-of-a-return.md)
+- [The standby called a running round published (M16)](standby-publishes-early.md)
+- [The standby's watermark was never asked for (RA7)](the-standby-was-not-asked.md)
+- [Three seeds of the simulation of rounds (J27)](three-seeds-of-the-simulation.md)
+- [Three voters were rolled back unnoticed (P15)](three-voters-rolled-back.md)
+- [Tombstones were dropped in silence (G19)](tombstones-dropped.md)
+- [Topics with no ids shared one position (G1)](topics-without-ids-share-offsets.md)
+- [Two accounts' entry numbers collided (B11)](entry-numbers-of-two-accounts.md)
+- [Two banks' errors at the same accounts added up to more than ε (E2)](banks-errors-add-up.md)
+- [Two changing calls were never audited (P10, H7, V21)](puts-were-not-audited.md)
+- [Two equal entries under one reference counted once (I32)](equal-entries-under-one-reference.md)
+- [Two files under one load id lost their common rows (B21)](two-files-under-one-load-id.md)
+- [Two killed voters were said to have run out of memory (E3)](two-lost-nodes-blamed-on-memory.md)
+- [Two lost banks could not be removed (J23)](two-lost-banks.md)
+- [Two non-members shared a name (CB6)](two-non-members-shared-a-name.md)
+- [Two parted banks removed each other, and both hubs published (M3)](parted-banks-remove-each-other.md)
+- [UUIDs were taken for mistyped IBANs (IB2)](uuids-taken-for-ibans.md)
+- [Undated ids doubled if they were booked after they came (B16)](undated-ids-booked-later.md)
+- [Under a German locale a dead voter was not known to be dead (H9)](locale-hides-a-dead-voter.md)
+- [Unreadable batches were not counted (T8)](bad-batches-were-not-counted.md)
+- [Watched accounts lost their flows, and took others' (E5, E6, V8, V9, V10, V16)](watches-share-a-quota.md)
+- [Watches showed unlike pairs of other banks, without limit (VB5)](watch-shows-unlike-pairs.md)
+- [Yen were saved as euros (G22)](yen-saved-as-euros.md)
+- [`--accept-loss` passed gaps that no stop had named (G26)](accept-loss-passes-unnamed-gaps.md)
+- [`consume` ended if it started in an outage (CA20)](consume-starts-in-an-outage.md)
+- [`consume` took `--skip legs` and ignored it (G8)](skip-legs-on-a-topic.md)
+- [`hosts` took options and ignored them (T12)](hosts-ignores-its-options.md)
+- [`run` made two banks of one BIC (I31)](two-banks-of-one-bic.md)
+- [`up` shortened a window (T2)](up-shortens-a-window.md)
+- [`up` undid a bank's refusal to search for flows (T1)](up-undoes-a-no-to-flows.md)
+- [systemd restarted a removed voter for ever (Y6)](a-removed-voter-restarts-for-ever.md)
