@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,13 +18,22 @@ import org.junit.jupiter.api.Test;
 
 /** A position holds only in the history in which it was saved. */
 class HistoryTest extends OnABroker {
+  private static final String NO_ROWS = "from_bank,from_account,to_bank,to_account,amount\n";
+
+  private static String refusalOf(Request request) {
+    try {
+      return scene.bank().ask("a-1", request).text();
+    } catch (IOException notYetStarted) {
+      return "";
+    }
+  }
+
   /** Saves offsets as release 0.5 did. */
   private static void saveAsBefore(String topic, String stream, int last) {
-    byte[] none = "from_bank,from_account,to_bank,to_account,amount\n".getBytes(UTF_8);
     scene
         .bank()
         .send(
-            Request.transfers(stream, none)
+            Request.transfers(stream, NO_ROWS.getBytes(UTF_8))
                 .withHeader("Load", Load.OF_TOPIC + stream + " 0 " + last + " " + topic))
         .orFail();
   }
@@ -144,6 +154,13 @@ class HistoryTest extends OnABroker {
     expired.once();
     expired.deleteBefore(1);
     scene.restoreBank();
+    // The bank's own guard comes first. The feed's must hold once an operator has waived that.
+    Request probe = Request.transfers("probe", NO_ROWS.getBytes(UTF_8));
+    assertTrue(
+        Tasks.await(
+            Scene.PATIENCE,
+            () -> refusalOf(probe).contains("has lost a change of its sources' profiles")));
+    scene.bank().send(Request.postJson("/v1/accept-loss", Map.of())).orFail();
 
     assertEquals(before, scene.books());
     expired.refused("expired-0 has deleted the offsets 0 to 0");
