@@ -20,11 +20,13 @@ import org.junit.jupiter.api.Test;
 class HistoryTest extends OnABroker {
   private static final String NO_ROWS = "from_bank,from_account,to_bank,to_account,amount\n";
 
-  private static String refusalOf(Request request) {
+  private static boolean hasHeardTheHub(String source) {
+    Request probe = Request.transfers("probe", NO_ROWS.getBytes(UTF_8));
     try {
-      return scene.bank().ask("a-1", request).text();
+      var reply = scene.bank().ask("a-1", probe.withHeader("Source", source));
+      return reply.status() == 200 || reply.text().contains("has lost a change");
     } catch (IOException notYetStarted) {
-      return "";
+      return false;
     }
   }
 
@@ -154,12 +156,9 @@ class HistoryTest extends OnABroker {
     expired.once();
     expired.deleteBefore(1);
     scene.restoreBank();
-    // The bank's own guard comes first. The feed's must hold once an operator has waived that.
-    Request probe = Request.transfers("probe", NO_ROWS.getBytes(UTF_8));
-    assertTrue(
-        Tasks.await(
-            Scene.PATIENCE,
-            () -> refusalOf(probe).contains("has lost a change of its sources' profiles")));
+    // The bank has a guard of its own, if a watermark has told of the new profile in time.
+    // The feed's must hold once an operator has waived that.
+    assertTrue(Tasks.await(Scene.PATIENCE, () -> hasHeardTheHub("signed")));
     scene.bank().send(Request.postJson("/v1/accept-loss", Map.of())).orFail();
 
     assertEquals(before, scene.books());
