@@ -120,6 +120,8 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 
 ## Bugs of release 0.5, and of their fixes
 
+[One page](cost-of-the-fixes-to-0-5.md) times these fixes together.
+
 - [6,000 bad records in a row caused no stop (G24)](bad-records-over-partitions.md)
 - [A BIC that was declared with XXX covered nothing else (I11)](bic-with-xxx.md)
 - [A `group.id` in the client's file split a topic between banks (G17)](group-id-of-the-config.md)
