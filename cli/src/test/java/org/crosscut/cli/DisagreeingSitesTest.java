@@ -20,6 +20,7 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Request;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.backup.MarkBook;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,13 +44,26 @@ class DisagreeingSitesTest {
       awaitRefusal("hub lists other banks", "status", sites.folder("north"), "--check");
       refuse("north lists other banks", "round", sites.folder("hub"), "--k", 2);
 
+      Path file =
+          Files.writeString(
+              scratch.resolve("north.csv"), "from_account,to_account,amount\n1,2,9\n2,3,1\n");
+      succeed("ingest", sites.folder("north"), file);
+      Path book = sites.config("hub-1").resolveSibling("data/watermarks");
+      assertTrue(
+          Tasks.await(Duration.ofSeconds(60), () -> !new MarkBook(book, 3).kept(0).isEmpty()));
+
       Files.writeString(config, right);
       sites.start("north-1").onExit().join();
       assertContains(sites.output("north-1"), "numbers the banks as [north, west, south]");
+      assertContains(sites.output("north-1"), "load again, and run accept-loss");
 
       Folders.delete(Path.of(NodeConfig.read(config).data()));
       sites.start("north-1");
+      awaitRefusal("lost_data", "status", sites.folder("hub"), "--check");
+      succeed("ingest", sites.folder("north"), file);
+      succeed("accept-loss", sites.folder("north"), "north");
       awaitSuccess("status", sites.folder("hub"), "--check");
+      succeed("round", sites.folder("hub"), "--k", 1);
     }
   }
 

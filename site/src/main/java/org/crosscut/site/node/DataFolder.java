@@ -58,7 +58,7 @@ final class DataFolder {
         if (begins(found, banks) || begins(banks, found)) return;
         throw new IOException(
             ("the data in %s numbers the banks as %s, but the configuration has %s. Put the list"
-                    + " back, or start all of the site's voters on empty folders and load again")
+                    + " back, or start all of the site's voters on empty folders, load again, and run accept-loss")
                 .formatted(Disk.parent(file), found, banks));
       } catch (FormatException e) {
         LOG.warn("rewriting {}: {}", file, e.getMessage());
