@@ -1,18 +1,18 @@
-# A replay after a restore undoes a newer update (OA1)
+# A replay after a restore undid a newer update (OA1)
 
-**Found by** a tester of the operator's tools. **It is still open.**
+**Found by** a tester of the operator's tools.
 
 **How it showed.** A feed with no versions went on after a restore, and changed a payment to 300. The lost batches were then sent again, with the older change to 200, and the clustering had 200.
 
-**Cause.** Such updates have no order but that of their arrival, and a restored bank cannot tell a lost batch from a new one. Its watermark names only the last lost key.
+**Cause.** Such updates have no order but that of their arrival. A restored bank that gets the unknown keys X and Y sees the same whether both are lost ones in order, or X is new and Y lost.
+The right result is Y's in one case and X's in the other, so no rule can take both batches and be right.
 
-**What was done.** The runbook now stops the feeds first, and lets them go on after the replay.
+**Fix.** Until the loss is accepted, an update marks its name, and a marked name takes no second change unless a version, or the offsets of one stream, order the two. A delete of an unknown id is recorded too, since its insert may be lost.
+The key that the watermark names is the newest lost one, and leaves no mark. The refusal advises the header `In-Order`, under which a batch's updates apply even if its key is known, so that one pass in order ends right whatever came before.
 
-Two fixes were weighed, and neither was built.
+Applying a known key's updates again without that word would have passed the script. But a second replay of only the lost batches would then undo the feed's newer ones.
 
-| Option | Why not |
-|---|---|
-| Apply a known key's updates again while a loss is open | It helps only if the newer batch is sent a second time, and lets a late retry undo a later batch |
-| Refuse updates while a loss is open, unless a header marks them as sent again | It would work, but every documented way of sending them again would need that header |
+**Cost.** A replay that is in order, and changes one id twice with no version or offsets, needs the header too. A voter that has just started catches up before it takes a batch.
+The marks are in the log, so they wait for level 3.
 
-**Test.** `AfterALossTest`, as a known bug.
+**Tests.** `RecoveryTest` draws 300 histories and follows the advice; `AfterALossTest`.

@@ -28,7 +28,6 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -113,6 +112,8 @@ class AfterALossTest {
       var _ = skipThenSaveUnderAnotherKey(north, "after");
       Reply unknowable = north.ask("north-1", held("after"));
       assertEquals(409, unknowable.status(), unknowable.text());
+      Reply twice = north.ask("north-1", held("its second sending"));
+      assertEquals("order", twice.json().path("cause").asString(), twice.text());
       awaitRefusal("and has 3", "status", dir, "--check");
     }
   }
@@ -161,7 +162,6 @@ class AfterALossTest {
   }
 
   @Test
-  @KnownBug("an update with no version that is sent again after a restore replaces a newer one")
   void aFeedThatGoesOnBeforeTheLostBatchesAreSentAgainKeepsItsUpdate() {
     try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
       LocalCluster cluster = temporary.cluster();
@@ -175,7 +175,16 @@ class AfterALossTest {
       Folders.delete(cluster.data("north-1"));
       succeed("restore", scratch.resolve("monday"), dir);
       succeed("start", dir, "north-1");
-      for (int amount : List.of(300, 200, 300)) update(north, amount);
+      update(north, 300);
+      Reply older = north.send(Request.transfers("to 200", updateTo(200)));
+      assertEquals(409, older.status(), older.text());
+      assertContains(older.text(), "In-Order: true");
+      for (int amount : List.of(200, 300)) {
+        north
+            .send(
+                Request.transfers("to " + amount, updateTo(amount)).withHeader("In-Order", "true"))
+            .orFail();
+      }
       Reply again = north.send(Request.transfers("probe", updateTo(300))).orFail();
       assertEquals(1, again.json().path("repeated").asInt(), again.text());
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *          file:string members:varint count:varint known:Prefix rows:bytes
  * Prefix = cursor:varint digest:u64
  * Sender = source:string profileAt:varint disjointFrom:Sources changedOver:u8 correct:u8
- *          unchecked:u8                                         0 refuses, 1 adds, 2 skips
+ *          unchecked:u8              0 refuses, 1 adds, 2 skips; plus 4 times the Recovery's code
  * rows   = Transfer{count}
  * </pre>
  *
@@ -60,31 +60,40 @@ record Batch(
       Set<String> disjointFrom,
       boolean changedOver,
       boolean correct,
-      Unchecked unchecked) {
+      Unchecked unchecked,
+      Recovery recovery) {
 
     private static Sender read(ByteReader in) {
+      String source = in.readString();
+      long profileAt = in.readVarLong();
+      Set<String> disjointFrom = Entry.readSources(in);
+      boolean changedOver = in.readBoolean();
+      boolean correct = in.readBoolean();
+      int codes = in.readByte();
       return new Sender(
-          in.readString(),
-          in.readVarLong(),
-          Entry.readSources(in),
-          in.readBoolean(),
-          in.readBoolean(),
-          switch (in.readByte()) {
+          source,
+          profileAt,
+          disjointFrom,
+          changedOver,
+          correct,
+          switch (codes & 3) {
             case 1 -> Unchecked.ADD;
             case 2 -> Unchecked.SKIP;
             default -> Unchecked.REFUSE;
-          });
+          },
+          Recovery.of(codes >> 2));
     }
 
     private void write(ByteWriter out) {
       Entry.writeSources(out.writeString(source).writeVarLong(profileAt), disjointFrom);
       out.writeBoolean(changedOver).writeBoolean(correct);
-      out.writeByte(
+      int word =
           switch (unchecked) {
             case REFUSE -> 0;
             case ADD -> 1;
             case SKIP -> 2;
-          });
+          };
+      out.writeByte(recovery.code() << 2 | word);
     }
   }
 

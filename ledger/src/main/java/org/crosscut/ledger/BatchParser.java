@@ -224,7 +224,8 @@ final class BatchParser {
             profile.disjointFrom(),
             profile.changeover() != null,
             terms.correct(),
-            terms.unchecked());
+            terms.unchecked(),
+            guarded ? terms.recovery() : Recovery.NONE);
     Batch batch =
         new Batch(
             guarded,

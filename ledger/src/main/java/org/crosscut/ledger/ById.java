@@ -32,6 +32,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
     /** Whether the saved row, if there is one, no longer stands. */
     boolean replaced;
+
+    int mark = Turns.IN_TURN;
   }
 
   /**
@@ -94,8 +96,14 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   /** Decides a row whose name is unknown, and says whether that is recorded. */
   final boolean decideNew(int slot, Transfer row) {
+    // The row that a delete is meant for may be lost, and yet to come again.
+    boolean awaitsItsRow =
+        row.role != Role.MIRROR
+            && corrects(row)
+            && batch.sender().recovery().turn() == Recovery.Turn.UNSURE;
     // With no version, a pending row is not recorded, so that it may come again as booked.
-    if (!admission.admits(row) || (!row.payment && row.version == Facts.NO_VERSION)) {
+    if (!admission.admits(row)
+        || (!row.payment && row.version == Facts.NO_VERSION && !awaitsItsRow)) {
       skipped++;
       return false;
     }
@@ -116,6 +124,18 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   final void repeat(int slot, Transfer row, Known known) {
     if (row.version > known.version) revise(slot, row, known).version = row.version;
     repeated++;
+  }
+
+  /** The mark of {@link Turns} that a name had before this batch. */
+  final int savedMark(int slot) {
+    return slots.shelf(slot) == null ? Turns.IN_TURN : SavedRow.read(slots.value(slot)).mark();
+  }
+
+  /** Gives a name that mark, once the row is decided. */
+  final void mark(int slot, Transfer row, int mark) {
+    if (mark == Turns.IN_TURN && savedMark(slot) == mark) return;
+    Known known = known(slot, row);
+    if (known != null) revise(slot, row, known).mark = mark;
   }
 
   /**
@@ -273,7 +293,13 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
                     hasReplaced(row),
                     payer,
                     payee)
+                .withMark(markOf(row))
                 .write(slots.put(slotOf[row.index], postings.shelf(bin, row.role))));
+  }
+
+  private int markOf(Transfer row) {
+    Revision revision = revisionOf(row);
+    return revision == null ? Turns.IN_TURN : revision.mark;
   }
 
   private boolean hasReplaced(Transfer row) {
@@ -299,10 +325,15 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     if (standing[slot] != NONE) return;
     if (revision.replaced) {
       Shelf to = postings.shelf(postings.bin(revision.day), revision.role);
-      SavedRow.noPayment(revision.role, banks(), revision.version).write(slots.put(slot, to));
+      SavedRow.noPayment(revision.role, banks(), revision.version)
+          .withMark(revision.mark)
+          .write(slots.put(slot, to));
     } else {
       Shelf same = postings.shelf(Objects.requireNonNull(shelf).bin, revision.role);
-      Objects.requireNonNull(saved).withVersion(revision.version).write(slots.put(slot, same));
+      Objects.requireNonNull(saved)
+          .withVersion(revision.version)
+          .withMark(revision.mark)
+          .write(slots.put(slot, same));
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.crosscut.base.codec.ByteReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one batch does to a ledger. It first decides every row, and changes nothing. Only then may
@@ -50,6 +51,7 @@ sealed class Decision permits ById, ByContent, ByOffset {
   /** The rows whose offsets the stream has saved before. */
   private final BitSet trimmed = new BitSet();
 
+  private final @Nullable SecondSending secondSending;
   private final Transfer row = new Transfer();
   private final ByteReader undecided;
   private int next;
@@ -59,6 +61,10 @@ sealed class Decision permits ById, ByContent, ByOffset {
     this.batch = batch;
     admission = new Admission(state, batch);
     adds = new int[batch.count()];
+    secondSending =
+        batch.sender().recovery().redeclared() && batch.way().equals(Way.KEYS)
+            ? new SecondSending(state.names)
+            : null;
     undecided = new ByteReader(batch.rows());
     Load.Part part = batch.part();
     Load stream = part == null ? null : state.loads.stream(part.id());
@@ -110,11 +116,22 @@ sealed class Decision permits ById, ByContent, ByOffset {
         if (corrected > correctedBefore) correctedRows.set(next);
       }
     }
-    return next < batch.count();
+    if (next < batch.count()) return true;
+    if (secondSending != null)
+      secondSending.check(batch.sender().unchecked() == Terms.Unchecked.ADD);
+    return false;
+  }
+
+  final boolean isAppliedAgain() {
+    return batch.sender().recovery().turn() == Recovery.Turn.AGAIN;
   }
 
   void decide(Transfer transfer) {
-    if (admission.admits(transfer)) add(transfer, 1);
+    if (isAppliedAgain()) {
+      repeated++;
+    } else if (admission.admits(transfer)) {
+      add(transfer, 1);
+    }
   }
 
   /** Decides a row whose offset is saved. */
@@ -125,6 +142,8 @@ sealed class Decision permits ById, ByContent, ByOffset {
   final void add(Transfer transfer, int copies) {
     adds[transfer.index] = copies;
     copiesInAll += copies;
+    if (secondSending != null)
+      secondSending.add(SavedRow.Content.of(transfer, state.books.accounts()));
     switch (transfer.role) {
       case OWNED -> owned += copies;
       case MIRROR -> mirrored += copies;
@@ -133,6 +152,11 @@ sealed class Decision permits ById, ByContent, ByOffset {
   }
 
   /** Changes the books and the names, once all rows are decided. */
+  final void postAll(Postings postings) {
+    post(postings);
+    if (secondSending != null) secondSending.post(postings);
+  }
+
   void post(Postings postings) {
     postings.addAll(adds, _ -> {}, (_, _, _, _) -> {});
   }

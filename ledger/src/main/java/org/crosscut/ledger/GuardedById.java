@@ -30,12 +30,14 @@ final class GuardedById extends ById {
   private final boolean hasOutside;
   private final PayersByBank payers;
   private final FormerDays formerDays;
+  private final Turns turns;
 
   GuardedById(LedgerState state, Batch batch) {
     super(state, batch);
     hasOutside = state.ways.hasOutside();
     payers = new PayersByBank(slots);
     formerDays = new FormerDays(state.names);
+    turns = new Turns(state, batch);
   }
 
   @Override
@@ -82,15 +84,25 @@ final class GuardedById extends ById {
   @Override
   void decide(Transfer row) {
     Found found = search(row);
+    if (found != null && isAnotherBanks(found, row)) {
+      slotOf[row.index] = slotApart(row);
+      found = null;
+    }
+    if (isAppliedAgain() && (found == null || !corrects(row))) {
+      repeated++;
+      return;
+    }
     if (found == null) {
       decideUnknown(row);
-      return;
+    } else {
+      decideKnown(found, row);
     }
-    if (isAnotherBanks(found, row)) {
-      slotOf[row.index] = slotApart(row);
-      decideUnknown(row);
-      return;
+    if (corrects(row) && row.role != Role.MIRROR) {
+      mark(found == null ? slotOf[row.index] : found.home, row, turns.mark());
     }
+  }
+
+  private void decideKnown(Found found, Transfer row) {
     Known known = found.known;
     if (known.content().role().isOutside()) meetsOutside.set(row.index);
     if (hasMoved(known, row)) {
@@ -104,6 +116,13 @@ final class GuardedById extends ById {
       difference += ", and only one of their versions is a time";
     }
     if (row.beforeChangeover && !wouldCorrect(known, row)) succession = Succession.OUTDATED;
+    boolean differs =
+        succession == Succession.CORRECTS
+            || (succession == Succession.CONFLICTS && batch.file() == null);
+    if (differs && row.role != Role.MIRROR && row.version <= known.version()) {
+      turns.requireOrder(savedMark(found.slot), row);
+      if (turns.rewinds(savedMark(found.slot))) succession = Succession.CORRECTS;
+    }
     switch (succession) {
       case REPEATED -> decideSame(found, row);
       case OUTDATED -> {

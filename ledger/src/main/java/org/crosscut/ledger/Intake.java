@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -140,6 +141,16 @@ public final class Intake {
           }
           return preview;
         });
+  }
+
+  /** Has the updates and deletes of a saved batch stand again, and adds nothing. */
+  public void putUpdatesBack(byte[] csv, Terms terms) {
+    if (!isGuarded()) throw new Refused(LevelCheck.tooEarly(0));
+    var _ =
+        submit(
+            UUID.randomUUID().toString(),
+            csv,
+            terms.during(new Recovery(Recovery.Turn.AGAIN, false)));
   }
 
   /** Whether rows that another batch has saved would be saved again: only a new key names them. */

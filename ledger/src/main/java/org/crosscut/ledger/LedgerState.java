@@ -195,7 +195,7 @@ final class LedgerState implements AutoCloseable {
   private Receipt save(Decision decision, long position, Stamp stamp) {
     Batch batch = decision.batch;
     Postings postings = new Postings(this, batch, position, stamp);
-    decision.post(postings);
+    decision.postAll(postings);
     postings.finish();
     Receipt receipt = decision.receipt(position);
     adoptCurrency(batch.currency());

@@ -65,6 +65,13 @@ final class RowNames {
     return (long) Packed.LONGS.get(sha256().digest(csv), 0);
   }
 
+  static long ofContent(SavedRow.Content row) {
+    ByteWriter text = new ByteWriter().writeByte(row.role().code);
+    text.writeByte(row.payer().bank()).writeBytes(row.payer().id());
+    text.writeByte(row.payee().bank()).writeBytes(row.payee().id());
+    return ofBody(text.writeString(row.amount().stripTrailingZeros().toString()).toArray());
+  }
+
   /** A check of an amount as it was written, which is never 0. */
   int ofWritten(String written) {
     message.clear().writeString(written);

@@ -13,15 +13,17 @@ import org.crosscut.ledger.store.Tombstone;
  * shelf's, and a mirror's bank is part of its name.
  *
  * <pre>
- * Value = flags:u8 [banks:varint] [version:varint] [written:u32] [payer:End payee:End amount:Decimal]
+ * Value = flags:u8 [banks:varint] [mark:varint] [version:varint] [written:u32]
+ *         [payer:End payee:End amount:Decimal]
  * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if a payment, 5 if banks,
- *         6 if corrected
+ *         6 if corrected, 7 if marked
  * End   = number:varint | tag:u32          a tag where the Role keeps no id
  * </pre>
  *
  * @param banks how many had joined when it was saved, if it may be found by another name than its
  *     own; or 0, as in all that release 0.5 saved
  * @param corrected whether it took another row's place under the guards
+ * @param mark see {@link Turns}
  */
 record SavedRow(
     Role role,
@@ -32,12 +34,27 @@ record SavedRow(
     boolean payment,
     int payer,
     int payee,
-    Decimal amount) {
+    Decimal amount,
+    int mark) {
   private static final int VERSIONED = 4;
   private static final int CONVERTED = 8;
   private static final int PAYMENT = 16;
   private static final int BANKS = 32;
   private static final int CORRECTED = 64;
+  private static final int MARKED = 128;
+
+  SavedRow(
+      Role role,
+      int banks,
+      boolean corrected,
+      long version,
+      int written,
+      boolean payment,
+      int payer,
+      int payee,
+      Decimal amount) {
+    this(role, banks, corrected, version, written, payment, payer, payee, amount, Turns.IN_TURN);
+  }
 
   static SavedRow of(Transfer row, int banks, boolean corrected, int payer, int payee) {
     return new SavedRow(
@@ -49,22 +66,31 @@ record SavedRow(
   }
 
   SavedRow withVersion(long newVersion) {
-    return new SavedRow(role, banks, corrected, newVersion, written, payment, payer, payee, amount);
+    return new SavedRow(
+        role, banks, corrected, newVersion, written, payment, payer, payee, amount, mark);
+  }
+
+  SavedRow withMark(int newMark) {
+    return newMark == mark
+        ? this
+        : new SavedRow(
+            role, banks, corrected, version, written, payment, payer, payee, amount, newMark);
   }
 
   static SavedRow read(ByteReader in) {
     int flags = in.readByte();
     Role role = Role.of(flags);
     int banks = (flags & BANKS) == 0 ? 0 : in.readVarInt();
+    int mark = (flags & MARKED) == 0 ? Turns.IN_TURN : in.readVarInt();
     long version = (flags & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
-    if ((flags & PAYMENT) == 0) return noPayment(role, banks, version);
+    if ((flags & PAYMENT) == 0) return noPayment(role, banks, version).withMark(mark);
     int written = (flags & CONVERTED) == 0 ? 0 : in.readInt();
     int payer = role.knowsPayer() ? in.readVarInt() : in.readInt();
     int payee = role.knowsPayee() ? in.readVarInt() : in.readInt();
     Decimal amount = new Decimal();
     amount.read(in);
     return new SavedRow(
-        role, banks, (flags & CORRECTED) != 0, version, written, true, payer, payee, amount);
+        role, banks, (flags & CORRECTED) != 0, version, written, true, payer, payee, amount, mark);
   }
 
   void write(ByteWriter out) {
@@ -74,8 +100,10 @@ record SavedRow(
             | (written == 0 ? 0 : CONVERTED)
             | (payment ? PAYMENT : 0)
             | (banks == 0 ? 0 : BANKS)
-            | (corrected ? CORRECTED : 0));
+            | (corrected ? CORRECTED : 0)
+            | (mark == Turns.IN_TURN ? 0 : MARKED));
     if (banks != 0) out.writeVarInt(banks);
+    if (mark != Turns.IN_TURN) out.writeVarInt(mark);
     if (version != Facts.NO_VERSION) out.writeVarLong(version);
     if (written != 0) out.writeInt(written);
     if (payment) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param part its place in a stream, if it has one
  * @param file the file that it is part of, if it is
  * @param correct whether a row takes the place of a saved one that has its name
+ * @param recovery what the bank itself adds to that
  */
 public record Terms(
     String currency,
@@ -27,7 +28,8 @@ public record Terms(
     Load.@Nullable Part part,
     @Nullable FileLoad file,
     boolean correct,
-    Unchecked unchecked) {
+    Unchecked unchecked,
+    Recovery recovery) {
 
   /** The source of a batch that names none. */
   public static final String DEFAULT_SOURCE = "default";
@@ -75,7 +77,14 @@ public record Terms(
         part == null ? null : Load.Part.parse(part),
         file == null ? null : FileLoad.parse(file),
         flag(headers, "Correct"),
-        unchecked(headers.apply("Unchecked")));
+        unchecked(headers.apply("Unchecked")),
+        Recovery.NONE);
+  }
+
+  /** The same terms after a loss. A batch that is applied again has no use for its offsets. */
+  public Terms during(Recovery now) {
+    Load.Part place = now.turn() == Recovery.Turn.AGAIN ? null : part;
+    return new Terms(currency, source, declared, place, file, correct, unchecked, now);
   }
 
   /**
@@ -89,6 +98,11 @@ public record Terms(
       throw new BadBatch("the header " + name + " is true or false");
     }
     return Boolean.parseBoolean(value);
+  }
+
+  /** Whether the batch is from a topic, whose offsets keep its batches in order. */
+  public boolean isOfTopic() {
+    return part != null && part.isOfTopic();
   }
 
   /** Whether it declares more than the headers that are true or false can. */

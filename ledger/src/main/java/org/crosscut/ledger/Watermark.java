@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -28,6 +29,11 @@ public record Watermark(long rows, long position, String keyDigest) {
 
   public ByteWriter write(ByteWriter out) {
     return out.writeLong(rows).writeLong(position).writeRaw(key(), 0, Batch.KEY_DIGEST_BYTES);
+  }
+
+  /** Whether the newest batch had this Idempotency-Key. */
+  public boolean endsWith(String key) {
+    return Arrays.equals(key(), RowNames.ofKey(key));
   }
 
   byte[] key() {

@@ -11,58 +11,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.testing.KnownBug;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Rows that the rules of release 0.5 lost, doubled or refused. In a row, @3 is the third day. */
-class GuardsTest {
-  private static final String[] OUTSIDERS = {"Outsiders", "true"};
-  private static final String[] CORRECT = {"Correct", "true"};
-  private static final String BY_ACCOUNT = "{\"id_scope\": [\"account\"]}";
-  private static final List<String> WITH_D = List.of("a", "b", "c", "d");
-
-  private final Replica bank;
-
+/** Rows that the rules of release 0.5 lost, doubled or refused. */
+class GuardsTest extends OneBank {
   GuardsTest(@TempDir Path folder) {
-    bank = new Replica(folder, 64);
-  }
-
-  @AfterEach
-  void close() {
-    bank.close();
-  }
-
-  private static String csv(String further, String... rows) {
-    return Pattern.compile("@(-?\\d+)")
-        .matcher(Replica.HEADER.strip() + further + "\n" + String.join("\n", rows) + "\n")
-        .replaceAll(day -> DayCount.text(20_000 + Integer.parseInt(day.group(1))));
-  }
-
-  private static String dated(String... rows) {
-    return csv(",booking_date", rows);
-  }
-
-  private static String ids(String... rows) {
-    return csv(",booking_date,transaction_id", rows);
-  }
-
-  private static String changes(String... rows) {
-    return csv(",booking_date,transaction_id,version,op", rows);
-  }
-
-  private static void assertCounts(String expected, Receipt receipt) {
-    assertEquals(expected, Replica.counts(receipt));
-  }
-
-  private void assertRefused(String cause, Executable send) {
-    Watermark before = bank.ledger.watermark();
-    assertEquals(cause, assertThrows(Refused.class, send).refusal().cause());
-    assertEquals(before, bank.ledger.watermark());
+    super(folder);
   }
 
   @Test

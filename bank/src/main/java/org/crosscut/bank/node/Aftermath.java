@@ -12,10 +12,13 @@ import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.Recovery;
+import org.crosscut.ledger.Recovery.Turn;
 import org.crosscut.ledger.Terms;
 import org.crosscut.protocol.control.BankState;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
 
 /** What a bank does between a loss and its acceptance, from what the lost watermark says. */
 record Aftermath(
@@ -73,20 +76,53 @@ record Aftermath(
   }
 
   /**
-   * No watermark tells of a profile that changed in the last second before the loss. So a batch
-   * whose rows a profile has skipped since the loss is read once more, if that saves no row twice.
+   * Where a batch may stand among the lost ones.
+   *
+   * @param inOrder its sender's word that all are coming again in their first order
    */
+  Recovery recovery(Terms terms, @Nullable String key, boolean inOrder) {
+    boolean unexamined = marks.isUnexamined();
+    Optional<BankState.Loss> loss =
+        voter.state().unacceptedLoss().filter(open -> !open.isErasure());
+    if ((loss.isEmpty() && !unexamined) || terms.isOfTopic()) return Recovery.NONE;
+    boolean redeclared =
+        loss.isPresent()
+            && positions.last().to() > 0
+            && ledger.declaredAt(terms.source()) > positions.last().to();
+    // A file has no keys, so loading it again under its own word puts it back in its place.
+    if (terms.file() == null ? inOrder : terms.correct())
+      return new Recovery(Turn.IN_ORDER, redeclared);
+    boolean isLast =
+        key != null
+            && loss.flatMap(marks::lacked)
+                .filter(lost -> lost.watermark().endsWith(key))
+                .isPresent();
+    return new Recovery(isLast ? Turn.LAST_LOST : Turn.UNSURE, redeclared);
+  }
+
   Receipt submit(Intake intake, String key, byte[] csv, Terms terms) {
     // The leap tells the backup's receipts, which stand, from those given since.
     if (voter.log().isLeader()) leap().exceptionally(_ -> new byte[0]).join();
     Receipt first = intake.submit(key, csv, terms);
+    boolean wasSaved = first.replayed() || (terms.part() != null && first.repeated() > 0);
+    if (wasSaved && terms.recovery().turn() == Turn.IN_ORDER && terms.file() == null) {
+      intake.putUpdatesBack(csv, terms);
+    }
+    return readAgain(first, intake, key, csv, terms);
+  }
+
+  /**
+   * No watermark tells of a profile that changed in the last second before the loss. So a batch
+   * whose rows a profile has skipped since the loss is read once more, if that saves no row twice.
+   */
+  private Receipt readAgain(Receipt first, Intake intake, String key, byte[] csv, Terms terms) {
     if (!first.replayed() || first.skipped() == 0 || voter.state().unacceptedLoss().isEmpty())
       return first;
     voter.log().awaitCurrent();
     if (first.position() < positions.last().to()) return first;
     long declaredAt = ledger.declaredAt(terms.source());
     if (declaredAt < first.position()) return first;
-    Receipt now = intake.preview(csv, terms, false).receipt();
+    Receipt now = intake.preview(csv, terms.during(Recovery.NONE), false).receipt();
     if (now.skipped() >= first.skipped() || now.corrected() > 0) return first;
     String again = new Sha256().add(key).hex() + " read again";
     boolean savedSince = ledger.watermark().position() > first.position();

@@ -48,6 +48,7 @@ final class TransferRoutes {
             Refusal.CONFLICT,
             Refusal.HORIZON,
             Refusal.OTHER_WAY,
+            Refusal.ORDER,
             Refusal.LEVEL)
         .forEach(refused::initLabelValues);
     count(new Receipt(0, 0, 0, false));
@@ -74,15 +75,17 @@ final class TransferRoutes {
   }
 
   private void take(Context request) throws IOException {
-    Terms terms = Terms.read(request::header);
-    aftermath.requireKnownProfile(terms.source());
+    Terms sent = Terms.read(request::header);
+    aftermath.requireKnownProfile(sent.source());
+    String key = request.header("Idempotency-Key");
+    Terms terms =
+        sent.during(aftermath.recovery(sent, key, Terms.flag(request::header, "In-Order")));
     if (Terms.flag(request::header, "Dry-Run")) {
       byte[] csv = body(request);
       voter.log().awaitCurrent();
       Api.json(request, intake.preview(csv, terms, Terms.flag(request::header, "Check-Reversals")));
       return;
     }
-    String key = request.header("Idempotency-Key");
     if (key == null) {
       throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
     }

@@ -21,6 +21,11 @@ final class Advice {
                   + " this row. Add such rows with --as-new, or leave them out with --resume.")
               .formatted(
                   bank, isDated(refusal.day()) ? ", up to " + refusal.day() + " at least" : "");
+      case Refusal.ORDER ->
+          ("another load has changed this id since %s was restored, and no version says which is"
+                  + " newer. Load all files since the backup again with --correct, in their first order,"
+                  + " up to the very latest.")
+              .formatted(bank);
       case Refusal.OTHER_WAY -> otherWay(refusal, bank);
       default -> bank + " refused it: " + refusal.detail().replaceFirst("^line \\d+: ", "") + ".";
     };

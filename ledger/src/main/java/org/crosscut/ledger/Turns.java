@@ -1,0 +1,63 @@
+package org.crosscut.ledger;
+
+import org.crosscut.ledger.Recovery.Turn;
+
+/**
+ * Keeps an older update from replacing a newer one after a loss. With no version, updates have only
+ * the order of their arrival, which lost batches upset. So a name that is updated then gets its
+ * sender's mark, and takes no further change that nothing puts in order.
+ */
+final class Turns {
+  /** The mark of a name whose last change came in its turn. */
+  static final int IN_TURN = 0;
+
+  private static final int OF_KEYS = 1;
+
+  private final Turn turn;
+  private final int sender;
+
+  /** Whether the batch surely comes after all that its own file or stream has saved. */
+  private final boolean followsItsOwn;
+
+  Turns(LedgerState state, Batch batch) {
+    turn = batch.sender().recovery().turn();
+    Load.Part part = batch.part();
+    FileLoad file = batch.file();
+    sender = part != null ? markOf(part.id()) : file != null ? markOf(file.id()) : OF_KEYS;
+    Load stream = part == null ? null : state.loads.stream(part.id());
+    followsItsOwn =
+        file != null || (part != null && stream != null && stream.next() <= part.rows().last());
+  }
+
+  private static int markOf(String load) {
+    return OF_KEYS + 1 + (load.hashCode() & 0xffffff);
+  }
+
+  /** What the batch leaves on each name that it updates. */
+  int mark() {
+    return turn == Turn.UNSURE ? sender : IN_TURN;
+  }
+
+  /** Whether the batch sets such a name back to where it stood in the batch's own time. */
+  boolean rewinds(int mark) {
+    return mark != IN_TURN && turn == Turn.IN_ORDER;
+  }
+
+  /**
+   * For a row that would change a name with that mark, and has no higher version.
+   *
+   * @throws Refused if it may be the older of the two
+   */
+  void requireOrder(int mark, Transfer row) {
+    if (mark == IN_TURN || (turn != Turn.UNSURE && turn != Turn.LAST_LOST)) return;
+    if (mark == sender && followsItsOwn) return;
+    throw new Refused(
+        Refusal.ofRow(
+            Refusal.ORDER,
+            row,
+            "another batch has changed this id since the bank was restored, and no version says"
+                + " which is newer. Stop the feed, and send all its batches since the backup again,"
+                + " up to its very latest, in their first order and with the header In-Order: true."
+                + " If none is missing, run 'crosscut accept-loss' and send this one again"));
+  }
+}
