@@ -43,7 +43,7 @@ final class BatchParser {
       Profile.parse("{\"columns\": {\"currency\": \"\", \"direction\": \"\"}}");
 
   /** A batch, the line of each of its rows, and the first line that names its currency. */
-  record Parsed(Batch batch, IntList lines, long currencyLine) {
+  record Parsed(Batch batch, IntList lines, long currencyLine, DoubtedDeletes deletes) {
     /** Says which line the ledger has refused. */
     Refused locate(Refusal refusal) {
       if (refusal.cause().equals(Refusal.CURRENCY)) {
@@ -65,6 +65,7 @@ final class BatchParser {
   private final Way way;
   private final RowNames names;
   private final FileColumns fileColumns;
+  private final DoubtedDeletes deletes;
   private final int neededFields;
   private final boolean isPlain;
   private final boolean named;
@@ -127,6 +128,7 @@ final class BatchParser {
     named = !way.equals(Way.KEYS);
     names = new RowNames(way, terms.source(), profile.idScope());
     fileColumns = new FileColumns(terms.file() == null ? List.of() : header);
+    deletes = new DoubtedDeletes(layout, heading.operationsInDoubt);
     neededFields = heading.neededFields;
     isPlain = header.size() == 5 + fileColumns.counters() && heading.hasPlainProfile;
     skips = !profile.skip().isEmpty();
@@ -241,7 +243,7 @@ final class BatchParser {
             lines.size(),
             known == null ? Prefix.EMPTY : known.prefix(),
             encoded.toArray());
-    return new Parsed(batch, lines, currencies.firstLine());
+    return new Parsed(batch, lines, currencies.firstLine(), deletes);
   }
 
   /** Moves to the next row that is not blank, if there is one. */
@@ -301,6 +303,7 @@ final class BatchParser {
     } else {
       write(facts, fromBank, from, toBank, to);
     }
+    deletes.see(row, lines.size() - 1, facts, transfer.role);
     return true;
   }
 

@@ -26,6 +26,9 @@ final class Heading {
   final int neededFields;
   final boolean hasPlainProfile;
 
+  /** The field of {@link Layout#operationsInDoubt}, or {@link Layout#ABSENT}. */
+  final int operationsInDoubt;
+
   private final long line;
   private final Profile stored;
   private final Profile declared;
@@ -42,6 +45,8 @@ final class Heading {
             + EnumSet.range(Column.FROM_BANK, Column.AMOUNT).stream()
                 .mapToInt(layout::field)
                 .reduce(0, Math::max);
+    String doubted = layout.operationsInDoubt();
+    operationsInDoubt = doubted == null ? Layout.ABSENT : header.indexOf(doubted);
     hasPlainProfile = PLAIN_PROFILES.contains(profile);
   }
 

@@ -136,6 +136,7 @@ public final class Intake {
         () -> {
           Parsed parsed = parse("", csv, terms, true, null);
           Preview preview = DryRun.of(ledger, parsed, checkReversals);
+          parsed.deletes().check(ledger, parsed, catchUp);
           if (!isGuarded()) {
             LevelCheck.require(ledger, parsed, parse("", csv, terms, false, null).batch(), catchUp);
           }
@@ -253,6 +254,7 @@ public final class Intake {
     boolean guarded = isGuarded();
     Parsed parsed = parse(key, csv, terms, guarded, ledger.knownAccounts());
     Batch batch = parsed.batch();
+    parsed.deletes().check(ledger, parsed, catchUp);
     if (!guarded) LevelCheck.require(ledger, parse(key, csv, terms, true, null), batch, catchUp);
     if (!batch.currency().isEmpty()
         && ledger.currency().isEmpty()

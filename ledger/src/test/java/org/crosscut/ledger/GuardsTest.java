@@ -388,9 +388,24 @@ class GuardsTest extends OneBank {
   }
 
   @Test
-  @KnownBug("a batch whose op column marks only debits, as D, is counted as skipped")
   void debitsThatPassForDeletesAreRefusedAsInAFile() {
     String debits = csv(",booking_date,transaction_id,op", "a,x,b,y,5,@0,1,D");
-    assertThrows(Exception.class, () -> bank.post(debits));
+    assertThrows(BadBatch.class, () -> bank.post(debits));
+    String asDeletes = "{\"columns\": {\"operation\": \"op\"}}";
+    assertCounts("skipped 1", bank.post(debits, "Profile", asDeletes));
+    String asDebits = "{\"columns\": {\"operation\": \"\", \"direction\": \"op\"}}";
+    assertCounts("owned 1", bank.post(debits, "Profile", asDebits));
+  }
+
+  @Test
+  void deletesThatShowWhatTheyAreNeedNoDeclaration() {
+    String op = ",booking_date,transaction_id,op";
+    assertEquals(1, bank.post(csv(op, "a,x,b,y,5,@0,1,I", "a,x,b,y,5,@0,2,D")).skipped());
+    String deletes = csv(op, "a,x,b,y,5,@0,1,D", "a,x,b,y,5,@0,3,D");
+    assertEquals(1, bank.post(deletes).corrected());
+    assertEquals(1, bank.post(deletes).repeated());
+    assertCounts("skipped 1", bank.post(csv(op, "a,x,b,y,5,@0,4,d")));
+    assertCounts("skipped 1", bank.post(csv(op, "b,y,a,x,5,@0,5,D")));
+    assertCounts("skipped 1", bank.post(changes("a,x,b,y,5,@0,6,2,D")));
   }
 }

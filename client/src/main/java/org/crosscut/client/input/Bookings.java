@@ -101,6 +101,13 @@ final class Bookings {
     if (other.account().isEmpty()) {
       return Payment.leftOut(Entry.NO_PARTY, amount.text, amount.currency);
     }
+    if (!headedByIban
+        && own.equals(heading)
+        && kind == Kind.PAYMENT
+        && detail.ibans().contains(detail.near())
+        && isOther(detail.near())) {
+      dossier.keepsNumber(heading.account());
+    }
     if (!headedByIban) other = dossier.survey().byIban(other);
     String pair = ownId + "/" + Ids.canonical(other.account());
     String value =
@@ -217,10 +224,8 @@ final class Bookings {
             : Stream.of(detail.near(), detail.far()).filter(this::isAtOwnBank).toList();
     if (sides.size() == 1 && detail.ibans().contains(sides.getFirst())) {
       String iban = sides.getFirst().account();
-      // A receipt may have been paid to a virtual IBAN.
-      if ((kind == Kind.PAYMENT && detail.debit()) || Survey.holds(iban, heading)) {
-        survey.seeIban(heading, iban);
-      }
+      // Any other may be a virtual IBAN, which pays and is paid in the account's place.
+      if (Survey.holds(iban, heading)) survey.seeIban(heading, iban);
     }
   }
 

@@ -1,8 +1,10 @@
 package org.crosscut.client.input;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.crosscut.ledger.rows.Misread;
 import org.jspecify.annotations.Nullable;
 
 /** What one reading keeps from one ISO 20022 message to the next. */
@@ -18,6 +20,7 @@ final class Dossier implements AutoCloseable {
 
   private final Supplier<Survey> survey;
   private int statements;
+  private List<String> remarks = List.of();
 
   /** The survey is made only if an entry needs it. */
   Dossier(Supplier<Survey> survey) {
@@ -32,6 +35,20 @@ final class Dossier implements AutoCloseable {
 
   Survey survey() {
     return survey.get();
+  }
+
+  /** Only the first such account is mentioned. */
+  void keepsNumber(String number) {
+    if (!remarks.isEmpty()) return;
+    remarks =
+        List.of(
+            ("an account such as %s keeps that number, since the IBAN in its entries does not hold it, and may be"
+                    + " virtual. If it is the account's own, have its statements headed by it.")
+                .formatted(Misread.show(number)));
+  }
+
+  List<String> remarks() {
+    return remarks;
   }
 
   int nextStatement() {

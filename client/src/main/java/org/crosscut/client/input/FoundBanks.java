@@ -25,6 +25,7 @@ final class FoundBanks {
       String head = declared ? null : BankNames.institutionOf(bank);
       if (head != null
           && !bank.equals(head)
+          && BankNames.withoutBranch(bank).equals(head)
           && (spellings.contains(head)
               || (!bank.endsWith("XXX") && spellings.contains(head + "XXX")))) {
         continue;

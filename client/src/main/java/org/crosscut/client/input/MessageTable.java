@@ -171,6 +171,11 @@ final class MessageTable implements Table {
   }
 
   @Override
+  public List<String> remarks() {
+    return dossier.remarks();
+  }
+
+  @Override
   public Entry entry() {
     return entry;
   }

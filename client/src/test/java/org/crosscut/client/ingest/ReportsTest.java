@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** ISO 20022 messages that speak of the same payments, in one load or in several. */
 class ReportsTest extends Loading {
+  private static final String IBAN = "DE89370400440532013000";
   private static final String UETR = in("UETR", "u");
 
   private Path messages(String... texts) throws IOException {
@@ -181,13 +182,25 @@ class ReportsTest extends Loading {
 
   @Test
   void anAccountGoesByTheIbanThatAnyOfItsEntriesGives() throws IOException {
-    String iban = "DE89370400440532013000";
-    String named = X_TO_Y.replace(in("Othr/Id", "x"), in("IBAN", iban));
-    load(
-        messages(
-            camt("1", entry(1, "1", -1, detail("", X_TO_Y)), entry(1, "2", -2, detail("", named)))),
-        NAMES);
-    assertEquals(Map.of(iban + ",b,y", new BigDecimal(3)), banks.pairs(0));
+    List<String> numbers = List.of("532013000", "0532013000EUR", "532013000/37040044");
+    for (String number : numbers) load(paidFromIban(number), NAMES);
+    assertEquals(Map.of(IBAN + ",b,y", new BigDecimal(9)), banks.pairs(0));
+  }
+
+  @Test
+  void aPaymentFromAVirtualIbanDoesNotRenameItsAccount() throws IOException {
+    for (String number : List.of("7654321", "0000000013")) {
+      load(paidFromIban(number), NAMES);
+      assertEquals(new BigDecimal(3), banks.pairs(0).get(number + ",b,y"));
+    }
+  }
+
+  private Path paidFromIban(String number) throws IOException {
+    String plain = entry(1, number + "-1", -1, detail("", X_TO_Y));
+    String named = X_TO_Y.replace(in("Othr/Id", "x"), in("IBAN", IBAN));
+    return messages(
+        camt(number, plain, entry(1, number + "-2", -2, detail("", named)))
+            .replace(in("Id", "x"), in("Id", number)));
   }
 
   @Test
@@ -259,7 +272,7 @@ class ReportsTest extends Loading {
 
   @Test
   void aReceiptAtAVirtualIbanDoesNotRenameItsAccount() throws IOException {
-    String virtual = Y_TO_X.replace(in("Othr/Id", "x"), in("IBAN", "DE89370400440532013000"));
+    String virtual = Y_TO_X.replace(in("Othr/Id", "x"), in("IBAN", IBAN));
     String paid = entry(1, "1", -1, detail("", X_TO_Y));
     load(messages(camt("1", paid, entry(1, "2", 2, detail("", virtual)))), NAMES);
     assertEquals(BigDecimal.ONE, banks.pairs(0).get("x,b,y"));

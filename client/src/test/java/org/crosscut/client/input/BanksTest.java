@@ -4,12 +4,14 @@ import static org.crosscut.client.input.Reading.assertRefused;
 import static org.crosscut.client.input.Reading.rows;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
+import org.crosscut.client.Failure;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -140,12 +142,19 @@ class BanksTest {
   }
 
   @Test
-  @KnownBug("a bank whose BIC shares eight characters with a member's is taken for its branch")
   void aCooperativeBankIsNoBranchOfItsCentralBank() throws IOException {
-    assertRefused(
-        file(FIVE, "a,x,RLNWATWWGTD,y,1"),
-        withOutsiders("'bank_names': {'RLNWATWWXXX': 'b'}"),
-        "RLNWATWWGTD=outsider");
+    Path file = file(FIVE, "a,x,RLNWATWWGTD,y,1", "a,x,RLNWATWWXXX,y,2", "a,x,RLNWATWW,y,3");
+    for (String head : List.of("RLNWATWW", "RLNWATWWXXX")) {
+      String names = "'bank_names': {'" + head + "': 'b'";
+      assertRefused(file, withOutsiders(names + "}"), "RLNWATWWGTD=outsider");
+      assertEquals(
+          List.of("~a/x>?/y 1", "a/x>b/y 2", "a/x>b/y 3"),
+          rows(file, withOutsiders(names + ", 'RLNWATWW*': 'outsider'}")));
+      assertEquals(
+          "a/x>b/y 1", rows(file, withOutsiders(names + ", 'RLNWATWW*': 'b'}")).getFirst());
+    }
+    Path all = Reading.write(folder.resolve("all.csv"), FIVE + "\nRLNWATWWXXX,x,RLNWATWWGTD,y,1\n");
+    assertThrows(Failure.class, () -> TransferInput.open(all, InputOptions.DEFAULT));
   }
 
   @Test
@@ -162,5 +171,14 @@ class BanksTest {
   void aBankMayHaveTwoBankCodes() throws IOException {
     Path file = file(NO_BANKS + ",to_bank", GERMAN + ",DE02120300000000202051,1,a");
     assertEquals(1, assertDoesNotThrow(() -> rows(file, InputOptions.DEFAULT)).size());
+  }
+
+  @Test
+  void aPayerOfAnotherBankCodeIsWhatItsSourceDeclares() throws IOException {
+    String payee = "DE02120300000000202051";
+    Path file = file(NO_BANKS + ",to_bank", GERMAN + "," + payee + ",1,a");
+    String rest = GERMAN + ">a/" + payee + " 1";
+    assertEquals(List.of("a/" + rest), rows(file, withOutsiders("'columns': {'from_bank': ''}")));
+    assertEquals(List.of("~b/" + rest), rows(file, withOutsiders(BY_IBAN)));
   }
 }

@@ -28,6 +28,11 @@ public final class BankNames {
   private static final Pattern BIC =
       Pattern.compile("([A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2})(?:[A-Z]?([A-Z0-9]{3}))?");
 
+  /**
+   * After eight characters, this declares all of their BICs that are not declared by themselves.
+   */
+  private static final String ALL_OTHERS = "*";
+
   private static final int BIC_WITHOUT_BRANCH = 8;
   private static final int MOST_REMEMBERED = 1 << 16;
 
@@ -62,6 +67,13 @@ public final class BankNames {
     profile.ibanBanks().keySet().forEach(key -> ibanKeys.put(Ibans.declaredStart(key), key));
   }
 
+  /** The first eight characters of a BIC, unless other banks have them too. Otherwise the name. */
+  public static String withoutBranch(String name) {
+    String institution = institutionOf(name);
+    if (institution == null) return name;
+    return BicGroups.isShared(institution) ? bic(name) : institution;
+  }
+
   /** A BIC's first eight characters, which all branches share. Null for any other name. */
   public static @Nullable String institutionOf(String name) {
     Matcher bic = BIC.matcher(name);
@@ -86,11 +98,8 @@ public final class BankNames {
     spellings.addAll(members);
     String bic = bic(name.replace(" ", "").toUpperCase(Locale.ROOT));
     String institution = bic.isEmpty() ? "" : bic.substring(0, BIC_WITHOUT_BRANCH);
-    for (String wanted : bic.isEmpty() ? List.<String>of() : List.of(bic, institution)) {
-      for (String spelling : spellings) {
-        if (knownBic(spelling).equals(wanted)) return known(spelling);
-      }
-    }
+    Bank byBic = bic.isEmpty() ? null : ofBic(name, bic, spellings);
+    if (byBic != null) return byBic;
     List<String> looks = List.of(look(name), look(institution));
     for (String spelling : members.isEmpty() ? Set.<String>of() : spellings) {
       // Cooperative banks share eight characters, so a branch is in doubt only with its head.
@@ -102,6 +111,29 @@ public final class BankNames {
       }
     }
     return new Bank(name, Kind.OUTSIDER, "");
+  }
+
+  private @Nullable Bank ofBic(String name, String bic, Set<String> spellings) {
+    String institution = bic.substring(0, BIC_WITHOUT_BRANCH);
+    Bank head = null;
+    for (String spelling : spellings) {
+      String declared = knownBic(spelling);
+      if (declared.equals(bic)) return known(spelling);
+      if (head == null && declared.equals(institution)) head = known(spelling);
+    }
+    String others = institution + ALL_OTHERS;
+    if (profile.bankNames().containsKey(others)) {
+      Bank all = known(others);
+      // Each non-member has ids of its own, so it keeps its name unless a bank would doubt that.
+      boolean isClear = members.stream().noneMatch(member -> member.startsWith(institution));
+      return all.kind == Kind.OUTSIDER && isClear ? new Bank(name, Kind.OUTSIDER, "") : all;
+    }
+    if (head == null || head.kind != Kind.MEMBER || !BicGroups.isShared(institution)) return head;
+    return new Bank(
+        name,
+        Kind.UNKNOWN,
+        "%s. Many banks' BICs begin with %s, and the name %s declares all that are not declared yet"
+            .formatted(alike(name, "bank_names", head.name).doubt, institution, others));
   }
 
   private Bank known(String spelling) {
