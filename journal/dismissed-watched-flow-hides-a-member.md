@@ -4,6 +4,6 @@
 
 **Cause.** `Surroundings` kept the tags of the watched account's counterparties alone, and only counted other banks' other accounts.
 
-**Fix.** It keeps the tag of every account that deals with one of this bank's in the flow. Those further off have only a round's pseudonym, and are still counted.
+**Fix.** It keeps the tag of every account that deals with one of this bank's in the flow. Those further off [came later](dismissed-flow-hides-a-distant-payee.md).
 
-**Test.** `FlowsTest.aWatchedFlowChangesWhenAnOwnMulesPayeeIsReplaced`.
+**Test.** `FlowsTest.aWatchedFlowChangesWhenAMulesPayeeIsReplacedAndOnlyThen`.

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Books;
@@ -32,14 +31,12 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
   /** An account's links in one direction. Threads may add in any order. */
   static final class Side {
     private final NavigableSet<Dealing> largest = new TreeSet<>(Dealing.LARGEST_FIRST);
-    private final NavigableSet<Dealing> earlier = new TreeSet<>(Dealing.LARGEST_FIRST);
     private int count;
 
-    private synchronized void add(Dealing dealing, boolean isLast) {
-      if (isLast) count++;
-      NavigableSet<Dealing> kept = isLast ? largest : earlier;
-      kept.add(dealing);
-      if (kept.size() > MOST_KEPT) kept.pollLast();
+    private synchronized void add(Dealing dealing) {
+      count++;
+      largest.add(dealing);
+      if (largest.size() > MOST_KEPT) largest.pollLast();
     }
 
     /** Of pairs. */
@@ -51,14 +48,9 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
     synchronized List<Dealing> largest() {
       return List.copyOf(largest);
     }
-
-    /** Those, and then the pairs' earlier links. */
-    synchronized List<Dealing> all() {
-      return Stream.concat(largest.stream(), earlier.stream()).toList();
-    }
   }
 
-  private interface Visitor {
+  interface Visitor {
     /** A pair's last link is its largest. */
     void accept(Dealing link, boolean isLast);
   }
@@ -70,13 +62,20 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
   Int2ObjectMap<List<Side>> at(IntStream accounts) {
     Int2ObjectMap<List<Side>> sides = new Int2ObjectOpenHashMap<>();
     accounts.forEach(account -> sides.put(account, List.of(new Side(), new Side())));
-    // What an account is paid inside the bank lies in its payers' shards.
-    int[] shards = IntStream.range(0, sides.isEmpty() ? 0 : Snapshot.SHARDS).toArray();
-    read(
-        shards,
-        sides::containsKey,
-        (one, isLast) -> sides.get(one.account()).get(one.isIncoming() ? 1 : 0).add(one, isLast));
+    visit(
+        sides.keySet(),
+        (one, isLast) -> {
+          if (isLast) sides.get(one.account()).get(one.isIncoming() ? 1 : 0).add(one);
+        });
     return sides;
+  }
+
+  /** Several threads show it every link of these accounts. */
+  void visit(Set<Integer> accounts, Visitor visitor) {
+    // What an account is paid inside the bank lies in its payers' shards.
+    int[] shards = IntStream.range(0, accounts.isEmpty() ? 0 : Snapshot.SHARDS).toArray();
+    IntOpenHashSet wanted = new IntOpenHashSet(accounts);
+    read(shards, wanted::contains, visitor);
   }
 
   /** Those that this bank has too. */

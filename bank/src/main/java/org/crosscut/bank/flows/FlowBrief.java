@@ -1,6 +1,7 @@
 package org.crosscut.bank.flows;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.KeyedHash;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory a {@link org.crosscut.bank.rings.RingMemory} of the earlier flows; may be empty
  * @param watched the ids on the bank's watchlist
  * @param watchedBefore the remembered {@link WatchedFlows}; a voter of release 0.5 gives none
+ * @param lastingKey the same in every round, for {@link Tracing.Step#pair}; likewise
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record FlowBrief(
@@ -26,7 +28,8 @@ public record FlowBrief(
     byte[] key,
     byte[] memory,
     List<String> watched,
-    byte @Nullable [] watchedBefore) {
+    byte @Nullable [] watchedBefore,
+    byte @Nullable [] lastingKey) {
   /** Null if no row has a booking day. The past is as {@link FlowFile#remembered}. */
   public static @Nullable FlowBrief of(
       RoundSpec spec, Snapshot cut, byte[] secret, FlowFile past, List<String> watched) {
@@ -38,11 +41,20 @@ public record FlowBrief(
         key,
         past.memory(),
         watched,
-        past.watched().encode());
+        past.watched().encode(),
+        Greeting.keyFor("traced pairs", secret, 0));
   }
 
   /** A number that looks random to whoever lacks the key. */
   LongUnaryOperator scrambler() {
+    return scramblerOf(key);
+  }
+
+  LongUnaryOperator lastingScrambler() {
+    return scramblerOf(Objects.requireNonNull(lastingKey));
+  }
+
+  private static LongUnaryOperator scramblerOf(byte[] key) {
     KeyedHash hasher = new KeyedHash(key);
     return number -> {
       long[] hash = {0};

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -41,6 +42,9 @@ final class Surroundings {
 
   /** For an account that this bank knows by its tag, the key by which the tracing reached it. */
   private final Map<Key, Key> reached = new HashMap<>();
+
+  /** The least {@link Tracing.Step#pair} of each account that the tracing reached. */
+  private final Map<Key, Integer> ways = new HashMap<>();
 
   private boolean isCutShort;
 
@@ -104,6 +108,7 @@ final class Surroundings {
 
   private void goOn(Tracing.Step step, Queue<Tracing.Step> open) {
     isCutShort |= step.isCutShort();
+    ways.merge(keyOf(step), step.pair(), Math::min);
     Tracing.Visit here = tracing.visit(step);
     for (int i = 0; i < step.onward().size(); i++) {
       Tracing.Branch branch = step.onward().get(i);
@@ -150,19 +155,15 @@ final class Surroundings {
     return nodes.keySet().stream().map(Key::bank).toList();
   }
 
-  /** A lasting hash for each account. Those that this bank cannot tell apart are only counted. */
+  /** A lasting hash for each account. One with no tag here goes by the pair that leads to it. */
   long[] members() {
-    List<Key> keys = List.copyOf(nodes.keySet());
-    long[] unknown = new long[spec.banks().size()];
-    long[] hashes = new long[keys.size()];
-    for (int node = 0; node < hashes.length; node++) {
-      Integer tag = tags.get(keys.get(node));
-      int bank = keys.get(node).bank();
-      hashes[node] =
-          Hashing.mix(
-              spec.numberOf(bank), tag == null ? 0 : 1, tag == null ? unknown[bank]++ : tag);
-    }
-    return hashes;
+    return nodes.keySet().stream()
+        .mapToLong(key -> {
+          Integer tag = tags.get(key);
+          int name = tag == null ? Objects.requireNonNull(ways.get(key)) : tag;
+          return Hashing.mix(spec.numberOf(key.bank), tag == null ? 0 : 1, name);
+        })
+        .toArray();
   }
 
   /** Its score is the logarithm of its account's largest link. */

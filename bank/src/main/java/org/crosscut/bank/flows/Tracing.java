@@ -1,13 +1,10 @@
 package org.crosscut.bank.flows;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Asks    = Envelope("flow-ask-N", 1, Symbols(count (tagHigh tagLow check allowance){count}))
  * Answers = Envelope("flow-answer-N", 1, Symbols((isKnown [Step])*))      only if any was asked
- * Step    = pseudonym ticket isCutShort count (bank isIncoming Step){count}
+ * Step    = pseudonym pair ticket isCutShort count (bank isIncoming Step){count}
  * </pre>
  */
 final class Tracing {
@@ -40,9 +37,6 @@ final class Tracing {
   private static final int ALLOWANCE = 24;
 
   private static final int MOST_AT_AN_ACCOUNT = 16;
-
-  /** Added to each joint, since near a watched account less is reason enough. */
-  private static final int LENT_POINTS = Scoring.points(1);
 
   private static final int COUNT = 0;
   private static final int FLAG = 1;
@@ -55,10 +49,12 @@ final class Tracing {
    * The account that a link leads to.
    *
    * @param pseudonym this round's, and not the one that the hub sees
+   * @param pair a keyed hash of the pair that leads to it, which is the same in every round
    * @param ticket by which its own bank finds the {@link Visit}
    * @param isCutShort whether its bank has left out links, for its {@link Quotas#answered}
    */
-  record Step(int bank, int pseudonym, int ticket, boolean isCutShort, List<Branch> onward) {}
+  record Step(
+      int bank, int pseudonym, int pair, int ticket, boolean isCutShort, List<Branch> onward) {}
 
   /** {@code isIncoming} says that the next account is the payer. */
   record Branch(boolean isIncoming, Step next) {}
@@ -80,6 +76,7 @@ final class Tracing {
   private final Directory directory;
   private final Peers peers;
   private final LongUnaryOperator scrambler;
+  private final LongUnaryOperator lastingScrambler;
   private final Map<List<Integer>, Visit> visits = new HashMap<>();
 
   /** By asker, how many more links it may be shown. */
@@ -87,12 +84,13 @@ final class Tracing {
 
   private int tickets;
 
-  Tracing(int banks, Dealings dealings, Peers peers, Quotas quotas, LongUnaryOperator scrambler) {
+  Tracing(int banks, Dealings dealings, Peers peers, Quotas quotas, FlowBrief brief) {
     this.banks = banks;
     this.dealings = dealings;
     this.directory = dealings.directory();
     this.peers = peers;
-    this.scrambler = scrambler;
+    this.scrambler = brief.scrambler();
+    this.lastingScrambler = brief.lastingScrambler();
     this.unspent = new int[banks];
     Arrays.fill(unspent, quotas.answered());
     unspent[directory.bank()] = Integer.MAX_VALUE;
@@ -121,6 +119,13 @@ final class Tracing {
 
   private int secret(long kind, int number) {
     return (int) scrambler.applyAsLong(kind << Integer.SIZE | number) & Integer.MAX_VALUE;
+  }
+
+  private int lastingName(Dealing link) {
+    long ends =
+        (long) directory.tag(link.account()) << Integer.SIZE
+            | Integer.toUnsignedLong(link.otherTag());
+    return (int) lastingScrambler.applyAsLong(ends) & Integer.MAX_VALUE;
   }
 
   /** Null if the step is at another bank. */
@@ -216,15 +221,14 @@ final class Tracing {
   }
 
   private Map<Lead, Step> answer(int hop, List<Lead> arrivals) {
-    Int2ObjectMap<List<Dealings.Side>> sides =
-        dealings.at(
-            arrivals.stream()
-                .filter(lead -> lead.allowance > 0)
-                .mapToInt(lead -> lead.link.account()));
     List<List<Dealing>> best =
-        arrivals.stream()
-            .map(one -> best(one, sides.getOrDefault(one.link.account(), List.of()), hop == 1))
-            .toList();
+        Sequels.find(
+            dealings,
+            arrivals.stream()
+                .map(one ->
+                    new Sequels(one.link, Math.min(one.allowance, MOST_AT_AN_ACCOUNT), hop == 1))
+                .toList(),
+            this::canAsk);
     int[] granted = grant(arrivals, best);
     List<List<Lead>> onward =
         IntStream.range(0, arrivals.size())
@@ -240,6 +244,7 @@ final class Tracing {
           new Step(
               directory.bank(),
               pseudonym(arrival.account()),
+              lastingName(arrival),
               secret(2, tickets++),
               granted[i] < best.get(i).size(),
               new ArrayList<>());
@@ -254,35 +259,6 @@ final class Tracing {
       steps.put(arrivals.get(i), step);
     }
     return steps;
-  }
-
-  /**
-   * The links that best continue one, each of another pair. A watched account's link stands for all
-   * of its pair's.
-   */
-  private List<Dealing> best(Lead arrival, List<Dealings.Side> sides, boolean isWatched) {
-    record Claim(Dealing link, int points) {}
-    Dealing from = arrival.link;
-    Stream<Dealing> ofItsPair =
-        sides.stream()
-            .flatMap(side -> side.all().stream())
-            .filter(
-                link -> isWatched && link.pair().equals(from.pair()) && link.date() != from.date());
-    List<Claim> claims = new ArrayList<>();
-    for (Dealing start : Stream.concat(Stream.of(from), ofItsPair).toList()) {
-      for (Dealings.Side side : sides) {
-        side.all().forEach(link -> claims.add(new Claim(link, points(start, link, side.count()))));
-      }
-    }
-    Map<Dealing.Pair, Dealing> best = new LinkedHashMap<>();
-    claims.stream()
-        .filter(claim -> claim.points > 0)
-        .sorted(Comparator.comparingInt(claim -> -claim.points))
-        .map(Claim::link)
-        .filter(link ->
-            canAsk(link) && (link.peer() != from.peer() || link.otherTag() != from.otherTag()))
-        .forEachOrdered(link -> best.putIfAbsent(link.pair(), link));
-    return best.values().stream().limit(Math.min(arrival.allowance, MOST_AT_AN_ACCOUNT)).toList();
   }
 
   /** How many of each one's links fit its asker's quota: each one's best, then its second. */
@@ -308,25 +284,9 @@ final class Tracing {
         .toList();
   }
 
-  /** For their joint, if the account has so many links in the direction of the next. */
-  private static int points(Dealing from, Dealing next, int links) {
-    int days = next.date() - from.date();
-    if (Math.abs(days) > Scoring.MOST_DAYS_APART) return 0;
-    int apart = Math.abs(next.size() - from.size());
-    int turn = 0;
-    if (from.isIncoming() != next.isIncoming()) {
-      turn = (from.isIncoming() ? days : -days) < 0 ? -1 : 1;
-      // The money may have been split among them all, or gathered from them.
-      apart = Math.min(apart, Math.abs(next.size() + Sizes.of(links) - Sizes.of(1) - from.size()));
-    }
-    if (!Scoring.areRoughlyAlike(apart)) return 0;
-    return Scoring.MAIN.joint(turn, apart, Math.abs(days))
-        + LENT_POINTS
-        - Scoring.points(Scoring.MAIN.crowding(links));
-  }
-
   private static void write(SymbolWriter out, Step step) {
     out.put(SECRET, step.pseudonym);
+    out.put(SECRET, step.pair);
     out.put(SECRET, step.ticket);
     out.put(FLAG, step.isCutShort ? 1 : 0);
     out.put(COUNT, step.onward.size());
@@ -339,7 +299,13 @@ final class Tracing {
 
   private Step read(SymbolReader in, int bank, int hop) {
     Step step =
-        new Step(bank, in.get(SECRET), in.get(SECRET), in.get(FLAG) == 1, new ArrayList<>());
+        new Step(
+            bank,
+            in.get(SECRET),
+            in.get(SECRET),
+            in.get(SECRET),
+            in.get(FLAG) == 1,
+            new ArrayList<>());
     for (int left = in.getBelow(COUNT, hop == HOPS ? 1 : MOST_AT_AN_ACCOUNT + 1);
         left > 0;
         left--) {

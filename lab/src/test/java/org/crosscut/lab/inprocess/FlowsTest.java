@@ -341,13 +341,50 @@ class FlowsTest extends Rounds {
   }
 
   @Test
-  void aWatchedFlowChangesWhenAnOwnMulesPayeeIsReplaced() {
-    weeks.pay(at(0, 0), at(0, 1), 1e8, LAST_DAY - 5);
-    weeks.pay(at(0, 1), at(1, 0), 1e8, LAST_DAY - 4);
+  void aPayeesOtherPaymentsHideNoOnwardOne() {
+    record Scene(int parts, double each, int daysLater, int others, double other, int othersDay) {}
+    List<Scene> scenes =
+        List.of(
+            new Scene(4, 5e9, 1, 9, 3e8, -12),
+            new Scene(1, 2e10, 6, 5, 3e8, -12),
+            new Scene(1, 1e10, 3, 5, 3e8, -12),
+            new Scene(1, 2e10, 1, 70, 2e11, -12),
+            new Scene(4, 5e9, 1, 70, 2e11, 1));
+    int day = LAST_DAY - 7;
+    int payees = 0;
+    for (int n = 0; n < scenes.size(); n++) {
+      Scene scene = scenes.get(n);
+      weeks.pay(at(0, n), at(1, n), 2e10, day);
+      for (int i = 0; i < scene.parts; i++)
+        weeks.pay(at(1, n), at(2, payees++), scene.each, day + scene.daysLater);
+      for (int i = 0; i < scene.others; i++)
+        weeks.pay(at(1, n), at(3, payees++), scene.other, day + scene.othersDay);
+    }
+    List<Integer> watched = IntStream.range(0, scenes.size()).mapToObj(n -> at(0, n)).toList();
+    watchlists = _ -> ids(watched);
+    FlowTable atHub = round();
+    assertEquals(
+        scenes.stream().map(scene -> (long) scene.parts).toList(),
+        watched.stream().map(account -> paidByLargestPayee(around(account, atHub))).toList());
+  }
+
+  private static long paidByLargestPayee(FlowCase flow) {
+    int payee = flow.arrows().getFirst().to();
+    return flow.arrows().stream().filter(arrow -> arrow.from() == payee).count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aWatchedFlowChangesWhenAMulesPayeeIsReplacedAndOnlyThen(int mulesBank) {
+    int mule = at(mulesBank, 1);
+    weeks.pay(at(0, 0), mule, 1e8, LAST_DAY - 5);
+    weeks.pay(mule, at(1, 0), 1e8, LAST_DAY - 4);
     watchlists = _ -> ids(List.of(at(0, 0)));
     round();
-    weeks.pay(at(0, 1), at(1, 0), -1e8, LAST_DAY - 4);
-    weeks.pay(at(0, 1), at(1, 1), 1e8, LAST_DAY - 4);
+    round();
+    assertEquals(0, file(0).watchedFlows().trails().getFirst().joined());
+    weeks.pay(mule, at(1, 0), -1e8, LAST_DAY - 4);
+    weeks.pay(mule, at(1, 1), 1e8, LAST_DAY - 4);
     round();
     Trail trail = file(0).watchedFlows().trails().getFirst();
     assertEquals(List.of(1, 1), List.of(trail.joined(), trail.left()));
