@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.rows.BankIndex;
 import org.crosscut.ledger.rows.BankNames;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
@@ -57,6 +58,7 @@ final class BatchParser {
   private final Members members;
   private final boolean guarded;
   private final boolean correct;
+  private final boolean ofFile;
   private final BankIndex bankNames;
   private final Profile profile;
   private final CsvScanner row;
@@ -96,6 +98,7 @@ final class BatchParser {
       @Nullable KnownAccounts known) {
     this.guarded = guarded;
     correct = terms.correct();
+    ofFile = terms.file() != null;
     this.members = members;
     this.known = known;
     hasLeft = new boolean[members.names().size()];
@@ -122,7 +125,10 @@ final class BatchParser {
             layout,
             new BankNames(profile, members.names(), Medium.BATCH),
             members.names().get(members.self()));
-    if (guarded) meaning.keepCorrectionsBeforeChangeover(terms.correct());
+    if (guarded) {
+      meaning.keepCorrectionsBeforeChangeover(terms.correct());
+      meaning.keepReceiptsFrom(members.departed());
+    }
     currencies.see(heading.currency, headerLine);
     way = wayOf(terms);
     named = !way.equals(Way.KEYS);
@@ -373,6 +379,11 @@ final class BatchParser {
       names.nameById(transfer, facts.id(), payer, payee, received);
       return;
     }
+    transfer.again = facts.id().isEmpty();
+    if (transfer.again) {
+      names.nameWithoutId(transfer, payer, payee);
+      return;
+    }
     boolean payeesEntry =
         fileColumns.isPayeesEntry(row, received || (facts.swapped() && payeeIsHere));
     // A mirror may correct a receipt from before its bank joined.
@@ -383,6 +394,11 @@ final class BatchParser {
             : "";
     names.nameById(transfer, facts.id(), payer, payee, payeesEntry);
     names.addAliases(transfer, facts.id(), payer, payee, payeesEntry, payeeIsHere, outsider);
+    if (!ofFile && facts.change() == Change.UPDATE)
+      names.addOtherSign(transfer, facts.id(), payer, payee, payeesEntry);
+    // A file's own reader looks for the rows that its updates rename.
+    names.addLeads(
+        transfer, facts.id(), payeeIsHere ? payee : payer, ofFile ? Change.NONE : facts.change());
     if (transfer.hasAliases()) ids++;
   }
 

@@ -62,12 +62,20 @@ abstract sealed class ByContent extends Decision permits EarlyByContent, Guarded
       claimOf[index] = claim(row, space);
       addOtherNames(row);
     }
+    findSlots();
+  }
+
+  final void findSlots() throws IOException {
     slots.find();
     more = new int[slots.size()];
   }
 
   final int claim(Transfer row, long space) {
-    return row.again ? slots.add(row, Hashing.mix(space, load, row.copy)) : NONE;
+    return row.again ? claim(row, space, row.copy) : NONE;
+  }
+
+  final int claim(Transfer row, long space, int copy) {
+    return slots.add(row, Hashing.mix(space, load, copy));
   }
 
   /** Adds the slots of the names that the row had in another role. */

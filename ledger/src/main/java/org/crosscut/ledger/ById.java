@@ -204,8 +204,12 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   }
 
   final Transfer reread(int index) {
+    return read(index, earlier);
+  }
+
+  final Transfer read(int index, Transfer into) {
     byte[] rows = batch.rows();
-    return earlier.read(rows, new ByteReader(rows, rowAt[index], rows.length), index);
+    return into.read(rows, new ByteReader(rows, rowAt[index], rows.length), index);
   }
 
   private Revision revise(int slot, Transfer row, Known known) {

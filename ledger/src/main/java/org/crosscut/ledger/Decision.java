@@ -117,9 +117,14 @@ sealed class Decision permits ById, ByContent, ByOffset {
       }
     }
     if (next < batch.count()) return true;
+    conclude();
+    return false;
+  }
+
+  /** Refuses what only all rows together show. */
+  void conclude() {
     if (secondSending != null)
       secondSending.check(batch.sender().unchecked() == Terms.Unchecked.ADD);
-    return false;
   }
 
   final boolean isAppliedAgain() {

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import org.crosscut.ledger.store.Decimal;
  */
 final class GuardedByContent extends ByContent {
   private final boolean hasOutside;
+  private final DepartedCopies departed;
 
   /** By slot: how many copies leave the totals with non-members, since their bank has joined. */
   private final Int2IntOpenHashMap moved = new Int2IntOpenHashMap();
@@ -45,28 +47,29 @@ final class GuardedByContent extends ByContent {
   GuardedByContent(LedgerState state, Batch batch) {
     super(state, batch);
     hasOutside = state.ways.hasOutside();
+    departed = new DepartedCopies(this);
+  }
+
+  @Override
+  void find() throws IOException {
+    super.find();
+    departed.findClaims();
   }
 
   @Override
   void addOtherNames(Transfer row) {
     var _ = formerSlot(row);
     var _ = formerClaim(row);
+    departed.add(row);
   }
 
-  /** Whether it may be saved in the role that it had before its other bank joined or left. */
+  /** Whether it may be saved in the role that it had before its other bank joined. */
   private boolean hasFormer(Transfer row) {
-    return row.role.isOutside()
-        ? row.leftBank != Transfer.NO_BANK
-        : hasOutside && row.bank(row.payerAt) != row.bank(row.payeeAt);
-  }
-
-  private static Role formerRole(Transfer row) {
-    if (!row.role.isOutside()) return row.role.outside();
-    return row.role.knowsPayer() ? Role.OWNED : Role.MIRROR;
+    return hasOutside && !row.role.isOutside() && row.bank(row.payerAt) != row.bank(row.payeeAt);
   }
 
   private static long formerSpace(Transfer row) {
-    return NameSlots.space(formerRole(row), row.role.isOutside() ? row.leftBank : 0);
+    return NameSlots.space(row.role.outside(), 0);
   }
 
   private int formerSlot(Transfer row) {
@@ -89,11 +92,10 @@ final class GuardedByContent extends ByContent {
     if (row.again) {
       int claim = claimOf[row.index];
       int formerClaim = formerClaim(row);
-      boolean done =
-          more[claim] > 0 || stands(claim) || (row.role.isOutside() && stands(formerClaim));
+      boolean done = more[claim] > 0 || stands(claim) || row.copy <= departed.claimed(row);
       missing = done ? 0 : 1;
       movable = stands(formerClaim) ? movable : 0;
-      erased = isErased(claim) || isErased(formerClaim);
+      erased = isErased(claim) || isErased(formerClaim) || departed.hasErasedClaims(row);
     }
     // Until it has moved, a receipt that is a mirror by now is among its day's saved rows.
     boolean isReceipt = common && row.copy > saved.kept && row.day != Bins.UNDATED && !row.again;
@@ -143,20 +145,23 @@ final class GuardedByContent extends ByContent {
   }
 
   private Saved saved(Transfer row, int slot, int formerSlot) {
-    if (!isKnown(slot) && !isKnown(formerSlot)) return Saved.NOTHING;
-    Role formerRole = formerRole(row);
+    boolean hadMember = row.role.isOutside() && departed.count(row, _ -> true) > 0;
+    if (!isKnown(slot) && !isKnown(formerSlot) && !hadMember) return Saved.NOTHING;
     Copies own = copies(slot, row.role);
-    Copies former = copies(formerSlot, formerRole);
+    Copies former = copies(formerSlot, row.role.outside());
     Predicate<Lot> gone = lot -> isComparable(lot, row.day) && isErased(lot);
     Predicate<Lot> stands = lot -> isComparable(lot, row.day) && !isErased(lot);
     Predicate<Lot> early = lot -> lot.source() == Sources.UNKNOWN;
     if (row.role.isOutside()) {
-      int asMember = former.count(stands);
+      int asMember = departed.count(row, stands);
+      // A receipt that only another bank's mirror equals must put its day in doubt.
+      boolean isFirstOfItsBank = row.copy == 1 && row.leftBank == Transfer.NO_BANK;
       return new Saved(
           own.count(stands) + asMember,
           0,
-          own.count(gone) + former.count(gone),
-          own.count(stands.and(early)) + (formerRole == Role.MIRROR ? asMember : 0));
+          own.count(gone) + departed.count(row, gone),
+          own.count(stands.and(early))
+              + (row.role.knowsPayer() || isFirstOfItsBank ? 0 : asMember));
     }
     return new Saved(
         own.count(stands),
@@ -211,7 +216,7 @@ final class GuardedByContent extends ByContent {
                 former,
                 moved.remove(former),
                 movable(row),
-                formerRole(row),
+                row.role.outside(),
                 row,
                 payer,
                 payee,

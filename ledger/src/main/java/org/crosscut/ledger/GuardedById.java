@@ -31,6 +31,8 @@ final class GuardedById extends ById {
   private final PayersByBank payers;
   private final FormerDays formerDays;
   private final Turns turns;
+  private final Renames renames;
+  private final NamelessReceipts nameless;
 
   GuardedById(LedgerState state, Batch batch) {
     super(state, batch);
@@ -38,13 +40,16 @@ final class GuardedById extends ById {
     payers = new PayersByBank(slots);
     formerDays = new FormerDays(state.names);
     turns = new Turns(state, batch);
+    renames = new Renames(this);
+    nameless = new NamelessReceipts(this);
   }
 
   @Override
   void find() throws IOException {
     super.find();
     formerDays.find();
-    if (payers.follow(this::reread)) findSlots();
+    boolean leadsOn = renames.follow();
+    if (payers.follow(this::reread) || leadsOn) findSlots();
   }
 
   @Override
@@ -54,6 +59,7 @@ final class GuardedById extends ById {
     if (!row.hasAliases()) return;
     addName(row, Alias.OTHER_ENTRY);
     addName(row, Alias.REVERSAL);
+    renames.add(row);
     if (hasOutside || row.role != Role.MIRROR) payers.add(row);
     var _ = slotApart(row);
   }
@@ -83,6 +89,10 @@ final class GuardedById extends ById {
 
   @Override
   void decide(Transfer row) {
+    if (row.again) {
+      nameless.add(row);
+      return;
+    }
     Found found = search(row);
     if (found != null && isAnotherBanks(found, row)) {
       slotOf[row.index] = slotApart(row);
@@ -100,6 +110,12 @@ final class GuardedById extends ById {
     if (corrects(row) && row.role != Role.MIRROR) {
       mark(found == null ? slotOf[row.index] : found.home, row, turns.mark());
     }
+  }
+
+  @Override
+  void conclude() {
+    nameless.decide();
+    renames.check();
   }
 
   private void decideKnown(Found found, Transfer row) {
@@ -158,6 +174,7 @@ final class GuardedById extends ById {
         || (row.corrects && !admission.admitsChange(row))) {
       skipped++;
     } else if (decideNew(slotOf[row.index], row)) {
+      renames.suspect(row);
       point(row, row.day);
     }
   }
@@ -175,6 +192,7 @@ final class GuardedById extends ById {
     boolean isNew =
         found == null
             ? row.payment
+                && !row.again
                 && !row.beforeChangeover
                 && formerDays.version(row).isEmpty()
                 && admission.admitsAtSavedOffset(row)
@@ -206,6 +224,8 @@ final class GuardedById extends ById {
     } else if (becomesMembers(known, row)) {
       saveAnew(found, row);
     } else {
+      if (!row.corrects && row.version <= known.version() && slots.shelf(found.slot) != null)
+        nameless.sawRepeat();
       repeat(found.slot, row, known);
     }
   }
@@ -254,6 +274,7 @@ final class GuardedById extends ById {
   }
 
   private void point(Transfer row, int day) {
+    renames.record(row, slotOf[row.index], day);
     if (!row.has(Alias.BY_BANK) || row.role == Role.MIRROR) return;
     if (slotOf[row.index] == slotApart(row)) return;
     int other = payers.slotOf(row);
@@ -434,5 +455,6 @@ final class GuardedById extends ById {
     formerDays.post(postings);
     super.post(postings);
     payers.post(postings);
+    renames.post(postings);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -47,6 +48,10 @@ record Members(List<String> names, int self, Set<Integer> left) {
   /** In one log both numbers only rise, so they tell. */
   boolean areThoseOf(Batch batch) {
     return names.size() == batch.banks() && left.size() == batch.departures();
+  }
+
+  Set<String> departed() {
+    return left.stream().map(names::get).collect(Collectors.toSet());
   }
 
   List<String> present() {

@@ -53,8 +53,20 @@ final class NameSlots {
 
   /** The same for any digest. */
   int add(int digestHigh, long digestLow, long space) {
-    int high = digestHigh ^ (int) Hashing.mix(space, 1);
-    long low = digestLow ^ space;
+    return addName(digestHigh ^ (int) Hashing.mix(space, 1), digestLow ^ space);
+  }
+
+  /** Writes a slot's name, as the value of another. */
+  void writeName(int slot, ByteWriter out) {
+    out.writeInt(highs[slot]).writeLong(lows[slot]);
+  }
+
+  /** The slot of a name that was so written. */
+  int readName(ByteReader in) {
+    return addName(in.readInt(), in.readLong());
+  }
+
+  private int addName(int high, long low) {
     int at = locate(high, low);
     if (index[at] != 0) return index[at] - 1;
     if (size == highs.length) {

@@ -25,6 +25,7 @@ public record Refusal(
   public static final String HORIZON = "horizon";
   public static final String OTHER_WAY = "other_way";
   public static final String LEVEL = "level";
+  public static final String RENAMED = "renamed";
   public static final String ORDER = "order";
   public static final String OFFSET = "offset";
   public static final String BEGUN = "begun";

@@ -2,6 +2,7 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -10,6 +11,8 @@ import java.util.Set;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Transfer.Alias;
+import org.crosscut.ledger.rows.Change;
+import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile.Scope;
 import org.crosscut.ledger.store.Decimal;
@@ -21,6 +24,7 @@ import org.crosscut.ledger.store.Decimal;
  * <pre>
  * By id      = way:u8 minus:u8 [day:u32] [payer:bytes [payee:bytes]] [source:bytes] id:string
  * By bank    = way+16:u8 minus:u8 [day:u32] [source:bytes] id:string bank:string
+ * By account = way+32:u8 minus:u8 [day:u32] account:bytes [source:bytes] id:string
  * By content = way:u8 day:u32 payer:bytes payee:bytes (amount:Decimal | 255:u8 written:string)
  * way        = 0 for undated rows, 1 for dated ones, or 8 for ids plus 1, 2, 4 by day, account, source
  * </pre>
@@ -34,6 +38,7 @@ final class RowNames {
   private static final int BY_SOURCE = 4;
   private static final int BY_ID = 8;
   private static final int BY_BANK = 16;
+  private static final int BY_OWN_ACCOUNT = 32;
   private static final int WRITTEN = 255;
 
   private final MessageDigest sha = sha256();
@@ -44,6 +49,7 @@ final class RowNames {
   private final byte[] source;
   private final ByteWriter message = new ByteWriter();
   private final Decimal amount = new Decimal();
+  private final Long2IntOpenHashMap equalReceipts = new Long2IntOpenHashMap(0);
 
   RowNames(Way way, String source, Set<Scope> scope) {
     int scopes =
@@ -117,6 +123,32 @@ final class RowNames {
       message.writeString(outsider);
       name(row, Alias.BY_BANK);
     }
+  }
+
+  void addOtherSign(
+      Transfer row, String id, AccountId payer, AccountId payee, boolean payeesEntry) {
+    if (!row.payment || row.amount.signum() == 0) return;
+    spell(way, payeesEntry ? ofPayee : ofPayer, row.amount.signum() > 0, row.day, id, payer, payee);
+    name(row, Alias.OTHER_SIGN);
+  }
+
+  /** Gives the alias by its account here to a row that {@link Renames} records or asks about. */
+  void addLeads(Transfer row, String id, AccountId own, Change change) {
+    boolean isRecorded =
+        row.role == Role.FROM_OUTSIDER && (change != Change.NONE || ofPayer.payer());
+    if (!isRecorded && !row.has(Alias.OTHER_SIGN)) return;
+    NameParts parts = new NameParts(ofPayer.day(), true, false, ofPayer.source());
+    spell(way | BY_OWN_ACCOUNT, parts, row.amount.signum() < 0, row.day, id, own, own);
+    name(row, Alias.BY_OWN_ACCOUNT);
+  }
+
+  /** Names a receipt among rows with ids by its content, and by how many equal ones precede it. */
+  void nameWithoutId(Transfer row, AccountId payer, AccountId payee) {
+    row.clearAliases();
+    row.version = Facts.NO_VERSION;
+    nameByContent(row, "", payer, payee);
+    message.writeInt(equalReceipts.addTo(row.low, 1));
+    name(row);
   }
 
   private void spell(

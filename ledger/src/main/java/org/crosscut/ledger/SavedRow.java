@@ -205,12 +205,16 @@ record SavedRow(
       if (!payer.is(other.payer)) return "another payer";
       if (role != other.role || !payee.is(other.payee)) return "another payee";
       if (!hasAmountOf(other)) return "another amount";
-      boolean dated = day != Bins.UNDATED && other.day != Bins.UNDATED;
-      return dated && day != other.day ? "another booking day" : "";
+      return isOnDayOf(other) ? "" : "another booking day";
+    }
+
+    /** An undated row may be of any day. */
+    boolean isOnDayOf(Content other) {
+      return day == Bins.UNDATED || other.day == Bins.UNDATED || day == other.day;
     }
 
     /** Rates change from day to day, so converted amounts are compared as they were written. */
-    private boolean hasAmountOf(Content other) {
+    boolean hasAmountOf(Content other) {
       return written != 0 && other.written != 0
           ? written == other.written
           : amount.compareTo(other.amount) == 0;

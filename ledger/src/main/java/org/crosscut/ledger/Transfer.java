@@ -56,7 +56,13 @@ final class Transfer {
     REVERSAL(1),
 
     /** Of a receipt from a non-member: by that bank's name, whichever account paid. */
-    BY_BANK(2);
+    BY_BANK(2),
+
+    /** Of a feed's update: with the other sign. */
+    OTHER_SIGN(3),
+
+    /** By its account at this bank, whoever is at the other end. See {@link Renames}. */
+    BY_OWN_ACCOUNT(4);
 
     private final int code;
 
@@ -105,7 +111,10 @@ final class Transfer {
   /** While it is posted: the earlier bin that it goes to, or -1. */
   int bin = -1;
 
-  /** In a file with no ids: whether it is another transfer than any equal one that is saved. */
+  /**
+   * In a file with no ids: whether it is another transfer than any equal one that is saved. Among
+   * rows with ids: whether it has none, and is named by its content.
+   */
   boolean again;
 
   byte[] bytes = new byte[0];

@@ -351,13 +351,6 @@ class GuardsTest extends OneBank {
   }
 
   @Test
-  @KnownBug("it is skipped as a mirror with no id, since a refusal would stop the feed")
-  void aReceiptWithNoIdFromABankThatHasLeftIsSaved() {
-    bank.seat(Replica.BANKS, Set.of(2));
-    assertCounts("outside 1", bank.post(ids("c,p,a,q,3,@0,")));
-  }
-
-  @Test
   void beforeTheGuardsNothingIsLostAndAllIsStoredAsBefore() throws IOException {
     bank.mayGuard = false;
     bank.seat(Replica.BANKS, Set.of());
@@ -378,13 +371,6 @@ class GuardsTest extends OneBank {
     assertRefused("horizon", () -> bank.post(toD, offsets));
     for (int again = 0; again < 2; again++) bank.post(toD, "Load", "s 0 0", "Unchecked", "add");
     assertEquals(1, bank.ledger.totals().get(3).ownedRows());
-  }
-
-  @Test
-  @KnownBug("in a batch, an update that changes the sign and has no old image leaves the old row")
-  void anUpdateToTheOtherSignIsRefusedAsInAFile() {
-    bank.post(changes("a,x,b,y,5,@0,1,1,insert"));
-    assertThrows(Exception.class, () -> bank.post(changes("a,x,b,y,-5,@0,1,2,update")));
   }
 
   @Test

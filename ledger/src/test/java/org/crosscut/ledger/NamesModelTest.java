@@ -64,6 +64,15 @@ class NamesModelTest {
       return !isOlderThan(known) && (version > known.version || update || correct);
     }
 
+    boolean mayRename(Row old) {
+      if (id != old.id || !old.weighs() || isOlderThan(old)) return false;
+      if (fromBank.equals("a")) return old.name().equals(name(amount > 0));
+      return old.fromBank.equals("a")
+          && old.amount == amount
+          && (old.from == to || (old.toBank.equals("a") && old.to == to))
+          && (day == old.day || day == NONE || old.day == NONE);
+    }
+
     String five() {
       return "%s,%d,%s,%d,%d".formatted(fromBank, from, toBank, to, amount);
     }
@@ -138,14 +147,16 @@ class NamesModelTest {
             ? stream.subList(first, first + count)
             : IntStream.range(0, count).mapToObj(_ -> draw(random)).toList();
     byte[] csv = (HEADER + rows.stream().map(Row::csv).collect(joining())).getBytes(UTF_8);
-    Terms terms =
-        streamed
-            ? Replica.terms(
-                "Correct", "" + correct, "Load", "s " + first + " " + (first + count - 1))
-            : Replica.terms("Correct", "" + correct);
+    Map<String, String> headers = new HashMap<>(Map.of("Correct", "" + correct));
+    if (streamed) headers.put("Load", "s " + first + " " + (first + count - 1));
+    Terms terms = Terms.of(headers);
+    List<Row> newUpdates = new ArrayList<>();
     Map<String, Row> after = new HashMap<>(names);
     for (int at = 0; at < count; at++) {
-      if (!(streamed && offsets.contains(first + at)) && !apply(rows.get(at), correct, after)) {
+      Row row = rows.get(at);
+      if (streamed && offsets.contains(first + at)) continue;
+      if (row.update && row.weighs() && !after.containsKey(row.name())) newUpdates.add(row);
+      if (!apply(row, correct, after)) {
         assertThrows(Refused.class, () -> bank.intake.preview(csv, terms, false));
         Refused refusal = assertThrows(Refused.class, () -> bank.intake.submit("k", csv, terms));
         assertEquals(at + 2, refusal.refusal().line());
@@ -153,8 +164,12 @@ class NamesModelTest {
         return;
       }
     }
-    Receipt preview = bank.intake.preview(csv, terms, false).receipt();
-    Receipt receipt = bank.intake.submit("key " + bank.position, csv, terms);
+    if (newUpdates.stream().anyMatch(row -> after.values().stream().anyMatch(row::mayRename))) {
+      assertThrows(Refused.class, () -> bank.intake.preview(csv, terms, false));
+      headers.put("Unchecked", "add");
+    }
+    Receipt preview = bank.intake.preview(csv, Terms.of(headers), false).receipt();
+    Receipt receipt = bank.intake.submit("key " + bank.position, csv, Terms.of(headers));
     if (!receipt.replayed()) assertEquals(Replica.counts(preview), Replica.counts(receipt));
     assertEquals(count, receipt.changes() + receipt.repeated() + receipt.skipped());
     if (streamed) IntStream.range(first, first + count).forEach(offsets::add);

@@ -48,6 +48,7 @@ final class TransferRoutes {
             Refusal.CONFLICT,
             Refusal.HORIZON,
             Refusal.OTHER_WAY,
+            Refusal.RENAMED,
             Refusal.ORDER,
             Refusal.LEVEL)
         .forEach(refused::initLabelValues);

@@ -21,6 +21,10 @@ final class Advice {
                   + " this row. Add such rows with --as-new, or leave them out with --resume.")
               .formatted(
                   bank, isDated(refusal.day()) ? ", up to " + refusal.day() + " at least" : "");
+      case Refusal.RENAMED ->
+          ("%s has a receipt with this id, payee and amount from another payer. If this row replaces"
+                  + " it, first load that one as cancelled, with --correct. If it stands beside it, add --as-new.")
+              .formatted(bank);
       case Refusal.ORDER ->
           ("another load has changed this id since %s was restored, and no version says which is"
                   + " newer. Load all files since the backup again with --correct, in their first order,"

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a row says besides its banks, accounts and amount.
  *
- * @param id its transaction id; empty only if the text has no such column
+ * @param id its transaction id; empty if the text has no such column, or in a receipt from a bank
+ *     that has left
  * @param day its booking day, counted from 1970, or {@link #UNDATED}
  * @param version not negative, or {@link #NO_VERSION}
  * @param payment whether money moved. If not, the row has an id, and may take back a saved one.

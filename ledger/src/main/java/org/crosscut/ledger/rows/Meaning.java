@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.crosscut.ledger.rows.Misread.Doubt;
@@ -75,6 +76,7 @@ public final class Meaning {
   private LeftOut leftOut = LeftOut.NO_PAYMENT;
   private boolean keepsCorrections;
   private boolean allCorrect;
+  private Set<String> departed = Set.of();
   private boolean alone;
   private boolean hasBlankSide;
   private long firstBlankMark;
@@ -214,7 +216,12 @@ public final class Meaning {
     }
     boolean swapped = credit && swapsCredits();
     if (named && !(swapped ? ownsTo : ownsFrom) && lacksId(row)) {
-      return leave(LeftOut.NAMELESS_MIRROR);
+      if (departed.isEmpty()
+          || !departed.contains(bank(row, swapped ? Column.TO_BANK : Column.FROM_BANK))) {
+        return leave(LeftOut.NAMELESS_MIRROR);
+      }
+      // Only an id can say which receipt is updated or deleted.
+      named = !payment || change == Change.UPDATE;
     }
     int day = day(row);
     if (day == Facts.UNDATED && needsDay()) {
@@ -252,7 +259,7 @@ public final class Meaning {
             change,
             medium == Medium.FILE ? feed.order.position(row) : null);
     leftOut = LeftOut.OLD_IMAGE;
-    return medium == Medium.FILE || alone
+    return medium == Medium.FILE || alone || !named
         ? facts
         : feed.inBatch(row, facts, () -> nameBesideId(row, facts, sign));
   }
@@ -280,6 +287,11 @@ public final class Meaning {
   public void keepCorrectionsBeforeChangeover(boolean correct) {
     keepsCorrections = true;
     allCorrect = correct;
+  }
+
+  /** Has {@link #read} keep a receipt with no id from these banks, which have left. */
+  public void keepReceiptsFrom(Set<String> left) {
+    departed = left;
   }
 
   public boolean isBeforeChangeover(int day) {

@@ -1,0 +1,125 @@
+package org.crosscut.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Payments that come again under another name, since a bank has left or a row was corrected. */
+class OtherNamesTest extends OneBank {
+  OtherNamesTest(@TempDir Path folder) {
+    super(folder);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'%s,p,a,q', ''", "'%s,p,a,q', true", "'a,q,%s,p', ''", "'a,q,%s,p', true"})
+  void equalRowsOfNonMembersAndOfBanksThatLeaveAreKnownInAnyOrder(String ends, String again) {
+    BiFunction<String, Integer, String> row =
+        (other, copy) -> ends.formatted(other) + ",5,@0," + copy + "," + again;
+    String columns = ",booking_date,copy,again";
+    bank.postFile(
+        "f", csv(columns, row.apply("b", 1), row.apply("c", 1), row.apply("ZZ", 1)), OUTSIDERS);
+    bank.seat(Replica.BANKS, Set.of(1, 2));
+    List<String> order = new ArrayList<>(List.of("b", "c", "ZZ", "YY"));
+    for (int turn = 0; turn < order.size(); turn++) {
+      String[] rows =
+          IntStream.range(0, order.size())
+              .mapToObj(at -> row.apply(order.get(at), at + 1))
+              .toArray(String[]::new);
+      assertCounts(
+          turn == 0 ? "repeated 3 outside 1" : "repeated 4",
+          bank.postFile("f", csv(columns, rows), OUTSIDERS));
+      Collections.rotate(order, 1);
+    }
+  }
+
+  @Test
+  void aReceiptThatOnlyEqualsALeaversPutsItsDayInDoubt() {
+    bank.postFile("f", dated("c,p,a,q,5,@0"));
+    bank.seat(Replica.BANKS, Set.of(2));
+    byte[] other = dated("ZZ,p,a,q,5,@0", "a,x,a,y,1,@0").getBytes(UTF_8);
+    assertEquals(
+        DayCount.Finding.DOUBT,
+        bank.intake.preview(other, bank.ofFile("g", OUTSIDERS), false).days().getFirst().verdict());
+  }
+
+  @Test
+  void aReceiptWithNoIdFromABankThatHasLeftIsSavedOnce() {
+    String receipt = "c,p,a,q,3,@0,";
+    bank.seat(Replica.BANKS, Set.of(2));
+    assertCounts("outside 1", bank.post(ids(receipt)));
+    String more = ids(receipt, receipt, "a,x,a,y,1,@0,T1", "b,p,a,q,3,@0,");
+    assertCounts("owned 1 skipped 1 outside 2", bank.post(more));
+    assertCounts("repeated 3 skipped 1", bank.post(more));
+    for (int again = 0; again < 2; again++) bank.post(ids(receipt), "Load", "s 0 0");
+    assertThrows(BadBatch.class, () -> bank.post(changes(receipt + ",,delete")));
+    assertEquals("q<12", bank.outsideTotals());
+    bank.replay();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'a,x,b,y,5', 'a,x,b,y,-5'",
+    "'a,x,ZZ,y,-5', 'a,x,ZZ,y,7'",
+    "'ZZ,x,a,y,5', 'ZZ,x,a,y,-5'",
+    "'a,x,a,y,5', 'b,z,a,y,5'",
+    "'a,x,a,y,5', 'ZZ,x,a,y,5'",
+    "'a,x,b,y,5', 'b,y,a,x,5'",
+    "'ZZ,x,a,y,5', 'a,z,a,y,5'",
+    "'ZZ,x,a,y,5', 'b,z,a,y,5'",
+    "'ZZ,x,a,y,5', 'YY,z,a,y,5'",
+    "'ZZ,x,a,y,5', 'a,y,ZZ,x,5'"
+  })
+  void anUpdateThatMayRenameItsPaymentIsRefusedWithAdviceThatWorks(String old, String updated) {
+    bank.post(changes(old + ",@0,1,1,insert", old + ",@0,2,1,insert"), OUTSIDERS);
+    assertRefused("renamed", () -> bank.post(changes(updated + ",@0,1,2,update"), OUTSIDERS));
+    assertRefused(
+        "renamed",
+        () -> bank.post(changes(old + ",@0,3,,insert", updated + ",@0,3,,update"), OUTSIDERS));
+    assertEquals(
+        2,
+        bank.post(changes(updated + ",@0,1,2,update", old + ",@0,1,2,delete"), OUTSIDERS)
+            .changes());
+    assertEquals(
+        1,
+        bank.post(changes(updated + ",@0,2,2,update"), "Outsiders", "true", "Unchecked", "add")
+            .changes());
+  }
+
+  @Test
+  void ordinaryUpdatesOfUnknownNamesAreTaken() {
+    bank.post(changes("a,x,a,shop,5,@0,1,,insert", "ZZ,p,a,shop,6,@0,1,,insert"), OUTSIDERS);
+    String rows =
+        changes(
+            "a,x,a,shop,-5,@0,1,,upsert",
+            "a,x,a,shop,-4,@0,1,,update",
+            "b,r,a,shop,7,@0,1,,update",
+            "YY,s,a,shop,8,@0,1,,update",
+            "XX,t,a,shop,8,@0,1,,insert",
+            "a,x,a,y,5,@0,2,,update");
+    assertCounts("owned 2 mirrored 1 corrected 1 outside 2", bank.post(rows, OUTSIDERS));
+  }
+
+  @Test
+  void withIdsByAccountACorrectedPayerIsRefusedUntilTheOldRowIsCancelled() {
+    bank.intake.declare("default", "{\"id_scope\": [\"account\"], \"outsiders\": true}");
+    assertCounts(
+        "outside 2", bank.post(ids("ZZ,other,a,q,3,@0,1", "ZZ,wrong,a,q,3,@0,1"), CORRECT));
+    String right = ids("ZZ,right,a,q,3,@0,1");
+    assertRefused("renamed", () -> bank.post(right, CORRECT));
+    bank.post(csv(",booking_date,transaction_id,status", "ZZ,wrong,a,q,3,@0,1,cancelled"), CORRECT);
+    bank.post(right, CORRECT);
+    assertEquals("q<6", bank.outsideTotals());
+  }
+}
