@@ -191,8 +191,8 @@ final class DiskStorage implements Storage, Closeable {
 
   @Override
   public void setAside() throws IOException {
-    LOG.warn(
-        "{} cannot tell whose log it had, and moved it to {}", config.self(), folder.setAside());
+    custody.folderWasSwapped();
+    LOG.warn("{} cannot go on from the log that it had, and moved it to {}", config.self(), folder.setAside());
   }
 
   @Override

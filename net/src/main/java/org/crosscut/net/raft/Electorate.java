@@ -16,8 +16,9 @@ import java.util.stream.Stream;
  * @param current the set of the best log that could be elected
  * @param committed the latest that anyone knows to be committed
  * @param unheard those that do not count and have not answered, but may think that they count
+ * @param givenUp whether a learner has the committed set from a log that was overruled since
  */
-record Electorate(VoterSet current, VoterSet committed, List<String> unheard) {
+record Electorate(VoterSet current, VoterSet committed, List<String> unheard, boolean givenUp) {
   /** {@code known} is the latest set in anyone's settings, or under which anyone runs. */
   static Electorate of(VoterSet known, Map<String, Report> reports, Set<String> callers) {
     Map<String, History> logs = new TreeMap<>();
@@ -41,7 +42,14 @@ record Electorate(VoterSet current, VoterSet committed, List<String> unheard) {
             .filter(name ->
                 reports.getOrDefault(name, Report.LOADING).standing() == Report.Standing.LOADING)
             .toList();
-    return new Electorate(current, committed, unheard);
+    return new Electorate(current, committed, unheard, isGivenUp(committed, reports));
+  }
+
+  private static boolean isGivenUp(VoterSet set, Map<String, Report> reports) {
+    return set.learners().stream()
+        .flatMap(name -> Stream.ofNullable(reports.get(name)))
+        .filter(learner -> learner.history().votersNumber() >= set.number())
+        .anyMatch(learner -> reports.values().stream().anyMatch(each -> each.wasOverruledSince(learner)));
   }
 
   /** All that are worth asking. */
@@ -59,10 +67,11 @@ record Electorate(VoterSet current, VoterSet committed, List<String> unheard) {
   }
 
   /**
-   * Whether one of these logs has the committed set. If none has, they have all gone back in time.
+   * Whether one of these logs has the committed set. If none has, they have all gone back in time,
+   * which counts only if no operator has accepted it.
    */
   boolean isLoggedIn(Collection<Report> reports) {
-    return reports.stream().anyMatch(each -> each.history().votersNumber() >= committed.number());
+    return givenUp || reports.stream().anyMatch(each -> each.history().votersNumber() >= committed.number());
   }
 
   private static Stream<String> bystanders(VoterSet current, VoterSet committed) {

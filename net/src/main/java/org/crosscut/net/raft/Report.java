@@ -82,6 +82,21 @@ record Report(
     return lineage == null || site.covers(lineage, last());
   }
 
+  /** Whether this log is the other's, but has gone on from an overrule that the other lacks. */
+  boolean wasOverruledSince(Report other) {
+    if (lineage == null || other.lineage == null) return false;
+    Lineage own = lineage.upTo(last());
+    Lineage older = other.lineage.upTo(other.last());
+    return own.firstId().equals(older.firstId())
+        && own.generations().stream()
+            .anyMatch(each -> each.overruled() && !older.generations().contains(each));
+  }
+
+  /** Whether this log has no change under which that node counts. */
+  boolean hasNotPromoted(String name) {
+    return history.seatings().stream().noneMatch(each -> each.voters().counted().contains(name));
+  }
+
   byte[] encode() {
     ByteWriter out = history.write(new ByteWriter().writeVarLong(term));
     floor.write(out).writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);

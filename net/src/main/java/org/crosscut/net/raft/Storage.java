@@ -53,7 +53,7 @@ interface Storage {
   /** Sets the machine's state aside, unless one of these has all that it has applied. */
   void keepUnlessIn(List<History> logs);
 
-  /** Moves a log that may be another site's out of the way. */
+  /** Moves a log that may be another site's, or that the site has given up, out of the way. */
   void setAside() throws IOException;
 
   void admit(Survey.Admit admitted) throws IOException;

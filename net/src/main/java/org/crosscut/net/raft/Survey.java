@@ -142,18 +142,27 @@ record Survey(
               ("the disk of %s has a later log than the others, and nothing shows that it is the same site's. Nothing was changed. %s")
                   .formatted(names(ahead), advice(CHOOSE))));
     }
-    if (strangers.contains(self) || !reportOf(self).belongsTo(site)) return Optional.of(staysOut());
+    if (strangers.contains(self) || !reportOf(self).belongsTo(site)) return Optional.of(onItsOtherLog());
     if (!voters().contains(self)) {
       // A learner has no say in which log goes on, so it joins only one that does.
       List<String> leaders = kin.those(each -> each.standing() == Standing.LEADING);
       if (leaders.isEmpty()) return Optional.of(new Wait("waiting for a leader to copy from"));
       History own = reportOf(self).history();
       if (leaders.stream().anyMatch(name -> own.contradicts(reportOf(name).history())))
-        return Optional.of(staysOut());
+        return Optional.of(onItsOtherLog());
     }
     Verdict verdict = kin.verdictWithin(site, past);
     return Optional.of(
         verdict instanceof Admit && unknown.contains(self) ? new SetAside() : verdict);
+  }
+
+  /** A learner only ever copied its site's log, so it begins again if that has been restored. */
+  private Verdict onItsOtherLog() {
+    Report own = reportOf(self);
+    boolean onlyCopied = !voters().contains(self) && own.hasNotPromoted(self);
+    boolean wentOn =
+        !those(each -> each.standing() == Standing.LEADING && each.wasOverruledSince(own)).isEmpty();
+    return onlyCopied && wentOn ? new SetAside() : staysOut();
   }
 
   private Stop staysOut() {

@@ -50,7 +50,11 @@ final class SimulatedStorage implements Storage {
 
   @Override
   public void setAside() {
-    throw new AssertionError("no simulated disk is of an earlier release");
+    if (disk.history().voters(voter.config.voters()).counted().contains(voter.name())) {
+      throw new AssertionError("only a learner may give up its log");
+    }
+    disk.entries.clear();
+    disk.checkpoint = SimulatedDisk.Saved.NONE;
   }
 
   @Override

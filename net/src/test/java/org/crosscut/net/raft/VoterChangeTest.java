@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import org.crosscut.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -35,6 +36,22 @@ class VoterChangeTest {
   }
 
   @Test
+  @KnownBug("former voters that return with old disks act as the site while they reach nobody")
+  void norDoesARemovedOneThatNobodyReaches() {
+    Simulation world = settled(1);
+    SimulatedVoter former = world.voter("v0");
+    SimulatedDisk old = former.disk.copy();
+    add(world);
+    assertEquals("", pursue(world, Kind.REMOVE, "v0"));
+    former.crash(false);
+    former.disk = old;
+    world.promises.noteHarmToADisk(false);
+    world.isolate(former);
+    former.start();
+    assertFalse(world.runUntil(() -> former.replica().isPresent(), LIMIT));
+  }
+
+  @Test
   void aDiskFromBeforeTheSettingsSetNeedsAnOverrule() {
     Simulation world = settled(2);
     SimulatedVoter last = world.voter("v0");
@@ -51,6 +68,46 @@ class VoterChangeTest {
     last.disk.overruled = true;
     assertTrue(world.acknowledgesWithin(LIMIT));
     assertEquals(world.settings.number(), last.disk.history().votersNumber());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "2,false", "2,true", "3,false", "3,true"})
+  void aLearnerWhoseSiteIsRestoredIsPromoted(int size, boolean backupHasIt) {
+    for (int seed = 0; seed < Integer.getInteger("raft.learners", 8); seed++) {
+      Simulation world = new Simulation(seed, size);
+      assertTrue(world.acknowledgesWithin(LIMIT) && world.runUntil(world::allCaughtUp, LIMIT));
+      VoterSet first = world.settings;
+      SimulatedDisk backup = world.voter("v0").disk.copy();
+      SimulatedVoter learner = world.addMachine();
+      assertEquals("", pursue(world, Kind.ENROL, learner.name()));
+      assertTrue(world.runUntil(world::allCaughtUp, LIMIT));
+      if (backupHasIt) backup = world.voter("v0").disk.copy();
+      world.run(Duration.ofSeconds(2));
+
+      // It runs on, is cut off, restarts with the others, or comes later.
+      int absence = seed % 4;
+      world.others(learner).forEach(each -> each.crash(false));
+      if (absence == 1) world.isolate(learner);
+      if (absence > 1) learner.crash(false);
+      world.run(Duration.ofSeconds(2));
+      world.others(learner).forEach(each -> each.disk = new SimulatedDisk());
+      world.voter("v0").disk = backup;
+      world.promises.restoreFrom(backup);
+      world.promises.beginWith(first);
+      for (SimulatedVoter voter : world.others(learner)) {
+        voter.disk.overruled = true;
+        voter.start();
+      }
+      if (absence == 2) learner.start();
+      assertTrue(world.acknowledgesWithin(LIMIT), seed + "\n" + world.describe());
+      world.heal();
+      learner.start();
+
+      String awaited = pursue(world, Kind.ENROL, learner.name());
+      awaited += pursue(world, Kind.PROMOTE, learner.name());
+      assertEquals("", awaited, seed + "\n" + world.describe());
+      assertTrue(world.acknowledgesWithin(LIMIT) && world.runUntil(world::allCaughtUp, LIMIT));
+    }
   }
 
   @Test
