@@ -1,5 +1,7 @@
 package org.crosscut.net.gateway;
 
+import org.crosscut.base.files.Disk;
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class Spool {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
 
+  /** Only the log can end a round, and so free its messages. It needs half of this to go on. */
+  private static final long LEFT_FREE_BYTES = Disk.FLOOR_BYTES / 4;
+
   private record Piece(int length, long checksum) {
     static Piece of(byte[] bytes, int from, int length) {
       CRC32C crc = new CRC32C();
@@ -34,6 +39,7 @@ final class Spool {
 
   private final Map<Long, Piece> pieces = new ConcurrentHashMap<>();
   private final Path folder;
+  private final LongSupplier freeBytes;
   private final AtomicLong size = new AtomicLong();
 
   /** Not a channel, which would close for good when a thread that uses it is interrupted. */
@@ -42,7 +48,12 @@ final class Spool {
   private boolean closed;
 
   Spool(Path folder) {
+    this(folder, folder.toFile()::getUsableSpace);
+  }
+
+  Spool(Path folder, LongSupplier freeBytes) {
     this.folder = folder;
+    this.freeBytes = freeBytes;
   }
 
   /** The words in which a failure here ends an attempt. They may go to other sites. */
@@ -62,7 +73,14 @@ final class Spool {
       pieces.put(offset + from, Piece.of(bytes, from, length));
     }
     synchronized (this) {
-      at(offset).write(bytes);
+      RandomAccessFile out = at(offset);
+      long free = freeBytes.getAsLong();
+      // A folder that has been deleted has no free space either, and the file outlives it.
+      if (free - bytes.length < LEFT_FREE_BYTES && Files.exists(folder)) {
+        throw new IOException(
+            "it has only %d MiB left, which are kept for the log".formatted(free >> 20));
+      }
+      out.write(bytes);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.net.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.crosscut.net.TestNetwork.randomBytes;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -66,6 +67,16 @@ class DamagedSpoolTest {
       assertArrayEquals(body, receive("struck", this::deliver));
       assertEquals(LONG + (1L + losses) * length, crossedBytes);
     }
+  }
+
+  @Test
+  void messagesLeaveTheLogRoomToEndTheirRound() throws IOException {
+    AtomicLong free = new AtomicLong(Disk.FLOOR_BYTES / 2);
+    Spool spool = new Spool(folder, free::get);
+    spool.write(spool.reserve(9), new byte[9]);
+    free.set(Disk.FLOOR_BYTES / 6);
+    assertThrows(IOException.class, () -> spool.write(spool.reserve(9), new byte[9]));
+    spool.discard();
   }
 
   @Test

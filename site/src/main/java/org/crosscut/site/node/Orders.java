@@ -73,6 +73,7 @@ record Orders(
    * @param since of that team
    * @param sound the seats that a new leader could go on with
    * @param troubles of a worker, which serves no status; absent from release 0.5
+   * @param badDisk whether that is why it is behind; likewise
    */
   record Answer(
       long process,
@@ -89,7 +90,8 @@ record Orders(
       int since,
       List<Standing> seats,
       List<Seat> sound,
-      @Nullable List<Troubles.Trouble> troubles) {
+      @Nullable List<Troubles.Trouble> troubles,
+      @Nullable Boolean badDisk) {
     List<Legacy.Piece> pieces() {
       return seats.stream()
           .flatMap(standing ->

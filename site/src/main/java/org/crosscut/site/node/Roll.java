@@ -276,6 +276,17 @@ final class Roll {
     return names(mate -> mate.pulse.down(now) && !mate.member.name().equals(node.config().name()));
   }
 
+  /** Why a node that is not {@link #prompt} can take no rank. Other sites see these words. */
+  synchronized String obstacleOf(String name) {
+    Mate mate = mates.get(name);
+    if (mate == null || mate.answer == null || !mate.pulse.prompt(nowMillis())) {
+      return "does not answer";
+    }
+    return Boolean.TRUE.equals(mate.answer.badDisk())
+        ? "has a full or failing disk"
+        : "is behind, or cannot call its leader";
+  }
+
   /** Of that kind, at the workers that answer. */
   synchronized Optional<String> troubles(String kind) {
     Map<String, List<String>> nodes = new TreeMap<>();

@@ -171,9 +171,12 @@ final class Staffing implements Supervisor.Site {
     }
     List<Member> ready = roll.prompt().stream().map(Candidate::member).toList();
     List<String> others =
-        node.members().stream().filter(other -> !ready.contains(other)).map(Member::name).toList();
-    return "%s needs nodes that are down, behind or have a bad disk: %s"
-        .formatted(node.config().site(), String.join(", ", others));
+        node.members().stream()
+            .filter(other -> !ready.contains(other))
+            .map(other -> other.name() + " " + roll.obstacleOf(other.name()))
+            .toList();
+    return "%s needs nodes that cannot compute now: %s"
+        .formatted(node.config().site(), String.join("; ", others));
   }
 
   private Optional<List<String>> team(List<Candidate> available) {

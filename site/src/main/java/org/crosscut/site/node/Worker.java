@@ -103,7 +103,8 @@ public final class Worker {
             .filter(run -> run.getValue().sound())
             .map(Map.Entry::getKey)
             .toList(),
-        voter ? null : node.troubles().current());
+        voter ? null : node.troubles().current(),
+        own.filter(Duties::hasBadDisk).isPresent());
   }
 
   /** To any leader this looks like a restart, so that none counts on what it has said before. */
