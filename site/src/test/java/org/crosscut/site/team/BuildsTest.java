@@ -1,5 +1,7 @@
 package org.crosscut.site.team;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.crosscut.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -9,14 +11,22 @@ import org.crosscut.site.team.Lineup.Candidate;
 import org.junit.jupiter.api.Test;
 
 class BuildsTest {
+  private final List<Member> voters =
+      IntStream.range(0, 5).mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3)).toList();
+  private final List<Candidate> all =
+      voters.stream().map(node -> new Candidate(node, 100, false, 0, 1, 0)).toList();
+
+  @Test
+  @KnownBug("halfway through an upgrade, only three of five voters compute together")
+  void aRoundThatNeedsFourVotersRunsThroughout() {
+    Builds builds = new Builds(name -> Integer.parseInt(name) < 2 ? "new" : "old");
+    Lineup lineup = new Lineup(voters, voters.getFirst(), false);
+    Needs ofFour = new Needs(5, 5, ranks -> 400 / ranks);
+    assertTrue(builds.team(all, alike -> lineup.team(alike, ofFour, 0)).isPresent());
+  }
+
   @Test
   void atEachStepOfAnUpgradeTheLargerHalfComputesAlone() {
-    List<Member> voters =
-        IntStream.range(0, 5)
-            .mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3))
-            .toList();
-    List<Candidate> all =
-        voters.stream().map(node -> new Candidate(node, 100, false, 0, 1, 0)).toList();
     for (int step = 0; step <= 5; step++) {
       int upgraded = step;
       Builds builds = new Builds(name -> Integer.parseInt(name) < upgraded ? "new" : "old");
