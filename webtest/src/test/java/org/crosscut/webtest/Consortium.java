@@ -1,5 +1,7 @@
 package org.crosscut.webtest;
 
+import org.crosscut.lab.generate.DatasetFiles;
+import org.crosscut.lab.generate.Dataset;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -73,6 +75,16 @@ class Consortium implements AutoCloseable {
 
   final void save(String bank, Request batch) {
     cluster().client().site(bank).send(batch).orFail();
+  }
+
+  /** Sends each bank what it sees. */
+  final void load(Dataset payments) {
+    for (int bank = 0; bank < payments.bankNames().size(); bank++) {
+      for (int chunk = 0; chunk < payments.chunks(); chunk++) {
+        byte[] rows = DatasetFiles.batch(payments, chunk, bank, true);
+        save(payments.bankNames().get(bank), Request.transfers("chunk " + chunk, rows));
+      }
+    }
   }
 
   static void await(String what, BooleanSupplier condition) {

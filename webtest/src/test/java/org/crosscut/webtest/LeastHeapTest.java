@@ -1,5 +1,6 @@
 package org.crosscut.webtest;
 
+import java.util.HashSet;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -26,6 +27,11 @@ class LeastHeapTest {
   private static final int RINGS = 3;
   private static final int READERS = 64;
 
+  /** A bank keeps 20,000, which take fifty rounds. */
+  private static final int DISMISSALS = Integer.getInteger("dismissals", 20);
+
+  private static final int LISTED = 400;
+
   @Test
   void itLivesThroughAFullSetOfCasesARestartAndManyReaders() {
     try (Consortium cluster =
@@ -45,6 +51,8 @@ class LeastHeapTest {
       }
       assertTrue(
           bank.askUnchecked(Request.get(paths.getLast())).orFail().body().length > 1_500_000);
+      dismiss(cluster);
+      paths.add(LATEST + "/candidates?dismissed=show&limit=" + LISTED);
       cluster.cluster().stop("bank0-1");
       cluster.cluster().start("bank0-1", Reporter.SILENT);
 
@@ -63,15 +71,34 @@ class LeastHeapTest {
     }
   }
 
+  /** Each night has new rings with more money than the last, and each gets the longest note. */
+  private static void dismiss(Consortium cluster) {
+    Caller bank = cluster.at("bank0");
+    Map<String, String> note = Map.of("note", "🏦".repeat(500));
+    Set<String> ids = new HashSet<>();
+    for (int night = 0; night * LISTED < DISMISSALS; night++) {
+      int rings = Math.min(LISTED, DISMISSALS);
+      long amount = (long) (1e6 * Math.pow(1.2, night));
+      List<String> rows = new ArrayList<>();
+      for (int ring = night * LISTED; ring < night * LISTED + rings; ring++) {
+        for (String pair : List.of("bank0,p#,bank0,q#,", "bank0,p#,bank1,r#,", "bank0,q#,bank1,r#,")) {
+          rows.add(pair.replace("#", "" + ring) + amount);
+        }
+      }
+      cluster.save("bank0", Published.batch("night " + night, rows.toArray(String[]::new)));
+      cluster.round(4 + RINGS);
+      for (int rank = 1; rank <= rings; rank++) {
+        Request dismissal = Request.postJson(LATEST + "/candidates/" + rank + "/dismiss", note);
+        ids.add(bank.expect(200, dismissal).json().required("id").asString());
+      }
+    }
+    assertTrue(ids.size() > 0.98 * DISMISSALS, "only " + ids.size());
+  }
+
   /** In each ring 150 accounts all pay each other. */
   private static void load(Consortium cluster) {
-    Dataset payments = new Payments(6000, 45_000, 4, 1).banks(2).build();
+    cluster.load(new Payments(6000, 45_000, 4, 1).banks(2).build());
     for (int bank = 0; bank < 2; bank++) {
-      for (int chunk = 0; chunk < payments.chunks(); chunk++) {
-        cluster.save(
-            "bank" + bank,
-            Request.transfers("chunk " + chunk, DatasetFiles.batch(payments, chunk, bank, true)));
-      }
       for (int ring = 0; ring < RINGS; ring++) {
         List<String> rows = new ArrayList<>();
         for (int pair = 0; pair < 150 * 150; pair++) {

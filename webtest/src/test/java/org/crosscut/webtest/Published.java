@@ -80,12 +80,7 @@ final class Published extends Consortium {
   private Published() {
     super(ClusterSpec.of(List.of("bank0", "bank1", "bank2"), 1).withAudit(true));
     Dataset payments = new Payments(3000, 45_000, K, 1).banks(3).rings(6).build();
-    for (int bank = 0; bank < 3; bank++) {
-      for (int chunk = 0; chunk < payments.chunks(); chunk++) {
-        byte[] rows = DatasetFiles.batch(payments, chunk, bank, true);
-        save("bank" + bank, Request.transfers("chunk " + chunk, rows));
-      }
-    }
+    load(payments);
     for (String bank : List.of("bank0", "bank1", "bank2")) {
       save(bank, Request.putJson("/v1/sources/" + SOURCE, PROFILE));
     }
