@@ -1,4 +1,4 @@
-# A restored audit log gave its numbers again (P13)
+# A restored audit log gave its numbers again (P13, RB3)
 
 **Found by** a tester of upkeep.
 
@@ -6,8 +6,13 @@
 
 **Cause.** The trail went on from the backup's last line.
 
-**Fix.** A restore has it go on from 100 numbers for each millisecond since 1970, which no trail has reached. An `after` beyond the last number gets 409.
+**Fix.** Each trail has a floor, in a file that can be told from its copies. For a trail that is empty, copied, restored or overruled, it becomes 100 numbers for each millisecond since 1970, which no trail has reached.
+Only synced lines are served, so a power cut takes back none that a collector has.
 
-**Cost.** A voter with an empty disk still begins at 1. Its collector gets that 409 only if it asks before the new trail has passed its place.
+**What failed.** At first only `restore` leapt. A tester of the core put a stopped voter's folder back by hand, and the collector missed `accept_loss` again. An empty disk began at 1.
 
-**Test.** `AuditTrailTest`.
+**What is left.** A snapshot that is rolled back in place, with no overrule, looks like a restart. Leaping at every start would cover it, but a gap would then no longer tell of lost lines.
+
+**Cost.** A new voter cannot know that it never had a trail, so its numbers have 15 digits too. A read of the log may wait for a sync.
+
+**Test.** `AuditFloorTest`, which has what is left as a known bug, and `AuditTrailTest`.

@@ -25,7 +25,7 @@ These were settled by argument. Only the last was built.
 - **Any change ends all [bonds](second-restart-stops-the-site.md).** Among four, a voter can be admitted without hearing its partner. Three [bind again beside a learner](restart-while-replacing-a-voter.md).
 - **A leader never removes itself.** It hands over, and the leaver is not sent the last entry, which would give it the best log and no right to stand.
 
-**What stays impossible.** If all voters of an earlier set come back with that time's disks, settings and keys, and nobody calls them, they are a copy of the old site. Other sites refuse their names.
+**What stays impossible.** If all voters of an earlier set come back with that time's disks, settings and keys, and nobody calls them, they are a copy of the old site, until [another site tells them](former-voters-act-as-the-site.md).
 
 ## Around the log
 

@@ -163,6 +163,12 @@ class ChangingVotersTest {
       sites.start("north-2");
       sites.start("south-1");
       for (String site : names) awaitSuccess("status", sites.folder(site), "--check");
+
+      // Now only another site can tell it that it is not the only voter.
+      Folders.delete(Path.of(NodeConfig.read(sites.config("north-1")).data()));
+      Files.write(sites.config("north-1"), oldSettings);
+      assertTrue(sites.start("north-1").waitFor(Duration.ofMinutes(1)));
+      assertContains(sites.output("north-1"), "says that this voter was removed");
       try (ClusterClient hub = ClusterClient.open(sites.folder("hub"))) {
         assertEquals(4, hub.round(RoundRequest.of(2), Reporter.SILENT).vertices());
       }

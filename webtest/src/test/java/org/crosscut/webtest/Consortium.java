@@ -1,7 +1,5 @@
 package org.crosscut.webtest;
 
-import org.crosscut.lab.generate.DatasetFiles;
-import org.crosscut.lab.generate.Dataset;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -18,6 +16,8 @@ import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.protocol.Manifest;
 
 /** A local cluster, and callers of its sites. */

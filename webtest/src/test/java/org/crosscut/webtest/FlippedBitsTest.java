@@ -1,9 +1,8 @@
 package org.crosscut.webtest;
 
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -30,12 +29,13 @@ import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.Retirement;
 import org.crosscut.lab.generate.Payments;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
  * One voter of three has a bit flipped in every kind of file that its data folder has. It must give
- * the answers that it gave, and get rid of each damaged file, which shows that it has noticed. {@code
- * -Dflips.atOnce=1} damages one kind at a time, and {@code -Dflips.seed} other bits.
+ * the answers that it gave, and get rid of each damaged file, which shows that it has noticed.
+ * {@code -Dflips.atOnce=1} damages one kind at a time, and {@code -Dflips.seed} other bits.
  */
 class FlippedBitsTest {
   private static final int AT_ONCE = Integer.getInteger("flips.atOnce", Integer.MAX_VALUE);
@@ -112,7 +112,9 @@ class FlippedBitsTest {
       Path checkpoints = cluster.cluster().data(site + "-1").resolve("log/checkpoints");
       Consortium.await(
           site + " has a checkpoint",
-          () -> requireNonNull(checkpoints.toFile().list((_, name) -> name.matches("\\d+"))).length > 0);
+          () ->
+              requireNonNull(checkpoints.toFile().list((_, name) -> name.matches("\\d+"))).length
+                  > 0);
     }
     cluster.save("bank0", Published.batch("only in the log", "bank0,x,bank0,y,1"));
     return transfers + 1;

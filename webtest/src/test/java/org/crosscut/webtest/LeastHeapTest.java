@@ -1,11 +1,11 @@
 package org.crosscut.webtest;
 
-import java.util.HashSet;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +17,6 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
-import org.crosscut.lab.generate.Dataset;
-import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +79,8 @@ class LeastHeapTest {
       long amount = (long) (1e6 * Math.pow(1.2, night));
       List<String> rows = new ArrayList<>();
       for (int ring = night * LISTED; ring < night * LISTED + rings; ring++) {
-        for (String pair : List.of("bank0,p#,bank0,q#,", "bank0,p#,bank1,r#,", "bank0,q#,bank1,r#,")) {
+        for (String pair :
+            List.of("bank0,p#,bank0,q#,", "bank0,p#,bank1,r#,", "bank0,q#,bank1,r#,")) {
           rows.add(pair.replace("#", "" + ring) + amount);
         }
       }

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.generate.Dataset;
-import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;

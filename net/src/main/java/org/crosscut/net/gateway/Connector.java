@@ -33,6 +33,7 @@ import org.crosscut.net.socket.OtherRelease;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
+import org.crosscut.net.tls.RetiredPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +54,7 @@ final class Connector implements AutoCloseable {
   private static final int MAX_RINGING_CALLS = 4096;
   private static final int MOST_CARD_CALLS = 4;
   private static final int CARD_CALL_SECONDS = 3;
-  private static final int MOST_BYTES_AFTER_A_CARD = 16 << 10;
+  private static final int MOST_UNREAD_BYTES = 16 << 10;
 
   /**
    * Linux lets one connection have 4 MB in flight by default, and 200 Mbps at 250 ms needs 6.25.
@@ -139,15 +140,18 @@ final class Connector implements AutoCloseable {
     return true;
   }
 
-  /** Only the site's leader answers. It hangs up once it has the card. */
+  /**
+   * Only the site's leader answers. It hangs up once it has the card, unless this node is retired.
+   */
   private boolean leaveCard(Route route, Packet.Carded card) throws IOException {
     try (RawSocket socket = new RawSocket()) {
       long session = ThreadLocalRandom.current().nextLong();
       Connection connection = dial(route, socket, session);
       new Packet.Hello(session, Packet.CARD_LANE).writeTo(connection);
       card.writeTo(connection);
-      return socket.getInputStream().readNBytes(MOST_BYTES_AFTER_A_CARD).length
-          < MOST_BYTES_AFTER_A_CARD;
+      boolean retired = Packet.readFrom(connection) instanceof Packet.Retired;
+      if (retired) peers.apply(route.to()).hearRetired();
+      return retired;
     }
   }
 
@@ -183,7 +187,7 @@ final class Connector implements AutoCloseable {
     Connection connection =
         credentials.answer(
             socket, credentials.consortiumContext(), credentials.onLink(Packet.PROTOCOL));
-    int site = credentials.siteOf(connection.peer());
+    int site = siteOfCaller(socket, connection);
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
     }
@@ -202,6 +206,19 @@ final class Connector implements AutoCloseable {
         peers.apply(site).takeCard(left);
     } else {
       peers.apply(site).attach(node, hello.session()).run(hello.lane(), connection);
+    }
+  }
+
+  /** A removed voter with an old disk may have nobody else left to tell it. */
+  private int siteOfCaller(RawSocket socket, Connection connection) throws IOException {
+    try {
+      return credentials.siteOf(connection.peer());
+    } catch (RetiredPeer retired) {
+      new Packet.Retired().writeTo(connection);
+      // Closing on unread bytes would send a reset, which may overtake the packet.
+      socket.setSoTimeout(CARD_CALL_SECONDS * 1000);
+      var _ = socket.getInputStream().readNBytes(MOST_UNREAD_BYTES);
+      throw retired;
     }
   }
 

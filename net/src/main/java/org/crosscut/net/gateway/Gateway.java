@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Periodic;
@@ -51,6 +52,7 @@ public final class Gateway implements AutoCloseable {
   private volatile SignalListener signalListener = (_, _) -> {};
 
   private volatile BiConsumer<Integer, Card> cardListener = (_, _) -> {};
+  private volatile IntConsumer retiredListener = _ -> {};
   private volatile @Nullable Card ownCard;
   private List<Integer> banks = List.of();
   private HubSite publisher = HubSite.HUB;
@@ -136,6 +138,16 @@ public final class Gateway implements AutoCloseable {
   /** Sets who hears other sites' cards, by their numbers. */
   public void onCard(BiConsumer<Integer, Card> listener) {
     cardListener = listener;
+  }
+
+  /** Sets who hears the number of a site that turns this node away as a retired one. */
+  public void onRetired(IntConsumer listener) {
+    retiredListener = listener;
+  }
+
+  /** Calls the sites that have yet to call this one, without the usual wait. */
+  public void leaveCardsNow() {
+    peers.values().forEach(Peer::hastenCard);
   }
 
   private void leaveCardIfDue(Peer peer) {
@@ -334,6 +346,11 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void card(int site, Card card) {
       dispatcher.execute(() -> cardListener.accept(site, card));
+    }
+
+    @Override
+    public void retired(int site) {
+      dispatcher.execute(() -> retiredListener.accept(site));
     }
 
     @Override

@@ -16,7 +16,7 @@ import org.crosscut.net.socket.Connection;
  * parcels have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
- * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms | Card
+ * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms | Card | Retired
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
  * Signal  = 2:u8 number:varint                         its body is in {@link Shorthand}
@@ -26,6 +26,7 @@ import org.crosscut.net.socket.Connection;
  * Lost    = 6:u8 round:varint Fingerprint losses:varint
  * Terms   = 7:u8 leastBacklogBytes:varint
  * Card    = 9:u8 changed:u8 count:varint (host:string port:varint){count}
+ * Retired = 10:u8                                      all that a retired dialler is sent
  * Part    = 0:u8 Label                                 a message, and its first bytes
  *         | 1:u8                                       the next bytes of the unfinished message
  *         | 2:u8 Label                                 a message whose body the receiver holds
@@ -142,6 +143,11 @@ sealed interface Packet {
   /** Is sent by a leader. */
   record Carded(Card card) implements Packet {}
 
+  /**
+   * The receiver's own site has told the sender that the receiver is no longer one of its nodes.
+   */
+  record Retired() implements Packet {}
+
   /** What a chunk's bytes are. */
   sealed interface Part {}
 
@@ -173,7 +179,7 @@ sealed interface Packet {
         holding.bodies().forEach(body -> write(out, body));
         yield out.toArray();
       }
-      case Hello _, State _, Lost _, Terms _, Carded _ -> new byte[0];
+      case Hello _, State _, Lost _, Terms _, Carded _, Retired _ -> new byte[0];
     };
   }
 
@@ -194,6 +200,7 @@ sealed interface Packet {
         out.writeVarInt(lost.losses());
       }
       case Carded(Card card) -> card.write(out.writeByte(9));
+      case Retired _ -> out.writeByte(10);
       case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
@@ -234,6 +241,7 @@ sealed interface Packet {
           case 6 -> new Lost(in.readVarLong(), fingerprint(in), in.readVarInt());
           case 9 -> new Carded(Card.read(in));
           case 7 -> new Terms(in.readVarInt());
+          case 10 -> new Retired();
           default -> throw new FormatException("no packet has the kind " + kind);
         };
     in.expectEnd();

@@ -59,6 +59,8 @@ final class Peer {
     void signal(int site, byte[] body);
 
     void card(int site, Card card);
+
+    void retired(int site);
   }
 
   private final int site;
@@ -217,6 +219,10 @@ final class Peer {
     return uncalledTicks >= slowdown * LEAVE_CARD_EVERY_TICKS;
   }
 
+  synchronized void hastenCard() {
+    uncalledTicks = Integer.MAX_VALUE / 2;
+  }
+
   synchronized void noteCardLeft() {
     uncalledTicks = 0;
   }
@@ -225,6 +231,10 @@ final class Peer {
   synchronized void takeCard(Packet.Carded left) {
     capture.packet(false, site, left);
     if (leader == null) events.card(site, left.card());
+  }
+
+  void hearRetired() {
+    events.retired(site);
   }
 
   synchronized void setMember(boolean isMember) {
@@ -292,6 +302,9 @@ final class Peer {
   private synchronized void receivedControl(Session from, Packet packet) {
     if (packet instanceof State state) {
       receivedState(from, state);
+    } else if (packet instanceof Packet.Retired) {
+      from.close();
+      hearRetired();
     } else if (from == leader && packet instanceof Packet.Holding holding) {
       mail.learn(holding);
     } else if (from == leader && packet instanceof Packet.Carded(Card card)) {

@@ -54,7 +54,7 @@ final class Session {
     return id;
   }
 
-  /** Whether the far end has sent any packet, and so has accepted this end. */
+  /** Whether the far end has shown by a packet that it accepts this end. */
   boolean wasAnswered() {
     return answered;
   }
@@ -123,7 +123,7 @@ final class Session {
     try {
       while (true) {
         Packet packet = shorthand.expand(Packet.readFrom(connection));
-        answered = true;
+        answered = !(packet instanceof Packet.Retired);
         silentTicks.set(0);
         boolean isChunk = packet instanceof Packet.Chunk;
         if (controls && !isChunk) resetSilence();

@@ -1,7 +1,5 @@
 package org.crosscut.net.gateway;
 
-import org.crosscut.base.files.Disk;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -10,9 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Room;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.socket.Threads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -192,7 +192,10 @@ final class DiskStorage implements Storage, Closeable {
   @Override
   public void setAside() throws IOException {
     custody.folderWasSwapped();
-    LOG.warn("{} cannot go on from the log that it had, and moved it to {}", config.self(), folder.setAside());
+    LOG.warn(
+        "{} cannot go on from the log that it had, and moved it to {}",
+        config.self(),
+        folder.setAside());
   }
 
   @Override

@@ -49,7 +49,8 @@ record Electorate(VoterSet current, VoterSet committed, List<String> unheard, bo
     return set.learners().stream()
         .flatMap(name -> Stream.ofNullable(reports.get(name)))
         .filter(learner -> learner.history().votersNumber() >= set.number())
-        .anyMatch(learner -> reports.values().stream().anyMatch(each -> each.wasOverruledSince(learner)));
+        .anyMatch(
+            learner -> reports.values().stream().anyMatch(each -> each.wasOverruledSince(learner)));
   }
 
   /** All that are worth asking. */
@@ -71,7 +72,8 @@ record Electorate(VoterSet current, VoterSet committed, List<String> unheard, bo
    * which counts only if no operator has accepted it.
    */
   boolean isLoggedIn(Collection<Report> reports) {
-    return givenUp || reports.stream().anyMatch(each -> each.history().votersNumber() >= committed.number());
+    return givenUp
+        || reports.stream().anyMatch(each -> each.history().votersNumber() >= committed.number());
   }
 
   private static Stream<String> bystanders(VoterSet current, VoterSet committed) {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
@@ -66,6 +67,19 @@ public final class ReplicatedLog implements AutoCloseable {
    */
   public static void overrule(Path folder) throws IOException {
     VoterFolder.overrule(folder);
+  }
+
+  /** Whether the voter in that folder has such an order, and has yet to spend it. */
+  public static boolean isOverruled(Path folder) {
+    return VoterFolder.isOverruled(folder);
+  }
+
+  /**
+   * Has this voter, as the leader, take nobody's {@link #append} while there is an objection. Those
+   * wait as for an election.
+   */
+  public void holdDataWhile(Supplier<Optional<String>> objection) {
+    requests.holdDataWhile(objection);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -48,10 +49,16 @@ final class Requests {
   /** Guarded by this. A look at them is due whenever there are any. */
   private List<Open> watched = new ArrayList<>();
 
+  private volatile Supplier<Optional<String>> objection = Optional::empty;
+
   Requests(LogConfig config, Peers peers, LiveVoter voter) {
     this.config = config;
     this.voter = voter;
     forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
+  }
+
+  void holdDataWhile(Supplier<Optional<String>> reason) {
+    objection = reason;
   }
 
   /** The result fails only with {@link Unavailable}, and never completes in the voter's turn. */
@@ -133,6 +140,8 @@ final class Requests {
   }
 
   private CompletableFuture<byte[]> lead(Kind kind, byte[] body) {
+    Optional<String> held = kind == Kind.DATA ? objection.get() : Optional.empty();
+    if (held.isPresent()) throw new NotSubmitted(held.get());
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     Consumer<Voter> request =
         own -> {

@@ -142,7 +142,8 @@ record Survey(
               ("the disk of %s has a later log than the others, and nothing shows that it is the same site's. Nothing was changed. %s")
                   .formatted(names(ahead), advice(CHOOSE))));
     }
-    if (strangers.contains(self) || !reportOf(self).belongsTo(site)) return Optional.of(onItsOtherLog());
+    if (strangers.contains(self) || !reportOf(self).belongsTo(site))
+      return Optional.of(onItsOtherLog());
     if (!voters().contains(self)) {
       // A learner has no say in which log goes on, so it joins only one that does.
       List<String> leaders = kin.those(each -> each.standing() == Standing.LEADING);
@@ -161,7 +162,8 @@ record Survey(
     Report own = reportOf(self);
     boolean onlyCopied = !voters().contains(self) && own.hasNotPromoted(self);
     boolean wentOn =
-        !those(each -> each.standing() == Standing.LEADING && each.wasOverruledSince(own)).isEmpty();
+        !those(each -> each.standing() == Standing.LEADING && each.wasOverruledSince(own))
+            .isEmpty();
     return onlyCopied && wentOn ? new SetAside() : staysOut();
   }
 

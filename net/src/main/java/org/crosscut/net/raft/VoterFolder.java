@@ -174,7 +174,7 @@ final class VoterFolder implements Closeable {
     return isOverruled(folder);
   }
 
-  private static boolean isOverruled(Path folder) {
+  static boolean isOverruled(Path folder) {
     long orderedMillis = folder.resolve(OVERRULE).toFile().lastModified();
     return orderedMillis != 0
         && Math.abs(System.currentTimeMillis() - orderedMillis) < OVERRULE_LIFETIME.toMillis();

@@ -340,7 +340,7 @@ public final class Credentials {
     for (Map.Entry<Integer, X509Certificate> candidate : consortium.authorities.entrySet()) {
       if (signed(candidate.getValue(), peer)) {
         if (!isRevoked(candidate.getKey(), nameOf(peer))) return candidate.getKey();
-        throw new SSLPeerUnverifiedException(nameOf(peer) + " is retired");
+        throw new RetiredPeer(nameOf(peer));
       }
     }
     throw new SSLPeerUnverifiedException("no site of the consortium signed the certificate");

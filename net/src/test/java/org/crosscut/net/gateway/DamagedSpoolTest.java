@@ -1,6 +1,5 @@
 package org.crosscut.net.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.crosscut.net.TestNetwork.randomBytes;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.gateway.Packet.Chunk;
 import org.crosscut.net.gateway.Packet.Position;

@@ -356,7 +356,7 @@ class GatewayTest {
   }
 
   @Test
-  void aNodeThatIsRetiredLosesTheSessionThatItHad() throws IOException {
+  void aNodeThatIsRetiredLosesTheSessionThatItHadAndIsToldWhy() throws IOException {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       sites.leader(1).close();
       GatewayConfig config =
@@ -370,8 +370,12 @@ class GatewayTest {
       try (Gateway hub = new Gateway(config, keys)) {
         hub.setActive(true, 2);
         Sites.awaitReachable(hub, 0, true);
+        CompletableFuture<Integer> teller = new CompletableFuture<>();
+        sites.leader(0).onRetired(teller::complete);
         keys.revoke(0, "0-0");
         Sites.awaitReachable(hub, 0, false);
+        TestNetwork.await("it is told", teller::isDone);
+        assertEquals(Sites.HUB, teller.join());
       }
     }
   }

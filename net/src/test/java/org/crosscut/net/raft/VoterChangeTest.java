@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import org.crosscut.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.net.raft.VoterChange.Kind;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

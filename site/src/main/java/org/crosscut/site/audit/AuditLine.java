@@ -19,7 +19,7 @@ import org.crosscut.protocol.Json;
  * <p>Release 0.5 cannot start on an action that it does not know. So while a site may still go back
  * to it, such a one is written as {@code newer_action}.
  *
- * @param number counts a trail's lines from 1, so that a missing one shows
+ * @param number counts a trail's lines from its {@link AuditFloor}, so that a missing one shows
  */
 public record AuditLine(int version, long number, AuditEntry entry) {
   static final String NEWER_ACTION = "newer_action";

@@ -57,9 +57,6 @@ public final class AuditTrail implements AutoCloseable {
   /** Of a file that is being read, with the entries that are found in it. */
   private static final long HEAP_BYTES_A_BYTE = 5;
 
-  /** More than any trail takes for long, and few enough for JSON's readers to count exactly. */
-  private static final long LINES_A_MILLISECOND = 100;
-
   /**
    * Some consecutive lines.
    *
@@ -76,6 +73,7 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   private final Path folder;
+  private final long floor;
   private final long fileBytes;
   private final int filesKept;
   private final Duration leastAge;
@@ -87,6 +85,7 @@ public final class AuditTrail implements AutoCloseable {
   private volatile @Nullable String syncFailure;
   private volatile boolean closed;
   private volatile long last;
+  private volatile long lastSynced;
 
   /** Guards the fields below. The monitor is for syncs, so that appends do not wait for them. */
   private final DiskTurn writing = new DiskTurn(PATIENCE);
@@ -107,34 +106,30 @@ public final class AuditTrail implements AutoCloseable {
 
   /**
    * Keeps {@code filesKept} files and all that are younger than {@code leastAge}, and begins a new
-   * one when the newest has {@code fileBytes}.
+   * one when the newest has {@code fileBytes}. New lines are numbered above the {@link AuditFloor}.
    */
-  public AuditTrail(Path folder, long fileBytes, int filesKept, Duration leastAge)
+  public AuditTrail(Path folder, long floor, long fileBytes, int filesKept, Duration leastAge)
       throws IOException {
-    this(folder, fileBytes, filesKept, leastAge, file -> file.getFD().sync());
+    this(folder, floor, fileBytes, filesKept, leastAge, file -> file.getFD().sync());
   }
 
-  AuditTrail(Path folder, long fileBytes, int filesKept, Duration leastAge, Syncer syncer)
+  AuditTrail(
+      Path folder, long floor, long fileBytes, int filesKept, Duration leastAge, Syncer syncer)
       throws IOException {
     this.syncer = syncer;
     this.leastAge = leastAge;
     this.folder = folder;
+    this.floor = floor;
     this.fileBytes = fileBytes;
     this.filesKept = filesKept;
     List<Path> files = filesIn(folder);
     if (!files.isEmpty()) last = highestIn(files.getLast());
+    lastSynced = last;
   }
 
-  /**
-   * Has a trail that is an old copy go on beyond every number that it may have given since. The gap
-   * tells that lines are lost, and a reader that goes by numbers misses no new one.
-   */
-  public static void skipLostLines(Path folder) throws IOException {
-    List<Path> files = filesIn(folder);
-    long first = System.currentTimeMillis() * LINES_A_MILLISECOND;
-    if (files.isEmpty() || highestIn(files.getLast()) < first) {
-      Disk.write(fileFrom(folder, first), new byte[0]);
-    }
+  /** No line that was ever served here has a higher number. */
+  public long highestNumber() {
+    return Math.max(last, floor);
   }
 
   /** Damage at the file's end may hide lines that a reader has had. Their numbers are skipped. */
@@ -161,7 +156,7 @@ public final class AuditTrail implements AutoCloseable {
           && System.nanoTime() - unsynced.getFirst().writtenNanos > PATIENCE.toNanos()) {
         throw hanging();
       }
-      long number = last + 1;
+      long number = highestNumber() + 1;
       String text = AuditLine.of(number, entry).encode(level) + "\n";
       byte[] line = text.getBytes(UTF_8);
       write(line);
@@ -230,11 +225,19 @@ public final class AuditTrail implements AutoCloseable {
     }
   }
 
-  /** Up to {@code limit} lines with numbers above {@code after}, oldest first. */
+  /**
+   * Up to {@code limit} lines with numbers above {@code after}, oldest first. All are on the disk,
+   * since a power cut would have the numbers of others given again.
+   */
   public Excerpt read(long after, int limit) throws IOException {
+    try {
+      if (lastSynced < last && syncFailure == null) awaitSynced();
+    } catch (IOException e) {
+      LOG.debug("reading {} without its newest lines", folder, e);
+    }
     take(reading);
     try {
-      return readUpTo(last, after, limit);
+      return readUpTo(lastSynced, after, limit);
     } finally {
       reading.end();
     }
@@ -279,7 +282,7 @@ public final class AuditTrail implements AutoCloseable {
     List<Path> files = new ArrayList<>(filesIn(folder));
     if (openFile == null && !files.isEmpty()) writeAgain(files.getLast());
     if (files.isEmpty() || Files.size(files.getLast()) >= fileBytes) {
-      files.add(fileFrom(folder, last + 1));
+      files.add(fileFrom(folder, highestNumber() + 1));
     }
     for (Path old : files.subList(0, Math.max(0, files.size() - filesKept))) {
       Instant written = Files.getLastModifiedTime(old).toInstant();
@@ -333,8 +336,10 @@ public final class AuditTrail implements AutoCloseable {
     List<FileOutputStream> files = List.copyOf(opened);
     List<FileOutputStream> finished = files.stream().filter(file -> !file.equals(out)).toList();
     int lines = unsynced.size();
+    long newest = last;
     writing.end();
     for (FileOutputStream file : files) syncer.sync(file);
+    lastSynced = newest;
     take(writing);
     unsynced.subList(0, lines).clear();
     opened.removeAll(finished);
@@ -346,7 +351,7 @@ public final class AuditTrail implements AutoCloseable {
     take(writing);
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     unsynced.forEach(each -> lines.writeBytes(each.line.getBytes(UTF_8)));
-    long first = last + 1 - unsynced.size();
+    long first = highestNumber() + 1 - unsynced.size();
     out = null;
     writing.end();
     // No line is taken meanwhile.
@@ -370,7 +375,7 @@ public final class AuditTrail implements AutoCloseable {
     return Disk.createFolder(folder).resolve(String.format(Locale.ROOT, "%016d", first) + SUFFIX);
   }
 
-  private static List<Path> filesIn(Path folder) throws IOException {
+  static List<Path> filesIn(Path folder) throws IOException {
     return Disk.list(folder).stream()
         .filter(file -> file.getFileName().toString().matches("\\d{16}\\" + SUFFIX))
         .toList();

@@ -18,7 +18,7 @@ import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.audit.AuditTrail;
+import org.crosscut.site.audit.AuditFloor;
 import org.crosscut.site.level.Raiser;
 import org.crosscut.site.node.Home;
 
@@ -134,7 +134,7 @@ public record Backup(
       // It may name old keys. The voter writes its own as it starts.
       Files.deleteIfExists(draft.resolve(Home.FILE));
       if (backup.predatesLevel()) Disk.write(draft.resolve(Raiser.HOLD_FILE), new byte[0]);
-      for (String trail : AuditTrail.FOLDERS) AuditTrail.skipLostLines(draft.resolve(trail));
+      AuditFloor.raise(draft);
       handOver(draft, Files.getOwner(data));
       // The log comes last: before it, the folder is as good as empty, and known to be a copy.
       Path log = draft.resolve(NodeConfig.LOG_FOLDER);

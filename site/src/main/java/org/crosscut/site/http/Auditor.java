@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 import org.crosscut.net.raft.FolderUse;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.site.audit.AuditFloor;
 import org.crosscut.site.audit.AuditTrail;
 import org.crosscut.site.audit.Quotas;
 import org.crosscut.site.level.SiteLevel;
@@ -64,16 +66,19 @@ public final class Auditor {
     Node node = voter.node();
     level = voter.level();
     nodeName = node.config().name();
-    main = node.own(new AuditTrail(node.path("audit/" + MAIN), FILE_BYTES, MAIN_FILES, LEAST_AGE));
-    anonymous =
-        node.own(
-            new AuditTrail(
-                node.path("audit/" + ANONYMOUS), FILE_BYTES, ANONYMOUS_FILES, Duration.ZERO));
+    main = open(node, MAIN, MAIN_FILES, LEAST_AGE);
+    anonymous = open(node, ANONYMOUS, ANONYMOUS_FILES, Duration.ZERO);
     for (String trail : AuditTrail.FOLDERS) {
       voter.log().watch(node.path(trail), FolderUse.SYNCED, FolderUse.REMADE, FolderUse.OPTIONAL);
     }
     node.troubles().watch("disk", () -> main.trouble().or(anonymous::trouble));
     failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
+  }
+
+  private static AuditTrail open(Node node, String name, int files, Duration leastAge)
+      throws IOException {
+    Path folder = node.path("audit/" + name);
+    return node.own(new AuditTrail(folder, AuditFloor.of(folder), FILE_BYTES, files, leastAge));
   }
 
   /** The trail of rounds, and of callers with a valid token. */
@@ -167,15 +172,16 @@ public final class Auditor {
   }
 
   void serve(Context request) throws IOException {
-    String trail = Parameters.choice(request, "trail", Set.of(MAIN, ANONYMOUS)).orElse(MAIN);
+    String name = Parameters.choice(request, "trail", Set.of(MAIN, ANONYMOUS)).orElse(MAIN);
+    AuditTrail trail = name.equals(MAIN) ? main : anonymous;
     long after = Parameters.optionalLong(request, "after").orElse(0L);
     AuditTrail.Excerpt excerpt;
     try {
-      excerpt = (trail.equals(MAIN) ? main : anonymous).read(after, Paging.limit(request));
+      excerpt = trail.read(after, Paging.limit(request));
     } catch (IOException e) {
       throw new ApiError(503, "this node cannot read its audit log: " + e.getMessage());
     }
-    if (after > excerpt.last()) {
+    if (after > trail.highestNumber()) {
       throw new ApiError(
           409,
           "this trail ends at %d. If you have had later lines, its disk was replaced: read it again from 0"

@@ -8,7 +8,9 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
+import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.audit.AuditFloor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,17 @@ final class DataFolder {
     if (config.self().voter()) {
       Home.of(config).claim(folder);
       tie(folder.resolve(BANKS), config.banks().toString());
+      doubtAuditIfOverruled(folder);
+    }
+  }
+
+  /** A snapshot that was rolled back in place shows by nothing else. */
+  private static void doubtAuditIfOverruled(Path folder) {
+    try {
+      if (ReplicatedLog.isOverruled(folder.resolve(NodeConfig.LOG_FOLDER)))
+        AuditFloor.raise(folder);
+    } catch (IOException e) {
+      LOG.warn("the audit log in {} may give numbers again: {}", folder, e.toString());
     }
   }
 

@@ -28,6 +28,7 @@ import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.DryRun;
+import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Stored;
@@ -72,6 +73,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Helm<S, E, R> helm;
   private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
+  private final Recognition recognition = new Recognition();
   private final Loop loop = new Loop("voter", this::tickMillis);
 
   private volatile Told lastSilence = new Told(Silence.NONE, 0);
@@ -100,6 +102,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     level = new SiteLevel(role, Levels.OFFERED);
     log =
         node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), level, node.rpc()));
+    log.holdDataWhile(recognition::objection);
     raiser = Raiser.start(node, log, level);
     log.watch(Path.of(config.data()), FolderUse.SYNCED);
     log.watch(folder, FolderUse.SYNCED, FolderUse.REMADE);
@@ -118,6 +121,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     Voter<S, E, R> voter = node.own(new Voter<>(node, role));
     role.rounds().onChange(voter::onChange);
     voter.gateway.onSignal(voter.helm::receive);
+    voter.gateway.onRetired(voter::hearRetired);
     node.rpc()
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
     voter.seating.start();
@@ -374,12 +378,24 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private void step(long nowMillis) {
     seating.follow(nowMillis);
     helm.listen(nowMillis);
+    boolean hearsAHub = gateway.reachable(HubSite.of(state().epoch()).site());
+    boolean asks = recognition.step(log.leader().isPresent(), log.term(), hearsAHub, nowMillis);
+    if (asks && node.config().hub().isEmpty()) gateway.leaveCardsNow();
     S state = state();
     node.consortium().follow(state, gateway);
     tally.end(state.newestRoundOver());
     gateway.release(state.newestRoundOver());
     porterage.step(state, tenure().isPresent(), nowMillis - lastSilence.atMillis, nowMillis);
     helm.steer(state, nowMillis);
+  }
+
+  /** One bank's word stops no voter that others accept. */
+  private void hearRetired(int site) {
+    LOG.warn("{} says that this voter was removed", node.consortium().nameOf(site));
+    if (HubSite.isHub(site) || node.consortium().peers().stream().noneMatch(gateway::reachable)) {
+      recognition.deny();
+      node.noteRemoved();
+    }
   }
 
   /** Takes what this node, as the leader, is about to tell the others. */

@@ -1,18 +1,20 @@
 package org.crosscut.site.team;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.crosscut.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.team.Lineup.Candidate;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class BuildsTest {
   private final List<Member> voters =
-      IntStream.range(0, 5).mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3)).toList();
+      IntStream.range(0, 5)
+          .mapToObj(n -> new Member("" + n, "h" + n, null, true, 1, 2, 3))
+          .toList();
   private final List<Candidate> all =
       voters.stream().map(node -> new Candidate(node, 100, false, 0, 1, 0)).toList();
 

@@ -1,0 +1,89 @@
+package org.crosscut.site.audit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.crosscut.base.files.Disk;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A collector asks for the lines after its place, so none may get a number that was given. */
+class AuditFloorTest {
+  private static final String MAIN = "audit/main";
+
+  @TempDir Path data;
+  @TempDir Path otherDisk;
+
+  @Test
+  void aRestartLeavesNoGapAndNorDoesAnUpgrade() throws IOException {
+    long first = runOn(data);
+    assertEquals(first + 1, runOn(data));
+    Files.delete(data.resolve(MAIN + ".floor"));
+    assertEquals(first + 2, runOn(data));
+  }
+
+  @Test
+  void anEmptyDiskGivesNoNumberAgain() throws IOException {
+    long place = runOn(data);
+    assertTrue(runOn(otherDisk) > place + 1);
+  }
+
+  @Test
+  void norDoesAnOldCopyWhoseFirstRunWritesNothing() throws IOException {
+    runOn(data);
+    try (Stream<Path> all = Files.walk(data)) {
+      for (Path each : all.skip(1).toList())
+        Files.copy(each, otherDisk.resolve(data.relativize(each)));
+    }
+    long place = runOn(data);
+    AuditFloor.of(otherDisk.resolve(MAIN));
+    assertTrue(runOn(otherDisk) > place + 1);
+  }
+
+  @Test
+  void norASnapshotOfWhichTheOperatorTells() throws IOException {
+    long place = loseALineInPlace();
+    AuditFloor.raise(data);
+    assertTrue(runOn(data) > place + 1);
+  }
+
+  @Test
+  @KnownBug("a disk that is rolled back in place, with no overrule, gives audit numbers again")
+  void norAnyOtherSnapshot() throws IOException {
+    long place = loseALineInPlace();
+    assertTrue(runOn(data) > place);
+  }
+
+  private long loseALineInPlace() throws IOException {
+    runOn(data);
+    Path file = Disk.list(data.resolve(MAIN)).getLast();
+    byte[] snapshot = Files.readAllBytes(file);
+    long lost = runOn(data);
+    Files.write(file, snapshot);
+    return lost;
+  }
+
+  /**
+   * One life of a voter, which outlasts a tick of the clock. Returns the number of its one line.
+   */
+  private static long runOn(Path disk) throws IOException {
+    Path folder = disk.resolve(MAIN);
+    try (AuditTrail trail = new AuditTrail(folder, AuditFloor.of(folder), 9000, 4, Duration.ZERO)) {
+      long startMillis = System.currentTimeMillis();
+      trail.append(
+          new AuditEntry(
+              Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, "a", null, null, null),
+          3);
+      while (System.currentTimeMillis() <= startMillis) Thread.onSpinWait();
+      return trail.read(0, 9).lines().getLast().number();
+    }
+  }
+}
