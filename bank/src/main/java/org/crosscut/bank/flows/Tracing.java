@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Every bank that searches runs it once, at the same point.
  *
  * <pre>
- * Asks    = Envelope("flow-ask-N", 1, Symbols(count (tagHigh tagLow check allowance){count}))
+ * Asks    = Envelope("flow-ask-N", 1, Symbols(count (tagHigh tagLow check allowance watcher){count}))
  * Answers = Envelope("flow-answer-N", 1, Symbols((isKnown [Step])*))      only if any was asked
  * Step    = pseudonym pair ticket isCutShort count (bank isIncoming Step){count}
  * </pre>
@@ -64,12 +64,16 @@ final class Tracing {
 
   /**
    * A link to follow, or one that has led here, and how many may continue it.
-   *
-   * @param asker the bank that gets the answer, which is this one for its own watches
    */
-  private record Lead(Dealing link, int allowance, int asker) {}
+  private record Lead(Dealing link, int allowance, Asker asker) {}
 
-  private record Ask(Dealings.Name name, int allowance) {}
+  /**
+   * @param bank the one that gets the answer, which is this one for its own watches
+   * @param watcher 0 for that bank itself, else its number for one whose questions it passes on
+   */
+  private record Asker(int bank, int watcher) {}
+
+  private record Ask(Dealings.Name name, int allowance, Asker asker) {}
 
   private final int banks;
   private final Dealings dealings;
@@ -79,8 +83,11 @@ final class Tracing {
   private final LongUnaryOperator lastingScrambler;
   private final Map<List<Integer>, Visit> visits = new HashMap<>();
 
-  /** By asker, how many more links it may be shown. */
-  private final int[] unspent;
+  /** By asker, how many links it has been shown. */
+  private final Map<Asker, Integer> spent = new HashMap<>();
+
+  private final Asker self;
+  private final int quota;
 
   private int tickets;
 
@@ -91,9 +98,8 @@ final class Tracing {
     this.peers = peers;
     this.scrambler = brief.scrambler();
     this.lastingScrambler = brief.lastingScrambler();
-    this.unspent = new int[banks];
-    Arrays.fill(unspent, quotas.answered());
-    unspent[directory.bank()] = Integer.MAX_VALUE;
+    this.self = new Asker(directory.bank(), 0);
+    this.quota = quotas.answered();
   }
 
   /** Where each link leads, unless the other bank lacks it or cannot be asked. */
@@ -101,7 +107,7 @@ final class Tracing {
     List<Lead> leads =
         links.stream()
             .filter(this::canAsk)
-            .map(link -> new Lead(link, ALLOWANCE, directory.bank()))
+            .map(link -> new Lead(link, ALLOWANCE, self))
             .toList();
     Map<Dealing, Step> steps = new IdentityHashMap<>();
     follow(1, leads).forEach((lead, step) -> steps.put(lead.link, step));
@@ -182,11 +188,14 @@ final class Tracing {
         "flow-ask-" + hop,
         (out, peer) -> {
           out.put(COUNT, asked.get(peer).size());
+          List<Asker> watchers =
+              Stream.concat(Stream.of(self), asked.get(peer).stream().map(Lead::asker)).distinct().toList();
           for (Lead lead : asked.get(peer)) {
             out.put(TAG, lead.link.otherTag() >>> Character.SIZE);
             out.put(TAG, (char) lead.link.otherTag());
             out.put(CHECK, lead.link.check(directory));
             out.put(COUNT, lead.allowance);
+            out.put(COUNT, lead.allowance == 0 ? 0 : watchers.indexOf(lead.asker));
           }
         },
         (in, peer) -> {
@@ -198,7 +207,8 @@ final class Tracing {
                 .add(
                     new Ask(
                         new Dealings.Name(peer, tag, in.get(CHECK)),
-                        in.getBelow(COUNT, ALLOWANCE + 1)));
+                        in.getBelow(COUNT, ALLOWANCE + 1),
+ new Asker(peer, in.getBelow(COUNT, banks))));
           }
         });
     Map<Dealings.Name, Dealing> found =
@@ -210,7 +220,7 @@ final class Tracing {
           .get(ask.name.peer())
           .add(
               Optional.ofNullable(found.get(ask.name))
-                  .map(link -> new Lead(link, ask.allowance, ask.name.peer())));
+                  .map(link -> new Lead(link, ask.allowance, ask.asker)));
     }
     for (Lead lead : asked.get(directory.bank())) {
       arrivals
@@ -266,9 +276,9 @@ final class Tracing {
     int[] granted = new int[arrivals.size()];
     for (int turn = 0; turn < MOST_AT_AN_ACCOUNT; turn++) {
       for (int i = 0; i < granted.length; i++) {
-        int asker = arrivals.get(i).asker;
-        if (turn < best.get(i).size() && unspent[asker] > 0) {
-          unspent[asker]--;
+        Asker asker = arrivals.get(i).asker;
+        if (turn < best.get(i).size() && (asker.equals(self) || spent.getOrDefault(asker, 0) < quota)) {
+          spent.merge(asker, 1, Integer::sum);
           granted[i]++;
         }
       }

@@ -406,6 +406,23 @@ class FlowsTest extends Rounds {
     assertTrue(omitted.contains("another bank"), omitted);
   }
 
+  @Test
+  void anotherBanksWatchesUseUpNoQuotaAtTheFarEndOfAFlow() {
+    List<Integer> chain = List.of(at(3, 0), at(1, 0), at(2, 0));
+    weeks.pay(chain.get(0), chain.get(1), 1e10, LAST_DAY - 5);
+    weeks.pay(chain.get(1), chain.get(2), 1e10, LAST_DAY - 4);
+    IntStream.range(0, 16).forEach(n -> weeks.pay(chain.get(2), at(2, 100 + n), 1e10, LAST_DAY - 3));
+    for (int n = 1; n <= 8; n++) {
+      weeks.pay(at(0, n), at(1, n), 1e10, LAST_DAY - 5);
+      weeks.pay(at(1, n), at(2, n), 1e10, LAST_DAY - 4);
+      for (int i = 0; i < 16; i++) weeks.pay(at(2, n), at(2, 100 + 16 * n + i), 1e10, LAST_DAY - 3);
+    }
+    List<Integer> others = IntStream.rangeClosed(1, 8).mapToObj(n -> at(0, n)).toList();
+    watchlists = bank -> ids(bank == 0 ? others : bank == 3 ? chain.subList(0, 1) : List.of());
+    long shown = foreignPairs(chain.subList(0, 1), round());
+    assertTrue(shown >= 17, shown + " pairs");
+  }
+
   private long foreignPairs(List<Integer> watched, FlowTable atHub) {
     return watched.stream()
         .flatMap(account -> around(account, atHub).arrows().stream())
