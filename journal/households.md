@@ -31,6 +31,5 @@ totals are now in the same checksums, under the account's number in the ledger, 
 
 ## What is left
 
-- Beyond 32 groups a place, households still crowd out rings that move less than they do.
-- The search chooses among nested groups without these totals, so a bystander with much outside money can take a ring off the list.
+- Households beyond 32 groups a place, and a bystander with much outside money, took rings off the list until [each member was screened](bystander-takes-a-ring-off-the-list.md).
 - A family business, or a household that deals only with members, still looks like a ring.

@@ -1,7 +1,6 @@
 package org.crosscut.bank.flows;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -62,9 +61,7 @@ final class Tracing {
   /** What is behind one of this bank's steps: the link that led there, and one for each branch. */
   record Visit(Dealing arrival, List<Dealing> onward) {}
 
-  /**
-   * A link to follow, or one that has led here, and how many may continue it.
-   */
+  /** A link to follow, or one that has led here, and how many may continue it. */
   private record Lead(Dealing link, int allowance, Asker asker) {}
 
   /**
@@ -105,10 +102,7 @@ final class Tracing {
   /** Where each link leads, unless the other bank lacks it or cannot be asked. */
   Map<Dealing, Step> follow(List<Dealing> links) {
     List<Lead> leads =
-        links.stream()
-            .filter(this::canAsk)
-            .map(link -> new Lead(link, ALLOWANCE, self))
-            .toList();
+        links.stream().filter(this::canAsk).map(link -> new Lead(link, ALLOWANCE, self)).toList();
     Map<Dealing, Step> steps = new IdentityHashMap<>();
     follow(1, leads).forEach((lead, step) -> steps.put(lead.link, step));
     return steps;
@@ -189,7 +183,9 @@ final class Tracing {
         (out, peer) -> {
           out.put(COUNT, asked.get(peer).size());
           List<Asker> watchers =
-              Stream.concat(Stream.of(self), asked.get(peer).stream().map(Lead::asker)).distinct().toList();
+              Stream.concat(Stream.of(self), asked.get(peer).stream().map(Lead::asker))
+                  .distinct()
+                  .toList();
           for (Lead lead : asked.get(peer)) {
             out.put(TAG, lead.link.otherTag() >>> Character.SIZE);
             out.put(TAG, (char) lead.link.otherTag());
@@ -208,7 +204,7 @@ final class Tracing {
                     new Ask(
                         new Dealings.Name(peer, tag, in.get(CHECK)),
                         in.getBelow(COUNT, ALLOWANCE + 1),
- new Asker(peer, in.getBelow(COUNT, banks))));
+                        new Asker(peer, in.getBelow(COUNT, banks))));
           }
         });
     Map<Dealings.Name, Dealing> found =
@@ -277,7 +273,8 @@ final class Tracing {
     for (int turn = 0; turn < MOST_AT_AN_ACCOUNT; turn++) {
       for (int i = 0; i < granted.length; i++) {
         Asker asker = arrivals.get(i).asker;
-        if (turn < best.get(i).size() && (asker.equals(self) || spent.getOrDefault(asker, 0) < quota)) {
+        if (turn < best.get(i).size()
+            && (asker.equals(self) || spent.getOrDefault(asker, 0) < quota)) {
           spent.merge(asker, 1, Integer::sum);
           granted[i]++;
         }

@@ -1,7 +1,6 @@
 package org.crosscut.hub.round;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,17 +13,16 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.pass.Survey;
-import org.crosscut.spectral.rings.Group;
 
 /**
  * Searches for the groups to propose. The graph has no payments with non-members, so households
  * look closed in it, and would take the places of rings. Where banks have such payments, the hub
- * therefore finds many more groups than it has places, and asks those banks what each one leaks.
- * The answers travel beside the banks' refined labels.
+ * therefore asks those banks what each member of each group leaks, before it fills its places. The
+ * answers travel beside the banks' refined labels.
  */
 final class Screening {
-  /** So many groups are screened for each place. A member costs a few bytes. */
-  private static final int GROUPS_A_PLACE = 32;
+  /** The search has too few edges for more groups than this. */
+  private static final int MOST_SCREENED = 1 << 21;
 
   private final Merged merged;
   private final Partition banks;
@@ -40,9 +38,11 @@ final class Screening {
   Shortlist run(Survey survey, int[] label, int limit) {
     Team team = merged.graph().team();
     int[] asked = Collectives.broadcast(team, team.rank() == 0 ? withNonMembers() : new int[0]);
-    int most = Shortlist.places(banks.total()) * (asked.length == 0 ? 1 : GROUPS_A_PLACE);
-    List<Group> found = Shortlist.search(banks, most).find(merged.graph(), survey, label, limit);
-    return Shortlist.of(team.rank() == 0 && asked.length > 0 ? screen(found, asked) : found, banks);
+    int most = asked.length == 0 ? Shortlist.places(banks.total()) : MOST_SCREENED;
+    return Shortlist.of(
+        Shortlist.search(banks, most)
+            .find(merged.graph(), survey, label, limit, members -> leaks(members, asked)),
+        banks);
   }
 
   private int[] withNonMembers() {
@@ -50,49 +50,21 @@ final class Screening {
     return Indices.where(told.size(), bank -> Watchlist.decodeHasNonMembers(told.get(bank)));
   }
 
-  /** The groups that still qualify, with what they leak. */
-  private List<Group> screen(List<Group> found, int[] asked) {
-    List<LongArrayList> rows =
-        IntStream.range(0, banks.ranks()).mapToObj(_ -> new LongArrayList()).toList();
-    for (int group = 0; group < found.size(); group++) {
-      for (int member : found.get(group).members()) {
-        int bank = banks.owner(member);
-        rows.get(bank).add((long) (member - banks.first(bank)) << Integer.SIZE | group);
-      }
+  /** Each account is a tally of its own, so a bank learns nothing of the groups. */
+  private double[] leaks(int[] members, int[] asked) {
+    List<int[]> places = new ArrayList<>();
+    for (int bank : asked) {
+      int[] own = Indices.where(members.length, i -> banks.owner(members[i]) == bank);
+      int[] seats = Arrays.stream(own).map(i -> members[i] - banks.first(bank)).toArray();
+      Watchlist list =
+          new Watchlist(new int[0], own.length, seats, IntStream.range(0, own.length).toArray());
+      courier.send(bank, Watchlist.SCREEN_TOPIC, list.encode(banks.count(bank)));
+      places.add(own);
     }
-    List<int[]> groupOfTally =
-        Arrays.stream(asked).mapToObj(bank -> ask(bank, rows.get(bank), found.size())).toList();
-    TallySums sums = new TallySums(found.size());
+    TallySums sums = new TallySums(members.length);
     for (int i = 0; i < asked.length; i++) {
-      sums.add(courier.receive(asked[i], Watchlist.SCREEN_TOPIC), groupOfTally.get(i));
+      sums.add(courier.receive(asked[i], Watchlist.SCREEN_TOPIC), places.get(i));
     }
-    return IntStream.range(0, found.size())
-        .mapToObj(group -> found.get(group).leaking(sums.nonMembers(group)))
-        .filter(Group::qualifies)
-        .toList();
-  }
-
-  /**
-   * Each of {@code sightings} is a row and then its group. Tallies are numbered as the rows come,
-   * which says nothing of the groups' order. Returns each one's group.
-   */
-  private int[] ask(int bank, LongArrayList sightings, int groups) {
-    long[] sorted = sightings.longStream().sorted().toArray();
-    int[] tallyOfGroup = new int[groups];
-    Arrays.fill(tallyOfGroup, -1);
-    IntArrayList groupOfTally = new IntArrayList();
-    int[] tally = new int[sorted.length];
-    for (int i = 0; i < sorted.length; i++) {
-      int group = (int) sorted[i];
-      if (tallyOfGroup[group] < 0) {
-        tallyOfGroup[group] = groupOfTally.size();
-        groupOfTally.add(group);
-      }
-      tally[i] = tallyOfGroup[group];
-    }
-    int[] seats = Arrays.stream(sorted).mapToInt(pair -> (int) (pair >>> Integer.SIZE)).toArray();
-    Watchlist list = new Watchlist(new int[0], groupOfTally.size(), seats, tally);
-    courier.send(bank, Watchlist.SCREEN_TOPIC, list.encode(banks.count(bank)));
-    return groupOfTally.toIntArray();
+    return IntStream.range(0, members.length).mapToDouble(sums::nonMembers).toArray();
   }
 }

@@ -411,7 +411,8 @@ class FlowsTest extends Rounds {
     List<Integer> chain = List.of(at(3, 0), at(1, 0), at(2, 0));
     weeks.pay(chain.get(0), chain.get(1), 1e10, LAST_DAY - 5);
     weeks.pay(chain.get(1), chain.get(2), 1e10, LAST_DAY - 4);
-    IntStream.range(0, 16).forEach(n -> weeks.pay(chain.get(2), at(2, 100 + n), 1e10, LAST_DAY - 3));
+    IntStream.range(0, 16)
+        .forEach(n -> weeks.pay(chain.get(2), at(2, 100 + n), 1e10, LAST_DAY - 3));
     for (int n = 1; n <= 8; n++) {
       weeks.pay(at(0, n), at(1, n), 1e10, LAST_DAY - 5);
       weeks.pay(at(1, n), at(2, n), 1e10, LAST_DAY - 4);

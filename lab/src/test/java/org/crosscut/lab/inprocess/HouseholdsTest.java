@@ -26,7 +26,6 @@ import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
-import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,12 +117,24 @@ class HouseholdsTest {
   }
 
   @Test
-  @KnownBug("the search chooses a ring's members without their payments with non-members")
   void aBystanderWithMuchOutsideMoneyTakesNoRingOffTheList() {
     cycle(RING, 10_000);
     pay(RING + 9, RING, 10_000);
     receiveFromOutside(RING + 9, 5_000_000);
-    assertTrue(isListed(round(), RING + 3));
+    Outcome outcome = round();
+    assertTrue(IntStream.range(RING, RING + 6).allMatch(member -> isListed(outcome, member)));
+    assertFalse(isListed(outcome, RING + 9));
+  }
+
+  @Test
+  void norDoManyTimesMoreHouseholdsThanTheListHasPlaces() {
+    for (int first = 100_000; first < 100_000 + 3 * 14_000; first += 3) {
+      pay(first, first + 2, 20_000);
+      pay(first + 1, first + 2, 20_000);
+      receiveFromOutside(first, 60_000);
+    }
+    cycle(RING, 2000);
+    assertTrue(isListed(round(), RING));
   }
 
   /** No edge changes, so every night is quiet. */
@@ -131,9 +142,9 @@ class HouseholdsTest {
   void aGroupLeavesAndRejoinsTheListByItsPaymentsWithNonMembersAlone() {
     cycle(RING, 10_000);
     String id = round().trails().getFirst().id();
-    payOutside(RING + 1, 500_000);
+    IntStream.of(1, 3, 5).forEach(member -> payOutside(RING + member, 500_000));
     assertFalse(round().trails().stream().anyMatch(trail -> trail.id().equals(id)));
-    payOutside(RING + 1, -500_000);
+    IntStream.of(1, 3, 5).forEach(member -> payOutside(RING + member, -500_000));
     assertEquals(id, round().trails().getFirst().id());
   }
 

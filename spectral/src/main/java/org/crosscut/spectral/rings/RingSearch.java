@@ -1,5 +1,7 @@
 package org.crosscut.spectral.rings;
 
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +19,7 @@ import org.crosscut.spectral.pass.Survey;
  * The search for ring candidates in a whole graph.
  *
  * @param banks the ranges of global ids that the banks hold
- * @param most how many groups to keep
+ * @param most how many groups to examine
  * @param score by which they are chosen; never negative
  */
 public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> score) {
@@ -27,22 +29,48 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
   /** A small graph is searched whole. */
   private static final int FEWEST_EDGES = 1 << 17;
 
+  /** The weight that accounts have outside the graph. Rank 0 asks once. */
+  @FunctionalInterface
+  public interface Leaks {
+    /** For global ids, ascending. */
+    double[] of(int[] accounts);
+  }
+
   /**
    * At rank 0, disjoint groups, the best first; elsewhere, none. Collective.
    *
    * @param label by slot, each vertex's cluster or island, below {@code limit}
    */
-  public List<Group> find(Graph graph, Survey survey, int[] label, int limit) {
+  public List<Group> find(Graph graph, Survey survey, int[] label, int limit, Leaks leaks) {
     long all = graph.partition().total();
     long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
     HeavyEdges heavy = HeavyEdges.heaviest(graph, survey, budget, _ -> true);
     int mostAccounts = Group.mostAccounts(all);
     List<Group> whole =
         new SmallClusters(graph, banks, label, limit, mostAccounts).best(most, score);
-    return combine(Dendrogram.groups(heavy, banks, mostAccounts), whole)
-        .sorted(Comparator.comparingDouble(score).reversed())
-        .limit(most)
-        .toList();
+    if (graph.team().rank() > 0) return List.of();
+    List<Group> found =
+        combine(Dendrogram.groups(heavy, banks, mostAccounts), whole)
+            .sorted(Comparator.comparingDouble(score).reversed())
+            .limit(most)
+            .toList();
+    int[] members =
+        found.stream().flatMapToInt(one -> Arrays.stream(one.members())).sorted().toArray();
+    Int2DoubleMap leak = new Int2DoubleOpenHashMap(members, leaks.of(members));
+    List<Group> kept = new ArrayList<>();
+    Int2DoubleMap rest = new Int2DoubleOpenHashMap();
+    for (Group group : found) {
+      Group leaking = group.leaking(Arrays.stream(group.members()).mapToDouble(leak).sum());
+      if (leaking.qualifies()) {
+        kept.add(leaking);
+      } else {
+        Arrays.stream(group.members()).forEach(member -> rest.put(member, leak.get(member)));
+      }
+    }
+    // The leak may be a bystander's.
+    if (!rest.isEmpty()) kept.addAll(Dendrogram.groups(heavy.among(rest), banks, mostAccounts));
+    kept.sort(Comparator.comparingDouble(score).reversed());
+    return kept;
   }
 
   /**

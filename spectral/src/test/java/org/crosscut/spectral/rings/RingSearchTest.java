@@ -124,7 +124,12 @@ class RingSearchTest {
                         IntStream.range(0, graph.slots()).map(graph::globalId).map(label).toArray();
 
                     return new RingSearch(BANKS, 10, Group::inside)
-                        .find(graph, Survey.ofOwned(graph), bySlot, 2);
+                        .find(
+                            graph,
+                            Survey.ofOwned(graph),
+                            bySlot,
+                            2,
+                            members -> new double[members.length]);
                   })
               .getFirst();
       assertEquals(

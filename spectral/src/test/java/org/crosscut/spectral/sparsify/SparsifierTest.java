@@ -116,7 +116,9 @@ class SparsifierTest {
     }
     // The count is random: about one sample in 300 has over 10.5, and one in 4,000 over 12.
     Arrays.sort(edgesEach);
-    assertTrue(edgesEach[200] < 10 && edgesEach[391] < 10.5 && edgesEach[399] < 14, Arrays.toString(edgesEach));
+    assertTrue(
+        edgesEach[200] < 10 && edgesEach[391] < 10.5 && edgesEach[399] < 14,
+        Arrays.toString(edgesEach));
     assertTrue(repairs <= 8, repairs + " repairs");
   }
 
