@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * doubted only if its last value may be the start of one like those above it.
  */
 final class LastField {
-  /** So many amounts have the same number of decimals, or of digits, only by a fixed form. */
+  /** So many values have the same number of decimals, or of digits, only by a fixed form. */
   private static final int ROWS_THAT_SHOW_DECIMALS = 5;
 
   private static final int ROWS_THAT_SHOW_DIGITS = 30;
@@ -56,7 +56,7 @@ final class LastField {
   }
 
   void see(TableRow row) {
-    if (last != null && holds != Holds.NOTHING_USED) {
+    if (last != null) {
       above++;
       longest = Math.max(longest, last.length());
       shortest = Math.min(shortest, last.length());
@@ -81,7 +81,9 @@ final class LastField {
     if (value == null || above == 0) return;
     boolean mayBeCut =
         switch (holds) {
-          case NOTHING_USED -> false;
+          // The row is as good as whole, but those after it would be missing.
+          case NOTHING_USED ->
+              shortest == longest && value.length() < shortest && above >= ROWS_THAT_SHOW_DIGITS;
           case IDS -> value.length() < longest && !(value.isEmpty() && shortest == 0);
           case WORDS ->
               !words.contains(value) && words.stream().anyMatch(word -> word.startsWith(value));

@@ -1,5 +1,6 @@
 package org.crosscut.client.input;
 
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.ledger.rows.Misread.show;
 
@@ -64,8 +65,8 @@ final class ParquetTable implements Table {
   private List<ColumnReader> columns = List.of();
   private final Iterator<BlockMetaData> groups;
 
-  /** What the footer says of the present group's amounts, if it says anything. */
-  private @Nullable Statistics<?> bounds;
+  /** For each leaf that is used, what the footer says of it in the present group. */
+  private @Nullable ParquetRange[] ranges = {};
 
   private long leftInGroup;
   private long row;
@@ -138,24 +139,13 @@ final class ParquetTable implements Table {
       throw new BadInput("this is not a whole Parquet file.");
     }
     try {
+      ParquetFooter.requireConsistent(file, reader.getFileMetaData().getSchema().getColumns());
       ParquetTable table = new ParquetTable(reader, options, hasHolder, partition);
-      table.lacksChecksums = lacksChecksums(file, reader);
+      table.lacksChecksums = ParquetFooter.lacksChecksums(file, reader);
       return table;
-    } catch (RuntimeException refused) {
+    } catch (IOException | RuntimeException refused) {
       reader.close();
       throw refused;
-    }
-  }
-
-  /** A writer gives all pages a checksum or none, so the first tells. */
-  private static boolean lacksChecksums(Path file, ParquetFileReader reader) {
-    if (reader.getRecordCount() == 0) return false;
-    try (InputStream bytes = Files.newInputStream(file)) {
-      bytes.skipNBytes(reader.getRowGroups().getFirst().getStartingPos());
-      return !Util.readPageHeader(bytes).isSetCrc();
-    } catch (IOException _) {
-      // Reading it will say what is wrong.
-      return false;
     }
   }
 
@@ -269,7 +259,11 @@ final class ParquetTable implements Table {
       Arrays.fill(values, "");
       for (int column = 0; column < leaves.size(); column++) {
         int field = leaves.get(column).field;
-        if (field == layout.field(Column.AMOUNT)) requireWithinBounds(columns.get(column));
+        ParquetRange range = ranges[column];
+        if (range != null) {
+          range.see(columns.get(column));
+          if (leftInGroup == 0) range.finish();
+        }
         values[field] = take(columns.get(column));
       }
       return new TableRow(values, row, false);
@@ -295,30 +289,17 @@ final class ParquetTable implements Table {
             reader.getFileMetaData().getCreatedBy());
     columns = leaves.stream().map(Leaf::column).map(store::getColumnReader).toList();
     leftInGroup = group.getRowCount();
-    int amount = leaves.stream().map(Leaf::field).toList().indexOf(layout.field(Column.AMOUNT));
-    bounds = groups.next().getColumns().get(amount).getStatistics();
-  }
-
-  /** Without checksums this is all that shows damage. Writers disagree on the order of bytes. */
-  private void requireWithinBounds(ColumnReader amount) {
-    if (bounds == null
-        || !bounds.hasNonNullValue()
-        || amount.getCurrentDefinitionLevel() < amount.getDescriptor().getMaxDefinitionLevel()
-        || !(bounds.genericGetMin() instanceof Number least)
-        || !(bounds.genericGetMax() instanceof Number most)
-        || least.doubleValue() > most.doubleValue()) {
-      return;
-    }
-    double value =
-        switch (least) {
-          case Integer _ -> amount.getInteger();
-          case Long _ -> (double) amount.getLong();
-          default -> amount.getDouble();
-        };
-    if (value < least.doubleValue() || value > most.doubleValue()) {
-      throw new BadInput(
-          "the amount is outside the range that the file's footer gives, so the file is damaged."
-              + " Copy or export it again.");
+    List<ColumnChunkMetaData> chunks = groups.next().getColumns();
+    ranges = new ParquetRange[leaves.size()];
+    for (int column = 0; column < ranges.length; column++) {
+      int field = leaves.get(column).field;
+      if (!layout.uses(field)) continue;
+      ranges[column] =
+          ParquetRange.of(
+              names.get(field),
+              chunks.get(column).getStatistics(),
+              reader.getFileMetaData().getCreatedBy(),
+              field == layout.field(Column.AMOUNT));
     }
   }
 

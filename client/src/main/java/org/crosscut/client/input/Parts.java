@@ -55,9 +55,6 @@ final class Parts {
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
-  /** Hadoop's checksums: "crc\0", how many bytes each covers, and then four bytes for each. */
-  private static final int CHECKSUMS = 0x63726300;
-
   record Part(Path file, SequencedMap<String, String> partition) {
     List<String> columns() {
       return List.copyOf(partition.keySet());
@@ -92,6 +89,7 @@ final class Parts {
     } else if (PART.test(nameOf(path)) && nameOf(path).contains("-tid-")) {
       parts.add(path, partition, new CommitMarkers(path.toAbsolutePath().resolveSibling("")));
     } else if (PART.test(nameOf(path)) || !partition.isEmpty()) {
+      Checksums.check(path);
       parts.all.add(new Part(path, partition));
     } else {
       return null;
@@ -183,7 +181,7 @@ final class Parts {
               + " may be an unfinished or a second copy of a part. Move it out, or if it is a part"
               + " of its own, give it a name like the others'.");
     }
-    requireSummedLength(file);
+    Checksums.check(file);
     if (isEmpty) {
       empty.add(file);
       passedOver.merge("empty", 1L, Long::sum);
@@ -209,19 +207,6 @@ final class Parts {
           || (!all.isEmpty() && Format.of(all.getFirst().file()) != Format.TEXT)) {
         throw new Failure(file + " is empty, so it was cut short. Copy or export it again.");
       }
-    }
-  }
-
-  private static void requireSummedLength(Path file) {
-    Path sums = file.resolveSibling("." + nameOf(file) + ".crc");
-    ByteBuffer head = ByteBuffer.wrap(Format.head(sums, Long.BYTES).getBytes(ISO_8859_1));
-    int covered = head.limit() == Long.BYTES && head.getInt() == CHECKSUMS ? head.getInt() : 0;
-    if (covered > 0
-        && Math.ceilDiv(file.toFile().length(), covered)
-            != (sums.toFile().length() - Long.BYTES) / Integer.BYTES) {
-      throw new Failure(
-          "%s is not as long as %s says. Copy it again, or if you edited it, remove that file."
-              .formatted(file, nameOf(sums)));
     }
   }
 
