@@ -46,6 +46,7 @@ final class Steps {
     try (checked) {
       totals = checked.send(cluster, doubts, source);
     }
+    terminal.note(totals.fates());
     long rows = totals.owned() + totals.mirrored() + totals.outside();
     if (rows > 0 && totals.savedBefore() == rows && totals.corrected() == 0) {
       terminal.print(

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,9 +63,11 @@ final class DryRun {
   }
 
   private Preview.@Nullable Known known() {
-    return batch.file() == null || !batch.way().isById()
-        ? null
-        : Preview.Known.of(decision.repeatedRows, decision.correctedRows);
+    if (batch.file() == null) return null;
+    BitSet added = new BitSet();
+    IntStream.range(0, batch.count()).filter(row -> decision.adds[row] > 0).forEach(added::set);
+    added.andNot(decision.correctedRows);
+    return Preview.Known.of(added, decision.repeatedRows, decision.correctedRows);
   }
 
   private List<Preview.Moved> moved(Parsed parsed) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param days those of a file with no ids; otherwise none
  * @param unmatched if asked for, the lines of new reversals whose pair has no payment at the bank
  * @param moved the corrections that take a payment away from a member; release 0.5 gives no list
- * @param known only for a file's batch with ids. Release 0.5 does not say.
+ * @param known only for a file's batch. Release 0.5 does not say.
  */
 public record Preview(
     Receipt receipt,
@@ -26,12 +26,17 @@ public record Preview(
   /**
    * Which rows the receipt counts so: a bit for each, from the lowest of the first byte, in Base64.
    */
-  public record Known(String repeated, String corrected) {
-    static Known of(BitSet repeated, BitSet corrected) {
-      Base64.Encoder text = Base64.getEncoder();
-      return new Known(
-          text.encodeToString(repeated.toByteArray()),
-          text.encodeToString(corrected.toByteArray()));
+  public record Known(String added, String repeated, String corrected) {
+    static Known of(BitSet added, BitSet repeated, BitSet corrected) {
+      return new Known(text(added), text(repeated), text(corrected));
+    }
+
+    private static String text(BitSet rows) {
+      return Base64.getEncoder().encodeToString(rows.toByteArray());
+    }
+
+    public static BitSet rows(String text) {
+      return BitSet.valueOf(Base64.getDecoder().decode(text));
     }
   }
 }

@@ -147,7 +147,7 @@ final class CheckedFile implements AutoCloseable {
   }
 
   private void spool(int bank, Settlement.Line row, Kind kind) {
-    spools[bank].add(row, kind);
+    spools[bank].add(row, kind, bank != row.fromBank && input.owns(row.fromBank));
     rowsWithBank[bank]++;
     onJoining[bank] += row.onJoining;
   }

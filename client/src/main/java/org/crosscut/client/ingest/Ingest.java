@@ -52,6 +52,7 @@ public final class Ingest implements AutoCloseable {
    * @param added the rows that were new to a bank
    * @param skipped the rows that banks left out for another reason than having them
    * @param named whether all its rows have ids
+   * @param fates a sentence that says the same in money, with each row of the input once
    */
   public record Totals(
       long owned,
@@ -61,7 +62,8 @@ public final class Ingest implements AutoCloseable {
       long corrected,
       long added,
       long skipped,
-      boolean named) {}
+      boolean named,
+      String fates) {}
 
   /** What the user has said about the whole load, and into how many shares it falls. */
   record Order(String loadId, Doubts doubts, String source, String currency, int shares) {}
@@ -184,6 +186,7 @@ public final class Ingest implements AutoCloseable {
   Totals send(
       IntFunction<Bank> sites, Supplier<List<String>> currencies, Doubts doubts, String source) {
     Tally done = new Tally();
+    Fates overtaken = new Fates();
     boolean planned = false;
     boolean tidied = false;
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
@@ -215,8 +218,9 @@ public final class Ingest implements AutoCloseable {
       }
       if (shares.stream().noneMatch(Share::isOvertaken)) {
         requireUncontested(shares);
-        return totals(shares, done);
+        return totals(shares, done, overtaken);
       }
+      shares.forEach(share -> overtaken.add(share.fates));
       reporter.progress("Waiting for another load to end");
       shares.stream().filter(Share::isOvertaken).forEach(share -> share.bank.awaitTurn());
     }
@@ -331,7 +335,10 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private Totals totals(List<Share> shares, Tally done) {
+  private Totals totals(List<Share> shares, Tally done, Fates overtaken) {
+    Fates fates = new Fates();
+    shares.forEach(share -> fates.add(share.fates));
+    fates.credit(overtaken);
     long payments = rows() - rows(Kind.NO_PAYMENT);
     long repeated = shares.stream().mapToLong(share -> share.outcome.repeated()).sum();
     return new Totals(
@@ -344,7 +351,8 @@ public final class Ingest implements AutoCloseable {
         Math.max(
             0,
             shares.stream().mapToLong(share -> share.outcome.skipped()).sum() - rows(Kind.TRACE)),
-        files.stream().allMatch(CheckedFile::hasIds));
+        files.stream().allMatch(CheckedFile::hasIds),
+        fates.toString());
   }
 
   /** Banks tell each other their currency within seconds. Until then, ask those that we can. */

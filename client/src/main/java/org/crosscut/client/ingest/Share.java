@@ -64,16 +64,19 @@ final class Share {
   /** The sum of the receipts, with a dry run's for a batch that need not be sent. */
   final Tally outcome = new Tally();
 
+  final Fates fates = new Fates();
+
   private final CheckedFile file;
   private final Spool spool;
   private final Ingest.Order order;
   private final Map<String, String> headers;
-  private final @Nullable Receipt[] previews;
+  private final @Nullable Preview[] previews;
   private final Map<String, DayCount> days = new ConcurrentHashMap<>();
   private final NavigableSet<Integer> contested = new ConcurrentSkipListSet<>();
   private final Map<Move, IntSet> moved = new ConcurrentHashMap<>();
   private IntSet daysAgain = IntSet.of();
   private IntSet mirrorsAgain = IntSet.of();
+  private List<IntSet> previewedAgain = List.of();
   private volatile boolean overtaken;
 
   /** Asks the bank for its basis. */
@@ -83,7 +86,7 @@ final class Share {
     this.bank = bank;
     this.order = order;
     spool = file.spool(content.bank());
-    previews = new Receipt[spool.batches()];
+    previews = new Preview[spool.batches()];
     holdings = bank.holdings();
     headers = headers(file.input, order);
   }
@@ -143,11 +146,12 @@ final class Share {
    * @throws Failure if the rows cannot all be saved as they are meant
    */
   boolean plan(IntConsumer onCompared) {
+    previewedAgain = again();
     if (holdings.rows() > 0) {
       forEachBatch(index -> {
         Batch batch = batch(index, _ -> true);
         Preview preview = ask(batch, () -> bank.preview(batch.csv(), headers, false));
-        previews[index] = preview.receipt();
+        previews[index] = withoutLists(preview);
         for (Preview.Moved row :
             Objects.requireNonNullElse(preview.moved(), List.<Preview.Moved>of())) {
           moved
@@ -187,12 +191,13 @@ final class Share {
 
   /** Unlike the {@linkplain #count counts}, the dry runs' receipts also cover mirrors. */
   boolean anyPreview(Predicate<Receipt> test) {
-    return Stream.of(previews).anyMatch(preview -> preview != null && test.test(preview));
+    return Stream.of(previews).anyMatch(preview -> preview != null && test.test(preview.receipt()));
   }
 
   /** Whether the dry runs found anything to save, or the bank is empty. */
   boolean hasChanges() {
-    return Stream.of(previews).anyMatch(preview -> preview == null || preview.changes() > 0);
+    return Stream.of(previews)
+        .anyMatch(preview -> preview == null || preview.receipt().changes() > 0);
   }
 
   /**
@@ -203,8 +208,8 @@ final class Share {
     Map<String, String> asFirstLoad = new HashMap<>(headers);
     asFirstLoad.put("File", new FileLoad(NO_LOAD, holdings.basis(), NO_LOAD).toString());
     for (int index = 0; index < previews.length && !overtaken; index++) {
-      Receipt preview = previews[index];
-      if (preview == null || preview.skipped() == 0) continue;
+      Preview preview = previews[index];
+      if (preview == null || preview.receipt().skipped() == 0) continue;
       Batch batch = batch(index, _ -> true);
       try {
         var _ = bank.preview(batch.csv(), asFirstLoad, false);
@@ -265,26 +270,48 @@ final class Share {
           outcome.add(receipt);
           onSaved.accept((int) receipt.changes() + receipt.repeated() + receipt.skipped());
         };
+    if (!file.hasIds() && !again().equals(previewedAgain)) previewOnceMore();
     forEachBatch(index -> {
-      Receipt preview = previews[index];
-      if (preview == null || preview.changes() > 0 || all || (record && index == 0)) {
-        save(index, 0, Integer.MAX_VALUE, count.andThen(run::add));
+      Preview preview = previews[index];
+      Batch batch = batch(index, _ -> true);
+      Tally receipts = new Tally();
+      if (preview == null || preview.receipt().changes() > 0 || all || (record && index == 0)) {
+        save(index, batch, count.andThen(receipts::add).andThen(run::add));
       } else {
-        count.accept(preview);
+        count.andThen(receipts::add).accept(preview.receipt());
       }
+      fates.add(Fates.of(spool.rows(index, file.notes()), batch, preview, receipts, file.hasIds()));
     });
     return overtaken;
   }
 
-  /**
-   * Saves a batch's rows between two lines. One whose id a feed has taken since the dry run is
-   * {@linkplain #contested set aside}, so that it holds up no other.
-   */
-  private void save(int index, int from, int to, Consumer<Receipt> onSaved) {
+  private List<IntSet> again() {
+    return List.of(daysAgain, mirrorsAgain);
+  }
+
+  /** Rows that the dry runs found saved may be added beside those after all. */
+  private void previewOnceMore() {
+    if (holdings.rows() == 0) return;
+    forEachBatch(index -> {
+      Batch batch = batch(index, _ -> true);
+      previews[index] = withoutLists(ask(batch, () -> bank.preview(batch.csv(), headers, false)));
+    });
+  }
+
+  private static Preview withoutLists(Preview preview) {
+    return new Preview(preview.receipt(), List.of(), List.of(), null, preview.known());
+  }
+
+  private void saveBetween(int index, int from, int to, Consumer<Receipt> onSaved) {
     Batch batch = batch(index, line -> line >= from && line < to);
-    if (batch.lines().isEmpty() && to < Integer.MAX_VALUE) {
-      return;
-    }
+    if (!batch.lines().isEmpty()) save(index, batch, onSaved);
+  }
+
+  /**
+   * Saves some of a batch's rows. One whose id a feed has taken since the dry run is {@linkplain
+   * #contested set aside}, so that it holds up no other.
+   */
+  private void save(int index, Batch batch, Consumer<Receipt> onSaved) {
     try {
       onSaved.accept(bank.save(UUID.randomUUID().toString(), batch.csv(), headers));
     } catch (Refused refused) {
@@ -295,9 +322,9 @@ final class Share {
       contested.add(line);
       int end = batch.lines().getInt(batch.lines().size() - 1) + 1;
       int middle = line + 1 + (end - line - 1) / 2;
-      save(index, from, line, onSaved);
-      save(index, line + 1, middle, onSaved);
-      save(index, middle, end, onSaved);
+      saveBetween(index, batch.lines().getInt(0), line, onSaved);
+      saveBetween(index, line + 1, middle, onSaved);
+      saveBetween(index, middle, end, onSaved);
     }
   }
 

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -22,7 +24,7 @@ import org.crosscut.ledger.Intake;
  *
  * <pre>
  * Batch = Row*
- * Row   = length:i32 line:i32 day:i32 kind:u8 digest:i64 text{length}
+ * Row   = length:i32 line:i32 day:i32 kind:u8 isCopy:u8 digest:i64 text{length}
  * </pre>
  */
 final class Spool {
@@ -32,7 +34,7 @@ final class Spool {
   private static final int BATCH_BYTES = 1_500_000;
 
   private static final int FIRST_BYTES = 4096;
-  private static final int HEAD_BYTES = 3 * Integer.BYTES + 1 + Long.BYTES;
+  private static final int HEAD_BYTES = 3 * Integer.BYTES + 2 + Long.BYTES;
   private static final Kind[] KINDS = Kind.values();
 
   /** What a row is to its bank. */
@@ -52,8 +54,13 @@ final class Spool {
 
   private record Place(long offset, int bytes) {}
 
-  /** A batch's text, and the line in the file of each of its rows. */
-  record Batch(byte[] csv, IntArrayList lines) {
+  /**
+   * A batch's text, and the line in the file of each of its rows.
+   *
+   * @param sequels the rows that are the one before them again, {@linkplain CheckedFile#merged with
+   *     no version}
+   */
+  record Batch(byte[] csv, IntArrayList lines, BitSet sequels) {
     /** For a line of the batch, whose header is 1; 0 if it has no such row. */
     int lineInFile(long line) {
       return line < 2 || line - 2 >= lines.size() ? 0 : lines.getInt((int) line - 2);
@@ -72,8 +79,10 @@ final class Spool {
       }
       IntArrayList all = new IntArrayList(lines);
       all.addAll(more.lines);
+      BitSet both = (BitSet) sequels.clone();
+      more.sequels.stream().forEach(row -> both.set(lines.size() + row));
       return new Batch(
-          Packed.join(csv, Arrays.copyOfRange(more.csv, header + 1, more.csv.length)), all);
+          Packed.join(csv, Arrays.copyOfRange(more.csv, header + 1, more.csv.length)), all, both);
     }
   }
 
@@ -92,7 +101,10 @@ final class Spool {
     this.onRows = onRows;
   }
 
-  void add(Settlement.Line row, Kind kind) {
+  /**
+   * @param isCopy whether the row is in its payer's spool too
+   */
+  void add(Settlement.Line row, Kind kind, boolean isCopy) {
     int bytes = HEAD_BYTES + row.to - row.from;
     // A trace without its payment would keep that from ever being saved.
     if (filling.position() + bytes > BATCH_BYTES && (kind != Kind.TRACE || row.line != lastLine)) {
@@ -108,6 +120,7 @@ final class Spool {
         .putInt(row.line)
         .putInt(row.day)
         .put((byte) kind.ordinal())
+        .put((byte) (isCopy ? 1 : 0))
         .putLong(row.digest)
         .put(row.text, row.from, row.to - row.from);
     fillingRows++;
@@ -141,6 +154,7 @@ final class Spool {
     int line;
     int day;
     Kind kind = Kind.OWNED;
+    boolean isCopy;
     long digest;
 
     private Cursor(ByteBuffer bytes, Notes notes) {
@@ -157,9 +171,24 @@ final class Spool {
         line = bytes.getInt();
         day = bytes.getInt();
         kind = KINDS[bytes.get()];
+        isCopy = bytes.get() != 0;
         digest = bytes.getLong();
       } while (kind != Kind.TRACE && notes.isLeftOut(line));
       return true;
+    }
+
+    /** The row's fifth field. */
+    BigDecimal amount() {
+      byte[] text = bytes.array();
+      int from = bytes.position();
+      boolean quoted = false;
+      for (int field = 1; field < 5; from++) {
+        quoted ^= text[from] == '"';
+        if (text[from] == ',' && !quoted) field++;
+      }
+      int to = from;
+      while (to < bytes.position() + length && text[to] != ',') to++;
+      return new BigDecimal(new String(text, from, to - from, UTF_8));
     }
   }
 
@@ -180,6 +209,7 @@ final class Spool {
     String further = !file.isCompared() ? "" : file.hasIds() ? ",op" : ",copy,again";
     write(file.header() + further + "\n", csv);
     IntArrayList lines = new IntArrayList();
+    BitSet sequels = new BitSet();
     while (row.next()) {
       if (!wanted.test(row.line)) {
         continue;
@@ -194,12 +224,13 @@ final class Spool {
         csv.write(row.bytes.array(), row.bytes.position(), row.length);
         write(end, csv);
       }
+      if (merged.size() > 1) sequels.set(lines.size() + 1, lines.size() + merged.size());
       for (String text : merged) {
         lines.add(row.line);
         write(text + end, csv);
       }
     }
-    return new Batch(csv.toByteArray(), lines);
+    return new Batch(csv.toByteArray(), lines, sequels);
   }
 
   private static String furtherFields(Cursor row, CheckedFile file, Again again) {

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
 import org.crosscut.ledger.rows.Change;
@@ -71,8 +70,6 @@ final class Changes implements AutoCloseable {
   private final NavigableMap<Integer, String> refusals = new ConcurrentSkipListMap<>();
   private boolean needed;
   final Orphans orphans;
-  final LongAdder oldImages = new LongAdder();
-  final LongAdder replaced = new LongAdder();
 
   Changes(InputFile file, Layout layout) {
     this.file = file;
@@ -173,8 +170,7 @@ final class Changes implements AutoCloseable {
       Set<Long> names = updated.getOrDefault(event.version, Set.of());
       if (event.change == Change.OLD_IMAGE
           && names.size() <= (names.contains(event.name) ? 1 : 0)) {
-        notes.leaveOut(event.line);
-        oldImages.increment();
+        notes.leaveOut(event.line, Notes.Reason.OLD_IMAGE);
         continue;
       }
       byName.computeIfAbsent(event.name, _ -> new ArrayList<>()).add(event);
@@ -250,8 +246,7 @@ final class Changes implements AutoCloseable {
     Set<Event> standing = Set.copyOf(known ? sinceLastStart(sorted) : inAnyOrder(tied));
     for (Event event : tied) {
       if (!standing.contains(event)) {
-        notes.leaveOut(event.line);
-        replaced.increment();
+        notes.leaveOut(event.line, Notes.Reason.REPLACED);
       }
     }
     if (standing.size() < tied.size()) {

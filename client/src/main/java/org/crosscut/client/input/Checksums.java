@@ -12,8 +12,8 @@ import java.util.zip.CRC32;
 import org.crosscut.client.Failure;
 
 /**
- * The file {@code .NAME.crc} that Hadoop and Spark write beside a part: "crc\0", how many bytes each
- * checksum covers, and then a CRC-32 for each such stretch.
+ * The file {@code .NAME.crc} that Hadoop and Spark write beside a part: "crc\0", how many bytes
+ * each checksum covers, and then a CRC-32 for each such stretch.
  */
 final class Checksums {
   private static final int MAGIC = 0x63726300;

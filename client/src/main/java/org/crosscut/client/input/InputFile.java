@@ -4,7 +4,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -52,22 +52,27 @@ public final class InputFile {
    * What a file held.
    *
    * @param rows that are transfers, or speak of one by its id
-   * @param skipped how many rows are left out, by the reason
+   * @param leftOut the rows that are skipped, by the reason
    * @param currency the one currency of its amounts; empty if it is not named
    * @param loneMinus the refusal that is due unless a bank has the payments that it reverses
    * @param remarks what else its user should know, in sentences
-   * @param unread what the rows are worth that were left out by themselves, and not for another
    */
   public record Summary(
       long rows,
-      Map<String, Long> skipped,
+      Map<String, Sum> leftOut,
       String currency,
       @Nullable String loneMinus,
-      List<String> remarks,
-      BigDecimal unread) {
+      List<String> remarks) {
+    /** How many rows are left out, by the reason. */
+    public Map<String, Long> skipped() {
+      Map<String, Long> counts = new TreeMap<>();
+      leftOut.forEach((why, sum) -> counts.put(why, sum.rows()));
+      return counts;
+    }
+
     /** Says how many rows were left out, so that none goes silently. */
     public void noteSkipped(Path file, Reporter reporter) {
-      noteChanges(new Summary(0, Map.of(), "", null, List.of(), BigDecimal.ZERO), file, reporter);
+      noteChanges(new Summary(0, Map.of(), "", null, List.of()), file, reporter);
     }
 
     /** The same for what an earlier reading did not say. */
@@ -80,9 +85,10 @@ public final class InputFile {
 
     private Stream<String> sentences() {
       return Stream.concat(
-          skipped.entrySet().stream()
+          leftOut.entrySet().stream()
               .map(kind ->
-                  "skipped %,d of its rows (%s).".formatted(kind.getValue(), kind.getKey())),
+                  "skipped %,d of its rows (%s), %s."
+                      .formatted(kind.getValue().rows(), kind.getKey(), kind.getValue().worth())),
           remarks.stream());
     }
 
@@ -198,9 +204,7 @@ public final class InputFile {
     }
     try (InputStream bytes = TextTable.bytesOf(path)) {
       long rows = new PlainLines(banks, holder, sink).read(bytes);
-      return rows == PlainLines.NOT_PLAIN
-          ? null
-          : new Summary(rows, Map.of(), "", null, List.of(), BigDecimal.ZERO);
+      return rows == PlainLines.NOT_PLAIN ? null : new Summary(rows, Map.of(), "", null, List.of());
     } catch (IOException unreadable) {
       throw failure(path, this::place, unreadable);
     }

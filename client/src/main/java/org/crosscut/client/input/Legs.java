@@ -50,7 +50,7 @@ final class Legs implements AutoCloseable {
           doubled.increment();
           firstLine.accumulateAndGet(line, Math::min);
           if (leaveOut) {
-            notes.leaveOut(line);
+            notes.leaveOut(line, Notes.Reason.OTHER_LEG);
           }
         }
       });

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -84,8 +83,7 @@ final class Lookup {
     Preview.Known known = preview.known();
     int count = same ? preview.receipt().repeated() : preview.receipt().corrected();
     if (known != null) {
-      BitSet.valueOf(Base64.getDecoder().decode(same ? known.repeated() : known.corrected()))
-          .stream()
+      Preview.Known.rows(same ? known.repeated() : known.corrected()).stream()
           .forEach(row -> rows.get(row).places.forEach(found::set));
     } else if (count >= rows.size()) {
       rows.forEach(row -> row.places.forEach(found::set));

@@ -2,7 +2,6 @@ package org.crosscut.client.input;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Succession;
 
@@ -40,9 +39,6 @@ final class Namesakes implements AutoCloseable {
   private final Piles piles = new Piles(WIDTH);
   private final boolean correct;
   private final AtomicLong firstConflict = new AtomicLong(Long.MAX_VALUE);
-  final LongAdder repeated = new LongAdder();
-  final LongAdder replaced = new LongAdder();
-  final LongAdder conflictingMirrors = new LongAdder();
 
   /** Two rows of one name that say different things. */
   record Conflict(int earlierLine, int line) {}
@@ -131,18 +127,16 @@ final class Namesakes implements AutoCloseable {
     boolean wins =
         verdict == Succession.CORRECTS
             || (same && (version > knownVersion || (corrects && version == Facts.NO_VERSION)));
-    switch (verdict) {
-      case REPEATED -> repeated.increment();
-      case CORRECTS, OUTDATED -> replaced.increment();
-      case CONFLICTS -> {
-        if ((is & MIRROR) != 0) {
-          conflictingMirrors.increment();
-        } else {
-          firstConflict.accumulateAndGet(is << 32 | (int) was, Math::min);
-        }
-      }
+    if (verdict == Succession.CONFLICTS && (is & MIRROR) == 0) {
+      firstConflict.accumulateAndGet(is << 32 | (int) was, Math::min);
     }
-    notes.leaveOut((int) (wins ? was : is));
+    notes.leaveOut(
+        (int) (wins ? was : is),
+        switch (verdict) {
+          case REPEATED -> Notes.Reason.REPEAT;
+          case CORRECTS, OUTDATED -> Notes.Reason.REPLACED;
+          case CONFLICTS -> Notes.Reason.RIVAL_MIRROR;
+        });
     if (wins) {
       System.arraycopy(row, at, standing, known, WIDTH);
     }

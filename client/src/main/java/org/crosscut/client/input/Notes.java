@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.crosscut.client.Scratch;
 import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.Meaning;
 
 /**
  * What the rest of its file shows about each row, by its line. Threads may write the notes of
@@ -11,17 +12,38 @@ import org.crosscut.ledger.rows.Facts;
  */
 public final class Notes {
   private static final int MOST_LINES_IN_HEAP = 1 << 20;
-  private static final int LEFT_OUT = 1;
-  private static final int CORRECTS = 2;
-  private static final int LONE_MINUS = 4;
-  private static final int BOTH_LEGS = 8;
-  private static final int INHERITS = 16;
-  private static final int FLAG_BITS = 5;
+
+  /** These bits number its {@link Reason}, from 1. */
+  private static final int LEFT_OUT = 7;
+
+  private static final int CORRECTS = 8;
+  private static final int LONE_MINUS = 16;
+  private static final int BOTH_LEGS = 32;
+  private static final int INHERITS = 64;
+  private static final int FLAG_BITS = 7;
+  private static final Reason[] REASONS = Reason.values();
+
+  /** Why a row is left out for another. */
+  enum Reason {
+    REPEAT("repeats of another row's id"),
+    REPLACED("replaced by another row with their id"),
+    OLD_IMAGE(Meaning.LeftOut.OLD_IMAGE.toString()),
+    RIVAL_MIRROR("mirrors whose id an earlier one has"),
+    OTHER_LEG("credits whose debit is there too"),
+    REPORTED("payments that count by another message");
+
+    final String words;
+
+    Reason(String words) {
+      this.words = words;
+    }
+  }
 
   /** For each line, its flags and a number. In a file with versions, one for each line follows. */
   private final MemorySegment notes;
 
   private final long lines;
+  private volatile boolean leavesOut;
 
   Notes(int lastLine, boolean withVersions, Scratch scratch) {
     lines = lastLine + 1L;
@@ -81,8 +103,19 @@ public final class Notes {
     }
   }
 
-  void leaveOut(int line) {
-    add(line, LEFT_OUT);
+  /** Its first reason stays. */
+  void leaveOut(int line, Reason reason) {
+    if (!leavesOut) leavesOut = true;
+    if (!isLeftOut(line)) add(line, reason.ordinal() + 1);
+  }
+
+  boolean leavesAnyOut() {
+    return leavesOut;
+  }
+
+  /** Of a row that is left out. */
+  Reason reason(int line) {
+    return REASONS[(int) (get(line) & LEFT_OUT) - 1];
   }
 
   void setCorrects(int line) {

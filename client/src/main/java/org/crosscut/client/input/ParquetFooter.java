@@ -64,7 +64,8 @@ final class ParquetFooter {
   }
 
   private static DataInputStream from(long offset, Path file) throws IOException {
-    DataInputStream bytes = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
+    DataInputStream bytes =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
     try {
       bytes.skipNBytes(offset);
       return bytes;

@@ -87,7 +87,11 @@ final class ParquetRange {
       // A range leaves out NaN, and has either zero for both.
       case Double number -> (int) Math.signum(value.getDouble() - number);
       case Binary bytes ->
-          value.getDescriptor().getPrimitiveType().<Binary>comparator().compare(value.getBinary(), bytes);
+          value
+              .getDescriptor()
+              .getPrimitiveType()
+              .<Binary>comparator()
+              .compare(value.getBinary(), bytes);
       default -> 0;
     };
   }

@@ -1,11 +1,9 @@
 package org.crosscut.client.input;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.crosscut.client.input.Surroundings.nameOf;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

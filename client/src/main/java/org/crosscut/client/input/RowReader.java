@@ -1,6 +1,7 @@
 package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.client.input.Element.firstOf;
 import static org.crosscut.client.input.Transfer.OUTSIDER;
 import static org.crosscut.ledger.rows.Misread.show;
 
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -52,15 +54,20 @@ final class RowReader {
   private final ToIntFunction<String> bankIndex;
   private final AmountReader amounts;
   private final Map<String, BigDecimal> rates = new HashMap<>();
-  private final Map<String, Long> skipped = new TreeMap<>();
+  private final Map<String, Sum> skipped = new TreeMap<>();
   private final Map<String, Long> outsiders = new HashMap<>();
-  private final Map<String, BigDecimal> unread = new HashMap<>();
+  private final Map<Unread, BigDecimal> unread = new HashMap<>();
   private final Currencies currencies = new Currencies();
   private final String heading;
   private final boolean oneByteEncoding;
 
   /** The last row's {@link Posting#foreign}. */
   private String foreign = "";
+
+  /** That of the last row that was skipped. */
+  private String reason = "";
+
+  private record Unread(String reason, String currency) {}
 
   /**
    * @param bankIndex a member's index, or {@link Transfer#OUTSIDER}
@@ -148,8 +155,10 @@ final class RowReader {
     String text = field(row, Column.AMOUNT);
     String amount = amounts.ifClear(text);
     if (amount != null && unread.size() < MOST_NAMES) {
-      String currency = Currencies.canonical(row.text(layout.currencyField()).strip());
-      unread.merge(currency, new BigDecimal(amount), BigDecimal::add);
+      String unit = Objects.requireNonNull(WrittenAmount.of(text)).unit();
+      String currency =
+          Currencies.canonical(firstOf(row.text(layout.currencyField()).strip(), unit, heading));
+      unread.merge(new Unread(reason, currency), new BigDecimal(amount), BigDecimal::add);
     }
   }
 
@@ -286,13 +295,12 @@ final class RowReader {
     List<String> remarks = new ArrayList<>(table.remarks());
     outsiders.remove(BankNames.OUTSIDER);
     if (!outsiders.isEmpty()) remarks.add(listOutsiders());
-    BigDecimal worth = BigDecimal.ZERO;
-    for (var sum : unread.entrySet()) {
-      boolean isOwn = sum.getKey().isEmpty() || sum.getKey().equals(currency) || transfers == 0;
-      BigDecimal rate = rates.getOrDefault(sum.getKey(), isOwn ? BigDecimal.ONE : BigDecimal.ZERO);
-      worth = worth.add(sum.getValue().multiply(rate));
-    }
-    return new InputFile.Summary(transfers, skipped, currency, null, remarks, worth);
+    unread.forEach((kind, amount) -> {
+      boolean isOwn = kind.currency.isEmpty() || kind.currency.equals(currency) || transfers == 0;
+      BigDecimal rate = rates.getOrDefault(kind.currency, isOwn ? BigDecimal.ONE : BigDecimal.ZERO);
+      skipped.merge(kind.reason, new Sum(0, amount.multiply(rate)), Sum::plus);
+    });
+    return new InputFile.Summary(transfers, skipped, currency, null, remarks);
   }
 
   /** No rule can tell a member under a name that nobody has declared, but its user can. */
@@ -358,7 +366,8 @@ final class RowReader {
   }
 
   private @Nullable Posting skipped(String why) {
-    skipped.merge(why, 1L, Long::sum);
+    reason = why;
+    skipped.merge(why, new Sum(1, BigDecimal.ZERO), Sum::plus);
     return null;
   }
 

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Scratch;
@@ -18,7 +17,6 @@ import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
-import org.crosscut.ledger.rows.Meaning;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.Credits;
 import org.crosscut.ledger.rows.Profile.Minus;
@@ -348,7 +346,7 @@ public final class Settlement implements AutoCloseable {
     allRows = read.rows() + read.skipped().values().stream().mapToLong(Long::longValue).sum();
     rowsOfNonMembers = read.skipped().getOrDefault(RowReader.NO_MEMBER, 0L);
     notes = new Notes(lastLine, hasVersions(), scratch);
-    reported.stream().forEach(notes::leaveOut);
+    reported.stream().forEach(line -> notes.leaveOut(line, Notes.Reason.REPORTED));
     changes.settle(notes);
     refuse(namesakes.settle(notes));
     settleLegs();
@@ -357,25 +355,12 @@ public final class Settlement implements AutoCloseable {
       throw new Failure(file.loneMinus(reversals.firstLine(false)));
     }
     countEqualRows();
-    Map<String, Long> skipped = new TreeMap<>(read.skipped());
-    skipped.put("repeats of another row's id", namesakes.repeated.sum());
-    skipped.put(
-        "replaced by another row with their id", namesakes.replaced.sum() + changes.replaced.sum());
-    skipped.merge(Meaning.LeftOut.OLD_IMAGE.toString(), changes.oldImages.sum(), Long::sum);
-    skipped.put("mirrors whose id an earlier one has", namesakes.conflictingMirrors.sum());
-    skipped.put("credits whose debit is there too", legs.doubled.sum());
-    skipped.put("payments that count by another message", (long) reported.cardinality());
-    skipped.values().removeIf(rows -> rows == 0);
+    Map<String, Sum> skipped = worth.leftOut(read, notes);
     int lone = reversals.firstLine(true);
     List<String> remarks = new ArrayList<>(read.remarks());
-    if (!skipped.isEmpty()) remarks.addFirst(worth.describe(read, notes));
+    if (!skipped.isEmpty()) remarks.addFirst(worth.describe(read, Sum.of(skipped.values())));
     return new Summary(
-        read.rows(),
-        skipped,
-        read.currency(),
-        lone == 0 ? null : file.loneMinus(lone),
-        remarks,
-        read.unread());
+        read.rows(), skipped, read.currency(), lone == 0 ? null : file.loneMinus(lone), remarks);
   }
 
   private void refuse(Namesakes.Conflict conflict) {

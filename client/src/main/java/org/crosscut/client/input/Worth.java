@@ -4,8 +4,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
 /** Adds up a file's amounts, so that its user can hold them against the source's own totals. */
@@ -15,17 +15,6 @@ final class Worth implements AutoCloseable {
 
   private final Map<Integer, BigDecimal> wide = new HashMap<>();
   private BigDecimal all = BigDecimal.ZERO;
-
-  private record Sum(long rows, BigDecimal amount) {
-    Sum plus(Sum more) {
-      return new Sum(rows + more.rows, amount.add(more.amount));
-    }
-
-    @Override
-    public String toString() {
-      return "%,d worth %s".formatted(rows, amount.stripTrailingZeros().toPlainString());
-    }
-  }
 
   /**
    * @param mayGo whether another row may yet leave it out
@@ -43,22 +32,28 @@ final class Worth implements AutoCloseable {
     }
   }
 
-  /** A sentence, once the notes say which rows are left out beside those that were not read. */
-  String describe(InputFile.Summary read, Notes notes) {
-    long unread = read.skipped().values().stream().mapToLong(Long::longValue).sum();
-    Sum whole = new Sum(read.rows() + unread, all.add(read.unread()));
-    AtomicReference<Sum> gone = new AtomicReference<>(new Sum(unread, read.unread()));
+  /** By the reason, the rows that were not read and those that the notes leave out. */
+  Map<String, Sum> leftOut(InputFile.Summary read, Notes notes) {
+    Map<String, Sum> gone = new ConcurrentHashMap<>(read.leftOut());
     BiConsumer<Integer, BigDecimal> count =
         (line, amount) -> {
-          if (notes.isLeftOut(line)) gone.accumulateAndGet(new Sum(1, amount), Sum::plus);
+          if (notes.isLeftOut(line))
+            gone.merge(notes.reason(line).words, new Sum(1, amount), Sum::plus);
         };
-    wide.forEach(count);
-    piles.forEach(pile ->
-        pile.forEach((row, at) ->
-            count.accept((int) row[at], BigDecimal.valueOf(row[at + 1], (short) (row[at] >> 32)))));
-    Sum skipped = Objects.requireNonNull(gone.get());
+    if (notes.leavesAnyOut()) {
+      wide.forEach(count);
+      piles.forEach(pile ->
+          pile.forEach((row, at) ->
+              count.accept(
+                  (int) row[at], BigDecimal.valueOf(row[at + 1], (short) (row[at] >> 32)))));
+    }
+    return new TreeMap<>(gone);
+  }
+
+  String describe(InputFile.Summary read, Sum skipped) {
+    Sum whole = new Sum(read.rows(), all).plus(Sum.of(read.leftOut().values()));
     return "its rows are %s: %s taken, and %s skipped."
-        .formatted(whole, whole.plus(new Sum(-skipped.rows, skipped.amount.negate())), skipped);
+        .formatted(whole, whole.minus(skipped), skipped);
   }
 
   @Override

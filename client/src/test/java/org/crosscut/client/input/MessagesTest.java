@@ -150,6 +150,9 @@ class MessagesTest {
         List.of("its rows are 7 worth 960.5: 3 worth 37 taken, and 4 worth 923.5 skipped."),
         summary.remarks());
     assertEquals(
+        "1 worth 900", String.valueOf(summary.leftOut().get(Entry.NOT_ITEMIZED.leftOutAs)));
+    assertEquals("1 worth 0.5", String.valueOf(summary.leftOut().get(Entry.NO_PARTY.leftOutAs)));
+    assertEquals(
         Map.of(
             Entry.NOT_BOOKED.leftOutAs,
             1L,
