@@ -1,5 +1,7 @@
 package org.crosscut.client.input;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -30,7 +32,7 @@ final class ParquetFooter {
     for (RowGroup group : groupsOf(file)) {
       boolean agrees = group.getColumnsSize() == columns.size();
       for (int at = 0; agrees && at < columns.size(); at++) {
-        ColumnMetaData chunk = group.getColumns().get(at).getMeta_data();
+        ColumnMetaData chunk = requireNonNull(group.getColumns()).get(at).getMeta_data();
         ColumnDescriptor column = columns.get(at);
         agrees =
             chunk != null
@@ -48,7 +50,7 @@ final class ParquetFooter {
     long end = Files.size(file) - TAIL_BYTES;
     try (DataInputStream tail = from(end, file);
         DataInputStream footer = from(end - Integer.reverseBytes(tail.readInt()), file)) {
-      return Util.readFileMetaData(footer).getRow_groups();
+      return requireNonNull(Util.readFileMetaData(footer).getRow_groups());
     }
   }
 

@@ -41,7 +41,7 @@ final class RowReader {
   private static final int OUTSIDERS_SHOWN = 10;
   static final String NO_MEMBER = "no member at either end";
   private static final Predicate<String> GROUPED_ALIKE =
-      Pattern.compile("[1-9]\\d{0,2}([,.'\\h])\\d{3}(\\1\\d{3})*\\n.*\\d\\1\\d{3}[.,]\\d.*")
+      Pattern.compile("[1-9]\\d{0,2}([,.'\\h])\\d{3}(\\1\\d{3})*\\n\\D*\\d{1,3}\\1\\d{3}.*")
           .asMatchPredicate();
 
   private final Table table;
@@ -207,9 +207,9 @@ final class RowReader {
     if (payer == null || payee == null) {
       return skipped("placeholders");
     }
-    refuseIfGrouped(payer, amount);
-    refuseIfGrouped(payee, amount);
     String written = amounts.read(amount);
+    refuseIfGrouped(payer, amount, written);
+    refuseIfGrouped(payee, amount, written);
     int sign = signOf(written);
     Facts facts = meaning.read(row, sign, pays(from, fromBank), pays(to, toBank));
     if (facts == null) {
@@ -400,12 +400,13 @@ final class RowReader {
   /**
    * A spreadsheet that groups the amount's thousands does so to any id that it takes for a number.
    */
-  private void refuseIfGrouped(String id, String amount) {
+  private void refuseIfGrouped(String id, String amount, String plain) {
     int mark = id.length() - ",000".length();
     if (mark > 0
         && !Character.isLetterOrDigit(id.charAt(mark))
         && !profile.literalIds()
-        && GROUPED_ALIKE.test(id + "\n" + amount)) {
+        && GROUPED_ALIKE.test(id + "\n" + amount)
+        && Math.abs(Double.parseDouble(plain)) >= 1000) {
       throw new BadInput(
           ("the account %s is grouped in thousands as the amount is, so it may have been stored as a"
                   + " number. Save the column as text, or take ids as they are with --literal-ids.")

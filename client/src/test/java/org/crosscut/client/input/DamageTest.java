@@ -149,4 +149,12 @@ class DamageTest {
     String cut = (ONE_ROW + ANOTHER).substring(0, ONE_ROW.length());
     assertRefused(Reading.write(folder.resolve("a.csv"), cut), DEFAULT, "cut short");
   }
+
+  @Test
+  void accountsThatASpreadsheetHasGroupedShowBesideWholeAmountsToo() throws IOException {
+    Path file = folder.resolve("a.csv");
+    Reading.write(file, ONE_ROW + "a,4 410 123,b,y,1 500\n");
+    assertRefused(file, DEFAULT, "grouped in thousands");
+    assertEquals(2, rows(Reading.write(file, ONE_ROW + "a,4.410.123,b,y,1.500\n"), DEFAULT).size());
+  }
 }
