@@ -2,8 +2,11 @@
 
 **Found by** `DamageTest`, in one run of all the ledger's tests. Reading a file that had been cut short threw an `InternalError`, and no damage was reported.
 
-**Cause,** going by the stack. Compiled code does not throw at the bad page, but when a method next returns. The check had been compiled into that method, so the error came just after it.
+**Cause.** Compiled code does not throw at the bad page. It goes on with a wrong value until it next enters the virtual machine, which may be after the check. In a small program, 20 faults of 20 came late.
 
-**Fix.** Reads of a pinned cut are checked two calls further out too, around a call that has several targets. That narrows the gap, and does not close it: the JVM promises no place. It costs nothing.
+**Fix.** Each check ends with a call into the virtual machine, `MappedFaults.raise`, in the ledger and for label tables. Then none of 20 came late. The first attempt only added a check further out.
+The JVM promises no place for this error, so the test guards against a change there.
 
-**Test.** `DamageTest.aFileThatCanNoLongerBeReadIsReportedToo`, which shows it only when that code happens to be compiled.
+**Cost.** About 50 ns a checked read in that program, on a busy machine.
+
+**Test.** `ScratchTest.aBadMappedPageIsReportedFromCompiledCodeToo`.

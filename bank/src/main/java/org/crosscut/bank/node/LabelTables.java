@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.MappedFaults;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.control.Clustering;
@@ -127,9 +128,12 @@ final class LabelTables {
   private <T> T readOnce(String name, Function<LabelTable, T> reader) {
     Mapping mapping = enter(name);
     try {
-      return reader.apply(mapping.table());
+      try {
+        return reader.apply(mapping.table());
+      } finally {
+        MappedFaults.raise();
+      }
     } catch (FormatException | InternalError e) {
-      // An InternalError is how a mapped file shows a bad sector, or that it was cut short.
       mapping.doubt();
       drop(mapping);
       throw new Damaged(e);

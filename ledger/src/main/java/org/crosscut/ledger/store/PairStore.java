@@ -151,7 +151,6 @@ public final class PairStore implements AutoCloseable {
       if (segments == null || closed) {
         throw new Aborted("cut " + pin + " is no longer held");
       }
-      // Compiled code reports a bad mapped page only as it returns, past the segment's own check.
       return scratch.checked(() -> read.apply(segments));
     });
   }

@@ -14,6 +14,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
+import org.crosscut.base.files.MappedFaults;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,9 +73,12 @@ public final class Scratch {
    */
   <T, E extends Exception> T checked(Reading<T, E> reading) throws E {
     try {
-      return reading.get();
+      try {
+        return reading.get();
+      } finally {
+        MappedFaults.raise();
+      }
     } catch (FormatException | InternalError e) {
-      // An InternalError is how a mapped file shows a bad sector, or that it was cut short.
       throw damaged(e);
     }
   }
