@@ -6,9 +6,9 @@
 
 **Cause.** The hub asked what each *group* leaks, and only for 32 groups a place. So it could only drop a group whole, and never saw the rest.
 
-**Fix.** It asks for each member of every group. Where a group fails, it searches its members again, without those that have most of their money outside. The messages keep their form, so a bank of 0.5 answers them.
+**Fix.** It asks for each member of every group. Where a group fails, it searches its members again, without those that have most of their money outside, for [a part in which money circulates](family-listed-without-its-earner.md). The messages keep their form, so a bank of 0.5 answers them.
 Asking for a group's nested parts was the first idea. It fails when the bystander's payment is as large as the ring's own, since no nested part is then the ring.
 
 **Cost.** The hub learns a coarse total for each screened pseudonym, where it learned one for each group and bank. A bank no longer learns which screened accounts are together. Each member has its own sum on the wire.
 
-**Tests.** `HouseholdsTest.aBystander…` and `norDoManyTimesMoreHouseholds…`. In `aGroupLeavesAndRejoins…` three members now leak, since the five beside one that leaks still make a candidate, as they would if it paid a member bank.
+**Tests.** `HouseholdsTest.aBystander…` and `norDoManyTimesMoreHouseholds…`.

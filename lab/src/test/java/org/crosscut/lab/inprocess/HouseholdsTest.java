@@ -137,14 +137,23 @@ class HouseholdsTest {
     assertTrue(isListed(round(), RING));
   }
 
+  @Test
+  void aFamilyIsNoRingWithoutItsEarnerEither() {
+    int[][] payments = {{0, 1, 40}, {1, 2, 20}, {1, 3, 15}, {1, 4, 10}, {2, 3, 10}, {2, 4, 10}};
+    for (int[] one : payments) pay(HOUSEHOLD + one[0], HOUSEHOLD + one[1], 100 * one[2]);
+    receiveFromOutside(HOUSEHOLD, 30_000);
+    payOutside(HOUSEHOLD, 26_000);
+    assertFalse(isListed(round(), HOUSEHOLD + 1));
+  }
+
   /** No edge changes, so every night is quiet. */
   @Test
   void aGroupLeavesAndRejoinsTheListByItsPaymentsWithNonMembersAlone() {
     cycle(RING, 10_000);
     String id = round().trails().getFirst().id();
-    IntStream.of(1, 3, 5).forEach(member -> payOutside(RING + member, 500_000));
+    payOutside(RING + 1, 500_000);
     assertFalse(round().trails().stream().anyMatch(trail -> trail.id().equals(id)));
-    IntStream.of(1, 3, 5).forEach(member -> payOutside(RING + member, -500_000));
+    payOutside(RING + 1, -500_000);
     assertEquals(id, round().trails().getFirst().id());
   }
 

@@ -67,8 +67,12 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
         Arrays.stream(group.members()).forEach(member -> rest.put(member, leak.get(member)));
       }
     }
-    // The leak may be a bystander's.
-    if (!rest.isEmpty()) kept.addAll(Dendrogram.groups(heavy.among(rest), banks, mostAccounts));
+    // The leak may be a bystander's. But the rest of a family lives on what its earner pays in.
+    if (!rest.isEmpty()) {
+      Dendrogram.groups(heavy.among(rest), banks, mostAccounts).stream()
+          .filter(Group::circulates)
+          .forEach(kept::add);
+    }
     kept.sort(Comparator.comparingDouble(score).reversed());
     return kept;
   }
