@@ -45,8 +45,16 @@ class SettingsTest {
       assertEquals(List.of(365, false, 9), choices(file));
       succeed("down", dir);
 
-      succeed("up", dir, "--window-days=30");
+      Path disk = Files.move(file.resolveSibling("data"), scratch.resolve("big-disk"));
+      edit(file, ": \"data\"", ": \"" + disk + "\"");
+      Path hub = new ClusterFolder(dir).config("hub-1");
+      edit(hub, "\"flows\"", "\"takeover_after\" : \"PT0S\", \"flows\"");
+      succeed("up", dir, "--window-days=30", "--standby");
       assertEquals(List.of(30, false, 9), choices(file));
+      assertEquals(
+          NodeConfig.read(hub).policy(),
+          NodeConfig.read(new ClusterFolder(dir).config("standby-1")).policy());
+      assertContains(succeed("add-voter", dir, "a"), "a-2 is a voter");
     } finally {
       succeed("down", dir);
     }

@@ -145,7 +145,13 @@ public final class LocalCluster implements AutoCloseable {
           nodes().stream().filter(node -> !inDoubt.contains(node)).toList(),
           Goal.READY,
           Readiness.PATIENCE);
-      voters(reporter).settle();
+      try {
+        voters(reporter).settle();
+      } catch (Failure e) {
+        // Only a running site can give a newcomer up.
+        started.clear();
+        throw new Failure(e.getMessage() + " The other nodes run on, so 'remove-voter' can give it up.", e);
+      }
       Goal goal = link().awaitCutSites(Readiness.PATIENCE).isEmpty() ? Goal.CONNECTED : Goal.READY;
       // An admission or a departure may have been cut short.
       List<Node> members = client().amongMembers().file().nodes();

@@ -62,6 +62,10 @@ record LocalSetup(LocalCluster cluster, ClusterFolder folder, boolean repeatable
     }
     if (spec.standby() && !old.spec().standby()) {
       NewStandby.add(folder, settings.topology(), settings.banks(), true);
+      OwnSettings hub = own.get(settings.topology().members(NodeConfig.HUB).getFirst().name());
+      for (Member node : settings.topology().members(NodeConfig.STANDBY)) {
+        if (hub != null) own.put(node.name(), settings.shared().of(node.name()).withChoicesOf(hub));
+      }
     }
     folder.reconfigure(settings.topology(), settings.shared(), own);
     settings.write(folder.path());

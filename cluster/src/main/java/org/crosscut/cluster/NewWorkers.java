@@ -1,5 +1,6 @@
 package org.crosscut.cluster;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -98,23 +99,17 @@ public final class NewWorkers {
         .write(folder.path());
   }
 
-  static NodeConfig configOf(Member worker, NodeConfig voter) {
-    Path data = Path.of(voter.data());
-    return configOf(
-        voter,
-        worker.name(),
-        (data.endsWith(voter.name()) ? data.resolveSibling(worker.name()) : data).toString(),
-        Stream.concat(voter.listedVoters().stream(), Stream.of(worker)).toList());
-  }
-
   /** The settings that a site's nodes share, with those in which they differ. */
-  static NodeConfig configOf(NodeConfig shared, String name, String data, List<Member> members) {
+  static NodeConfig configOf(Member added, NodeConfig shared) {
+    boolean beside = shared.link() != null || added.host().equals(shared.self().host());
+    List<Member> members = Stream.concat(shared.listedVoters().stream(), Stream.of(added)).toList();
+    String otherData = shared.link() != null ? "data" : Path.of(shared.data()) + "-" + added.name();
     return new NodeConfig(
         NodeConfig.VERSION,
         shared.site(),
-        name,
-        data,
-        shared.keys(),
+        added.name(),
+        ownFolder(shared.data(), shared, added).orElse(beside ? otherData : shared.data()),
+        beside ? "keys" : shared.keys(),
         shared.bind(),
         shared.banks(),
         members,
@@ -124,6 +119,13 @@ public final class NewWorkers {
         shared.capture(),
         shared.policy(),
         shared.voting());
+  }
+
+  /** The new node's counterpart of a voter's folder, unless on one host they would be the same. */
+  private static Optional<String> ownFolder(String folder, NodeConfig voter, Member added) {
+    Path path = Path.of(folder).normalize();
+    if (path.endsWith(voter.name())) return Optional.of(path.resolveSibling(added.name()).toString());
+    return Optional.of(folder).filter(_ -> !path.isAbsolute() && !path.startsWith(".."));
   }
 
   private static void requireReachable(NodeConfig voter, List<Member> workers) {

@@ -23,6 +23,10 @@ public record OwnSettings(
     return new OwnSettings(data, keys, bind, audits, captures, other);
   }
 
+  OwnSettings withChoicesOf(OwnSettings like) {
+    return with(like.audit, like.capture, like.policy);
+  }
+
   /** By node. One whose file is gone has its site's choices, if another's file tells them. */
   static Map<String, OwnSettings> in(ClusterFolder folder, ClusterFolder.Settings shared) {
     Map<String, OwnSettings> all = new LinkedHashMap<>();
@@ -33,7 +37,7 @@ public record OwnSettings(
           nodes.stream().filter(all::containsKey).findFirst().map(all::get);
       for (String node : nodes) {
         first.ifPresent(like ->
-            all.putIfAbsent(node, shared.of(node).with(like.audit, like.capture, like.policy)));
+            all.putIfAbsent(node, shared.of(node).withChoicesOf(like)));
       }
     }
     return all;

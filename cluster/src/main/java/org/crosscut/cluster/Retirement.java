@@ -66,7 +66,7 @@ public final class Retirement {
     NodeConfig config = OwnSettings.fileAt(file);
     var members = config.members().stream().filter(node -> !node.name().equals(worker)).toList();
     if (!members.equals(config.members())) {
-      Folders.writeJson(file, NewWorkers.configOf(config, config.name(), config.data(), members));
+      Folders.writeJson(file, config.withMembers(members, config.voting()));
     }
   }
 }
