@@ -43,6 +43,11 @@ public final class AuditFloor {
     return floor;
   }
 
+  /** Refuses a newer release's floors, before the voter has changed anything. */
+  public static void check(Path data) throws IOException {
+    for (String trail : AuditTrail.FOLDERS) find(data.resolve(trail));
+  }
+
   /** Says that the trails of this data folder may have lost their newest lines. */
   public static void raise(Path data) throws IOException {
     for (String trail : AuditTrail.FOLDERS) {

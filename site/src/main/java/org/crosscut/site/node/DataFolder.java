@@ -34,6 +34,7 @@ final class DataFolder {
     Path folder = Disk.createFolder(Path.of(config.data()));
     Disk.keepPrivate(folder);
     if (config.self().voter()) {
+      AuditFloor.check(folder);
       Home.of(config).claim(folder);
       tie(folder.resolve(BANKS), config.banks().toString());
       doubtAuditIfOverruled(folder);
