@@ -150,7 +150,8 @@ public final class LocalCluster implements AutoCloseable {
       } catch (Failure e) {
         // Only a running site can give a newcomer up.
         started.clear();
-        throw new Failure(e.getMessage() + " The other nodes run on, so 'remove-voter' can give it up.", e);
+        throw new Failure(
+            e.getMessage() + " The other nodes run on, so 'remove-voter' can give it up.", e);
       }
       Goal goal = link().awaitCutSites(Readiness.PATIENCE).isEmpty() ? Goal.CONNECTED : Goal.READY;
       // An admission or a departure may have been cut short.

@@ -1,6 +1,5 @@
 package org.crosscut.cluster;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
@@ -124,7 +124,8 @@ public final class NewWorkers {
   /** The new node's counterpart of a voter's folder, unless on one host they would be the same. */
   private static Optional<String> ownFolder(String folder, NodeConfig voter, Member added) {
     Path path = Path.of(folder).normalize();
-    if (path.endsWith(voter.name())) return Optional.of(path.resolveSibling(added.name()).toString());
+    if (path.endsWith(voter.name()))
+      return Optional.of(path.resolveSibling(added.name()).toString());
     return Optional.of(folder).filter(_ -> !path.isAbsolute() && !path.startsWith(".."));
   }
 

@@ -36,8 +36,7 @@ public record OwnSettings(
       Optional<OwnSettings> first =
           nodes.stream().filter(all::containsKey).findFirst().map(all::get);
       for (String node : nodes) {
-        first.ifPresent(like ->
-            all.putIfAbsent(node, shared.of(node).withChoicesOf(like)));
+        first.ifPresent(like -> all.putIfAbsent(node, shared.of(node).withChoicesOf(like)));
       }
     }
     return all;
