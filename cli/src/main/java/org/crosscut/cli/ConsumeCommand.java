@@ -5,7 +5,9 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -121,6 +123,13 @@ final class ConsumeCommand extends FolderAction {
   private @Nullable String header;
 
   @Option(
+      names = "--ignore",
+      paramLabel = "A.B",
+      split = ",",
+      description = "Nested fields that are not the payment's id, status or the like.")
+  private List<String> ignored = new ArrayList<>();
+
+  @Option(
       names = "--source",
       paramLabel = "NAME",
       description = "The source of these records, whose profile 'declare' may have stored.")
@@ -198,7 +207,7 @@ final class ConsumeCommand extends FolderAction {
         topic,
         Objects.requireNonNullElse(group, "crosscut-" + bank),
         Objects.requireNonNullElse(deadLetters, topic + ".dead-letters"),
-        new FeedSettings.Reading(source, declared.profile(), header, correct, unchecked),
+        new FeedSettings.Reading(source, declared.profile(), header, ignored, correct, unchecked),
         stopAfter,
         new FeedSettings.Consent(newTopic, sameTopic, acceptLoss, acceptProfile));
   }

@@ -48,26 +48,26 @@ final class Bank {
           .map("\"%1$s\": \"%1$s\""::formatted)
           .collect(joining(",", "{\"columns\": {", "}}"));
 
+  /** Begins the id of a stream that records one of the bank's identities. */
+  private static final String KNOWN_AS = Load.OF_TOPIC + "as.";
+
+  private static final Profile POINT =
+      Profile.parse("{\"columns\": {\"currency\": \"\"}, \"decimal\": \"point\"}");
+  private static final Profile COMMA = POINT.with(Profile.parse("{\"decimal\": \"comma\"}"));
+
   private final SiteClient site;
   private final Reading reading;
   private final Semaphore turns = new Semaphore(BATCHES_AT_ONCE);
   private final String ofNoRows;
 
-  /** A batch says how its amounts are written, since the stored profile may change meanwhile. */
-  private final String withPoint;
-
-  private final String withComma;
-
   Bank(SiteClient site, Reading reading) {
     this.site = site;
     this.reading = reading;
-    ofNoRows = profileHeader(OWN_NAMES);
-    withPoint = profileHeader("{\"columns\": {\"currency\": \"\"}, \"decimal\": \"point\"}");
-    withComma = profileHeader("{\"columns\": {\"currency\": \"\"}, \"decimal\": \"comma\"}");
+    ofNoRows = profileHeader(Profile.parse(OWN_NAMES));
   }
 
-  private String profileHeader(String more) {
-    String json = reading.declared().with(Profile.parse(more)).toJson();
+  private String profileHeader(Profile more) {
+    String json = reading.declared().with(more).toJson();
     String header = URLEncoder.encode(JsonMapper.shared().readTree(json).toString(), UTF_8);
     if (header.length() > MOST_PROFILE_CHARS) {
       throw new Failure(
@@ -84,7 +84,23 @@ final class Bank {
 
   /** Tells it from other banks that read the topic, even those of its name. */
   String identity() {
-    return name() + "/" + Position.digest(site.publicKey());
+    return Position.digest(site.publicKey());
+  }
+
+  /**
+   * That, and then those that its ledger had under earlier keys, newest first. So a copy of a bank
+   * heeds what its original has written, but not the other way round.
+   */
+  List<String> identities() {
+    List<String> recorded =
+        streams().reversed().stream()
+            .filter(load -> load.id().startsWith(KNOWN_AS))
+            .map(load -> load.id().substring(KNOWN_AS.length()))
+            .toList();
+    if (!recorded.contains(identity())) {
+      var _ = pass(KNOWN_AS + identity(), 0, 1, "");
+    }
+    return Stream.concat(Stream.of(identity()), recorded.stream()).distinct().toList();
   }
 
   /** Its streams of any topic. */
@@ -97,13 +113,22 @@ final class Bank {
   Rules rules() {
     String source = reading.source();
     Reply reply = send(Request.get("/v1/sources/" + URLEncoder.encode(source, UTF_8)));
-    if (reply.status() != 404) return Rules.of(Profile.parse(reply.orFail().text()), reading);
+    List<String> banks =
+        send(Request.get("/v1/members"))
+            .orFail()
+            .json()
+            .path("banks")
+            .valueStream()
+            .map(bank -> bank.path("name").asString())
+            .toList();
+    if (reply.status() != 404)
+      return Rules.of(Profile.parse(reply.orFail().text()), reading, banks);
     if (!source.equals(Terms.DEFAULT_SOURCE) && !takesUndeclared()) {
       throw new Failure(
           "no source is called %s at %s. Store its profile with 'crosscut declare'."
               .formatted(source, name()));
     }
-    return Rules.of(Profile.NONE, reading);
+    return Rules.of(Profile.NONE, reading, banks);
   }
 
   /** Asked with the options alone, since what each batch adds to them would pass for a profile. */
@@ -113,22 +138,34 @@ final class Bank {
             Request.transfers("consume", NO_ROWS)
                 .withHeader("Dry-Run", "true")
                 .withHeader("Source", reading.source())
-                .withHeader("Profile", profileHeader("{}")));
+                .withHeader("Profile", profileHeader(Profile.NONE)));
     return reply.status() != 400 || !reply.detail().startsWith("no source is called");
   }
 
   /**
    * @throws Refused if {@link #save} would
    */
-  void check(Load.Part offsets, Batch batch, Profile readBy) {
-    post(request(offsets, batch, readBy).withHeader("Dry-Run", "true"));
+  void check(Load.Part offsets, Batch batch, Profile onTop) {
+    post(
+        request(batch, onTop).withHeader("Load", offsets.toString()).withHeader("Dry-Run", "true"));
   }
 
   /**
+   * @param onTop goes on top of the options
    * @throws Refused if nothing was saved
    */
-  Receipt save(Load.Part offsets, Batch batch, Profile readBy) {
-    return post(request(offsets, batch, readBy)).as(Receipt.class);
+  Receipt save(Load.Part offsets, Batch batch, Profile onTop) {
+    return post(request(batch, onTop).withHeader("Load", offsets.toString())).as(Receipt.class);
+  }
+
+  /** The same, for rows that have ids and no offsets. */
+  void save(Batch batch, Profile onTop) {
+    post(request(batch, onTop));
+  }
+
+  /** A batch says how its amounts are written, since the stored profile may change meanwhile. */
+  static Profile amountsAsIn(Profile readBy) {
+    return readBy.decimal() == DecimalMark.COMMA ? COMMA : POINT;
   }
 
   /** Moves a stream on with no rows, and returns false if it was not at {@code from}. */
@@ -143,16 +180,14 @@ final class Bank {
     }
   }
 
-  private Request request(Load.Part offsets, Batch batch, Profile readBy) {
+  private Request request(Batch batch, Profile onTop) {
     boolean empty = batch.rows.isEmpty();
-    String ofRows = readBy.decimal() == DecimalMark.COMMA ? withComma : withPoint;
     Request request =
         Request.transfers("consume-" + UUID.randomUUID(), empty ? NO_ROWS : batch.csv)
-            .withHeader("Load", offsets.toString())
             .withHeader("Currency", URLEncoder.encode(batch.currency, UTF_8))
             .withHeader("Source", reading.source())
             .withHeader("Correct", String.valueOf(reading.correct()))
-            .withHeader("Profile", empty ? ofNoRows : ofRows);
+            .withHeader("Profile", empty ? ofNoRows : profileHeader(onTop));
     return reading.unchecked() == Unchecked.REFUSE
         ? request
         : request.withHeader("Unchecked", reading.unchecked().name().toLowerCase(Locale.ROOT));

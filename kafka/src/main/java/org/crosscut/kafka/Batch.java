@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.client.input.RowText;
@@ -12,10 +13,10 @@ import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.LoneRows.Judged;
 
-/** Consecutive records of one partition, whose rows have one header and currency, as CSV. */
+/** Consecutive records of one partition, whose rows are of one kind and currency, as CSV. */
 final class Batch {
-  /** With one more record it still fits a request. */
-  private static final int MOST_BYTES = 1_700_000;
+  /** At three bytes each, and with one more record, it still fits a request. */
+  private static final int MOST_CHARS = 800_000;
 
   /** Only passes offsets. */
   static final Batch EMPTY = new Batch(List.of(), 0);
@@ -35,31 +36,55 @@ final class Batch {
 
   /** Takes as many of {@code waiting} as fit. */
   Batch(List<Item> waiting, int mostRows) {
-    RowText text = new RowText();
     String named = "";
     Map<Image, Boolean> deletes = new HashMap<>();
+    Map<String, String> header = new LinkedHashMap<>();
+    List<Judged> taken = new ArrayList<>();
     int count = 0;
-    for (; count < waiting.size(); count++) {
+    for (long chars = 0; count < waiting.size(); count++) {
       Item item = waiting.get(count);
+      if (count > 0 && !item.renamed.isEmpty()) break;
       Judged row = item.row;
       if (row == null) continue;
-      if (rows.isEmpty()) {
-        writeLine(item.header, text);
-      } else if (rows.size() >= mostRows
-          || text.length > MOST_BYTES
-          || meetsDelete(item.facts(), deletes)
-          || !item.header.equals(rows.getFirst().header)
-          || !(named.isEmpty() || row.currency().isEmpty() || named.equals(row.currency()))) {
+      if (meetsDelete(item.facts(), deletes)
+          || (!rows.isEmpty()
+              && (rows.size() >= mostRows
+                  || chars + (long) rows.size() * (header.size() + row.values().size()) > MOST_CHARS
+                  || !row.kind().equals(taken.getFirst().kind())
+                  || !(named.isEmpty()
+                      || row.currency().isEmpty()
+                      || named.equals(row.currency()))))) {
         break;
       }
       named = named.isEmpty() ? row.currency() : named;
       rows.add(item);
-      rowStarts.add(text.length);
-      writeLine(row.values(), text);
+      taken.add(row);
+      for (int at = 0; at < row.values().size(); at++) {
+        header.putIfAbsent(row.form().roles().get(at), row.form().names().get(at));
+        chars += row.values().get(at).length();
+      }
     }
     items = waiting.subList(0, count);
     currency = named;
-    csv = Arrays.copyOf(text.bytes, text.length);
+    csv = taken.isEmpty() ? new byte[0] : write(header, taken);
+  }
+
+  /**
+   * @param header by role, the name that the first row with it has
+   */
+  private byte[] write(Map<String, String> header, List<Judged> taken) {
+    RowText text = new RowText();
+    writeLine(List.copyOf(header.values()), text);
+    List<String> roles = List.copyOf(header.keySet());
+    for (Judged row : taken) {
+      rowStarts.add(text.length);
+      writeLine(
+          row.form().roles().equals(roles)
+              ? row.values()
+              : roles.stream().map(row::valueOf).toList(),
+          text);
+    }
+    return Arrays.copyOf(text.bytes, text.length);
   }
 
   /**

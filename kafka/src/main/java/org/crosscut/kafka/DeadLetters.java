@@ -2,6 +2,7 @@ package org.crosscut.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
@@ -47,15 +49,19 @@ final class DeadLetters implements AutoCloseable {
   private static final int MOST_BYTES = 30 << 20;
 
   private static final int BYTES_A_FETCH = 1 << 20;
-  private static final Pattern ORIGINS = Pattern.compile(".*-(\\d{1,9})@(\\d{1,18})/(.*)");
+  private static final Pattern ORIGINS =
+      Pattern.compile(".*-(\\d{1,9})@(\\d{1,18})(?:/(.*)/(.*))?");
 
   private final FeedSettings settings;
   private final History history;
-  private final String bank;
+  private final Bank bank;
+  private final Topic source;
   private final Reporter reporter;
   private final Topic topic;
 
-  /** By partition, the offsets that have a letter, and that the bank may not have passed. */
+  /**
+   * By partition, the offset and the {@link #key} of each letter that the bank may not have passed.
+   */
   private final Map<Integer, LongSet> written = new ConcurrentHashMap<>();
 
   /** How far the letters have been read, in the topic that has this id. */
@@ -63,18 +69,42 @@ final class DeadLetters implements AutoCloseable {
 
   private String recalledId = "";
   private @Nullable Producer<byte[], byte[]> producer;
+  private boolean current;
   private boolean told;
 
-  DeadLetters(FeedSettings settings, History history, String bank, Reporter reporter) {
+  DeadLetters(FeedSettings settings, Topic source, History history, Bank bank, Reporter reporter) {
     this.settings = settings;
     this.history = history;
     this.bank = bank;
+    this.source = source;
     this.reporter = reporter;
     topic = new Topic(settings.deadLetters(), settings);
   }
 
-  boolean has(int partition, long offset) {
+  boolean hasAny(int partition, long offset) {
     return written(partition).contains(offset);
+  }
+
+  /** Brokers that lose records give their offsets to others, so a letter is of one very record. */
+  boolean has(ConsumerRecord<byte[], byte[]> record) {
+    return hasAny(record.partition(), record.offset())
+        && written(record.partition()).contains(key(record.offset(), Position.digestOf(record)));
+  }
+
+  /** Release 0.5 wrote neither its bank nor its topic's id, so such a letter may be another's. */
+  boolean hasUnsigned(ConsumerRecord<byte[], byte[]> record) {
+    return hasAny(record.partition(), record.offset())
+        && record.offset() < history.trails.of(record.partition()).firstNoted()
+        && written(record.partition()).contains(key(record.offset(), Position.contentOf(record)));
+  }
+
+  /** Negative, and so no offset. */
+  private static long key(long offset, String digest) {
+    return (HashCommon.mix(offset) + digest.hashCode()) | Long.MIN_VALUE;
+  }
+
+  private void add(int partition, long offset, String digest) {
+    written(partition).addAll(LongSet.of(offset, key(offset, digest)));
   }
 
   private LongSet written(int partition) {
@@ -83,16 +113,30 @@ final class DeadLetters implements AutoCloseable {
 
   /** Forgets letters whose offsets the bank has passed. */
   void passed(List<Item> items) {
-    items.forEach(item -> written(item.record.partition()).remove(item.record.offset()));
+    for (Item item : items) {
+      long offset = item.record.offset();
+      written(item.record.partition()).remove(offset);
+      written(item.record.partition()).remove(key(offset, Position.digestOf(item.record)));
+    }
   }
 
   /**
-   * Reads which of the records ahead have letters.
+   * Others may have written letters meanwhile.
    *
-   * @param anew whether the bank has gone back since the last time
+   * @param wentBack whether the bank has lost offsets since the last time
    */
-  synchronized void recall(boolean anew) {
-    if (anew) recalled.clear();
+  synchronized void expire(boolean wentBack) {
+    if (wentBack) recalled.clear();
+    current = false;
+  }
+
+  /** Reads which of the records ahead have letters, unless that is known. */
+  synchronized void recall() {
+    if (!current) read();
+    current = true;
+  }
+
+  private void read() {
     try (Scanner scanner = new Scanner(settings, BYTES_A_FETCH)) {
       if (!topic.exists()) return;
       String id = topic.id();
@@ -107,21 +151,29 @@ final class DeadLetters implements AutoCloseable {
         if (from < end)
           unread.put(topic.partition(partition), new Stretch(new OffsetAndMetadata(from), end));
       });
-      scanner.scan(unread, this::remember);
+      List<String> signatures = bank.identities().stream().map(this::signature).toList();
+      scanner.scan(unread, letter -> remember(letter, signatures));
       recalled.putAll(ends);
     } catch (AuthorizationException _) {
       // As if they were deleted: after a restore, the trails show that some are missing.
     }
   }
 
-  private void remember(ConsumerRecord<byte[], byte[]> letter) {
+  private String signature(String identity) {
+    return bank.name() + "/" + identity;
+  }
+
+  private void remember(ConsumerRecord<byte[], byte[]> letter, List<String> signatures) {
     Matcher origin = ORIGINS.matcher(header(letter, ORIGIN));
-    if (origin.matches()
-        && history.topicId.equals(origin.group(3))
-        && header(letter, BANK).equals(bank)) {
-      int partition = Integer.parseInt(origin.group(1));
-      long offset = Long.parseLong(origin.group(2));
-      if (offset >= history.of(partition).next()) written(partition).add(offset);
+    if (!origin.matches()) return;
+    int partition = Integer.parseInt(origin.group(1));
+    long offset = Long.parseLong(origin.group(2));
+    if (offset < history.of(partition).next()) return;
+    if (origin.group(3) == null) {
+      add(partition, offset, Position.contentOf(letter));
+    } else if (history.topicId.equals(origin.group(3))
+        && signatures.contains(header(letter, BANK))) {
+      add(partition, offset, origin.group(4));
     }
   }
 
@@ -132,8 +184,8 @@ final class DeadLetters implements AutoCloseable {
 
   /** Writes those that have no letter yet, and returns once all replicas have them. */
   synchronized void send(List<Item> bad) {
-    List<Item> items =
-        bad.stream().filter(item -> !has(item.record.partition(), item.record.offset())).toList();
+    recall();
+    List<Item> items = bad.stream().filter(item -> !has(item.record)).toList();
     if (items.isEmpty()) return;
     Item first = items.getFirst();
     try {
@@ -174,7 +226,7 @@ final class DeadLetters implements AutoCloseable {
   }
 
   private void await(Future<RecordMetadata> sent, Item item, Producer<byte[], byte[]> to) {
-    if (has(item.record.partition(), item.record.offset())) return;
+    if (has(item.record)) return;
     try {
       Tasks.result(sent);
     } catch (RecordTooLargeException _) {
@@ -186,14 +238,15 @@ final class DeadLetters implements AutoCloseable {
           "%s is too large for %s, so its letter has only the reason and origin."
               .formatted(item.place(), topic.name));
     }
-    written(item.record.partition()).add(item.record.offset());
+    add(item.record.partition(), item.record.offset(), Position.digestOf(item.record));
   }
 
   private ProducerRecord<byte[], byte[]> signed(
       ProducerRecord<byte[], byte[]> letter, Item item, String remark) {
     letter.headers().add(REASON, (item.problem + remark).getBytes(UTF_8));
-    letter.headers().add(ORIGIN, (item.place() + "/" + history.topicId).getBytes(UTF_8));
-    letter.headers().add(BANK, bank.getBytes(UTF_8));
+    String origin = String.join("/", item.place(), history.topicId, Position.digestOf(item.record));
+    letter.headers().add(ORIGIN, origin.getBytes(UTF_8));
+    letter.headers().add(BANK, signature(bank.identity()).getBytes(UTF_8));
     return letter;
   }
 
@@ -201,7 +254,9 @@ final class DeadLetters implements AutoCloseable {
   private Producer<byte[], byte[]> producer() {
     if (!topic.exists()) {
       closeProducer();
-      topic.make(Map.of("max.message.bytes", String.valueOf(MOST_BYTES)));
+      topic.make(
+          Optional.of(source.replicas()).filter(replicas -> replicas > 1),
+          Map.of("max.message.bytes", String.valueOf(MOST_BYTES)));
     }
     if (producer == null) {
       Map<String, Object> client =

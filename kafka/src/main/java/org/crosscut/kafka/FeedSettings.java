@@ -1,6 +1,7 @@
 package org.crosscut.kafka;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -39,11 +40,13 @@ public record FeedSettings(
    *
    * @param declared goes on top of the profile that the bank keeps for the source
    * @param header of CSV records that have none of their own, as a line of CSV
+   * @param ignored nested fields that say nothing of the transfer, whatever their names
    */
   public record Reading(
       String source,
       Profile declared,
       @Nullable String header,
+      List<String> ignored,
       boolean correct,
       Unchecked unchecked) {}
 

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -18,9 +16,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.crosscut.client.Reporter;
 
 /**
- * One consumer's place in its group, which shares out the partitions and keeps their {@link
- * Trail}s. Other members may save at another bank, or nowhere, so it also takes any partition that
- * stands still at its own. Two readers of one partition double nothing.
+ * One consumer's place in its group, which shares out the partitions. Other members may save at
+ * another bank, or nowhere, so it also takes any partition that stands still at its own. Two
+ * readers of one partition double nothing.
  */
 final class Group implements AutoCloseable {
   private static final Duration GOODBYE = Duration.ofSeconds(3);
@@ -33,28 +31,21 @@ final class Group implements AutoCloseable {
   private final History history;
   private final Reporter reporter;
 
-  /** Begins the trails of this bank in this topic. */
-  private final String signature;
-
   /** It fetches nothing. */
   private final Consumer<byte[], byte[]> member;
 
   private final Map<Integer, Stall> stalls = new HashMap<>();
   private final Set<Integer> adopted = new HashSet<>();
-  private final Map<Integer, Trail> trails = new ConcurrentHashMap<>();
-  private final Set<Integer> uncommitted = ConcurrentHashMap.newKeySet();
-
-  /** What was last taken in, so that a trail which was cut on purpose does not come back. */
-  private final Map<Integer, String> recalled = new HashMap<>();
+  private final Map<TopicPartition, OffsetAndMetadata> latest = new HashMap<>();
+  private final Set<TopicPartition> uncommitted = new HashSet<>();
 
   private boolean joining;
 
-  Group(FeedSettings settings, Topic topic, History history, String bank, Reporter reporter) {
+  Group(FeedSettings settings, Topic topic, History history, Reporter reporter) {
     this.topic = topic;
     this.history = history;
     this.reporter = reporter;
     name = settings.group();
-    signature = bank + "/" + history.topicId + " ";
     boolean classic = !"consumer".equalsIgnoreCase(settings.client().get("group.protocol"));
     // How long a killed consumer keeps its partitions.
     Map<String, Object> defaults = classic ? Map.of("session.timeout.ms", 10_000) : Map.of();
@@ -117,52 +108,25 @@ final class Group implements AutoCloseable {
     adopted.remove(partition);
   }
 
-  /** Takes in the trails that reach further than its own. */
-  void recall() {
-    topic
-        .commits(name)
-        .forEach((partition, commit) -> {
-          String text = commit.metadata();
-          if (text.startsWith(signature) && !text.equals(recalled.put(partition, text))) {
-            trails.merge(
-                partition,
-                Trail.parse(text.substring(signature.length())),
-                (own, other) -> other.end() > own.end() ? other : own);
-          }
-        });
-  }
-
-  Map<Integer, Trail> trails() {
-    return Map.copyOf(trails);
-  }
-
-  /** Any thread may call it. */
-  void change(int partition, UnaryOperator<Trail> change) {
-    trails.put(partition, change.apply(trails.getOrDefault(partition, Trail.NONE)));
-    uncommitted.add(partition);
-  }
-
   /** The offsets themselves are for Kafka's own tools, which then show the lag. */
-  void commit() {
-    Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-    for (int partition : uncommitted) {
-      String trail = signature + trails.getOrDefault(partition, Trail.NONE).text();
-      commits.put(
-          topic.partition(partition), new OffsetAndMetadata(history.of(partition).next(), trail));
-    }
+  void commit(Map<TopicPartition, OffsetAndMetadata> news) {
+    latest.putAll(news);
+    uncommitted.addAll(news.keySet());
+    Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>(latest);
+    commits.keySet().retainAll(uncommitted);
     uncommitted.clear();
     if (commits.isEmpty()) return;
     member.commitAsync(
         commits,
         (_, failure) -> {
-          if (failure != null) commits.keySet().forEach(each -> uncommitted.add(each.partition()));
+          if (failure != null) uncommitted.addAll(commits.keySet());
         });
   }
 
   @Override
   public void close() {
     try {
-      commit();
+      commit(Map.of());
     } finally {
       member.close(CloseOptions.timeout(GOODBYE));
     }

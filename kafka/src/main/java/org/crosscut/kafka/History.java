@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import org.crosscut.client.Reporter;
 import org.crosscut.kafka.Position.Landmark;
 import org.crosscut.kafka.Scanner.Stretch;
 import org.crosscut.ledger.Load;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bank's positions in a topic, and the proof that they still point into the log that was read.
@@ -29,6 +31,7 @@ final class History implements AutoCloseable {
 
   final String topicId;
   final String cluster;
+  final Trails trails;
 
   private final Bank bank;
   private final Topic topic;
@@ -55,6 +58,7 @@ final class History implements AutoCloseable {
               + " match. What was saved from them goes on after that upgrade.");
     }
     cluster = topic.cluster();
+    trails = new Trails(settings.group(), bank, topic, topicId, reporter);
     scanner = new Scanner(settings, BYTES_A_FETCH);
   }
 
@@ -75,7 +79,9 @@ final class History implements AutoCloseable {
     saved.forEach((partition, position) -> {
       long known = of(partition).next();
       wentBack |= position.next() < known;
-      if (position.next() != known) positions.put(partition, position);
+      Position trail = trails.of(partition).reached();
+      boolean trailKnowsMore = position.last() == null && trail.next() == position.next();
+      if (position.next() != known) positions.put(partition, trailKnowsMore ? trail : position);
     });
     return streams;
   }
@@ -108,7 +114,7 @@ final class History implements AutoCloseable {
               || withoutId.values().stream().anyMatch(load -> load.note().equals(topic.name));
       if (wasRead && !withoutId.isEmpty() && !isNew) {
         carryOver(streams, withoutId, commits);
-      } else if (commits.isEmpty()) {
+      } else if (commits.isEmpty() && trails.all().isEmpty()) {
         // Otherwise the feed is older than the bank's backup, and what is gone is a loss.
         topic
             .everywhere(topic.starts())
@@ -162,7 +168,9 @@ final class History implements AutoCloseable {
   /** Proves that records which have just been fetched follow the saved ones. */
   void confirm(Collection<Integer> partitions) {
     requireSameTopic();
-    if (!diverged(partitions, topic.starts(), Set.of()).isEmpty()) {
+    Map<Integer, Long> starts = topic.starts();
+    if (!diverged(partitions, starts, Set.of()).isEmpty()
+        || !lostByBoth(partitions, starts).isEmpty()) {
       survey(false);
       throw new Unavailable("the brokers disagree about " + topic.name + ".");
     }
@@ -204,7 +212,8 @@ final class History implements AutoCloseable {
     rewritten.addAll(diverged(inRange, starts, stopped));
     rewritten.addAll(cutShort);
     rewritten.forEach(partition -> gaps.put(partition, of(partition).next() + 1));
-    if (gaps.isEmpty()) return;
+    Set<Integer> lostByBoth = lostByBoth(starts.keySet(), starts);
+    if (gaps.isEmpty() && lostByBoth.isEmpty()) return;
     boolean someNamed =
         named.entrySet().stream().anyMatch(gap -> gap.getValue() > of(gap.getKey()).next());
     boolean allNamed =
@@ -212,7 +221,11 @@ final class History implements AutoCloseable {
             .allMatch(gap -> named.getOrDefault(gap.getKey(), 0L) >= gap.getValue());
     if (!acceptLoss || !cutShort.isEmpty() || (!allNamed && (someNamed || !rewritten.isEmpty()))) {
       gaps.forEach(streams::recordGap);
-      throw stop(gaps, rewritten);
+      throw stop(gaps, rewritten, lostByBoth);
+    }
+    for (int partition : lostByBoth) {
+      reporter.note(describeLostByBoth(partition));
+      trails.change(partition, trail -> trail.before(of(partition).next()));
     }
     gaps.forEach((partition, end) -> {
       if (rewritten.contains(partition)) {
@@ -226,7 +239,39 @@ final class History implements AutoCloseable {
     askBank();
   }
 
-  private Failure stop(Map<Integer, Long> gaps, Set<Integer> rewritten) {
+  /** The partitions that no longer have what the bank had saved before it was restored. */
+  private Set<Integer> lostByBoth(Collection<Integer> partitions, Map<Integer, Long> starts) {
+    Map<Integer, Position> ahead = new HashMap<>();
+    for (int partition : partitions) {
+      Position reached = trails.of(partition).reached();
+      if (reached.last() != null && reached.last().offset() >= of(partition).next())
+        ahead.put(partition, reached);
+    }
+    Set<Integer> lost = new TreeSet<>();
+    if (ahead.isEmpty()) return lost;
+    Map<Integer, Long> ends = topic.ends();
+    ahead.forEach((partition, reached) -> {
+      if (ends.getOrDefault(partition, Long.MAX_VALUE) < reached.next()) lost.add(partition);
+    });
+    ahead.keySet().removeAll(lost);
+    Map<Integer, Landmark> found = lastBefore(ahead, starts);
+    ahead.forEach((partition, reached) -> {
+      if (!holds(partition, Objects.requireNonNull(reached.last()), found.get(partition), starts))
+        lost.add(partition);
+    });
+    return lost;
+  }
+
+  private String describeLostByBoth(int partition) {
+    return "%s has lost records between the offsets %d and %d, which %s had saved and has lost too."
+        .formatted(
+            topic.partition(partition),
+            of(partition).next(),
+            trails.of(partition).end() - 1,
+            bank.name());
+  }
+
+  private Failure stop(Map<Integer, Long> gaps, Set<Integer> rewritten, Set<Integer> lostByBoth) {
     List<String> lines = new ArrayList<>();
     gaps.forEach((partition, end) -> {
       long next = of(partition).next();
@@ -237,6 +282,8 @@ final class History implements AutoCloseable {
               : "%s has deleted the offsets %d to %d, which %s has not saved."
                   .formatted(topic.partition(partition), next, end - 1, bank.name()));
     });
+    lostByBoth.forEach(partition ->
+        lines.add(describeLostByBoth(partition) + " What it has there now will be read."));
     lines.add(
         rewritten.isEmpty()
             ? "Load those transfers from a file, and go on with --accept-loss."
@@ -253,9 +300,28 @@ final class History implements AutoCloseable {
    */
   private Set<Integer> diverged(
       Collection<Integer> partitions, Map<Integer, Long> starts, Set<Integer> suspects) {
+    Map<Integer, Position> saved = new HashMap<>();
+    partitions.forEach(partition -> saved.put(partition, of(partition)));
+    Map<Integer, Landmark> found = lastBefore(saved, starts);
+    Set<Integer> diverged = new TreeSet<>();
+    saved.forEach((partition, at) -> {
+      Landmark there = found.get(partition);
+      if (suspects.contains(partition) && (at.last() == null || there == null)) {
+        diverged.add(partition);
+      } else if (at.last() == null) {
+        advance(partition, at.after(there));
+      } else if (!holds(partition, at.last(), there, starts)) {
+        diverged.add(partition);
+      }
+    });
+    return diverged;
+  }
+
+  /** By partition, the last record that it has now between a position's landmark and its offset. */
+  private Map<Integer, Landmark> lastBefore(
+      Map<Integer, Position> places, Map<Integer, Long> starts) {
     Map<TopicPartition, Stretch> tails = new HashMap<>();
-    for (int partition : partitions) {
-      Position at = of(partition);
+    places.forEach((partition, at) -> {
       long from =
           Math.max(
               starts.getOrDefault(partition, 0L),
@@ -263,32 +329,22 @@ final class History implements AutoCloseable {
       if (from < at.next()) {
         tails.put(topic.partition(partition), new Stretch(new OffsetAndMetadata(from), at.next()));
       }
-    }
+    });
     Map<Integer, Landmark> found = new HashMap<>();
     scanner.scan(tails, record -> found.put(record.partition(), Landmark.of(cluster, record)));
-    Set<Integer> diverged = new TreeSet<>();
-    for (int partition : partitions) {
-      Landmark saved = of(partition).last();
-      Landmark there = found.get(partition);
-      boolean same;
-      if (saved == null) {
-        same = !suspects.contains(partition);
-        if (same) advance(partition, of(partition).after(there));
-      } else if (there != null) {
-        same =
-            there.offset() == saved.offset()
-                && there.epoch() == saved.epoch()
-                && there.digest().equals(saved.digest());
-      } else {
-        same =
-            !suspects.contains(partition)
-                && saved.cluster().equals(cluster)
-                && (saved.offset() < starts.getOrDefault(partition, 0L) || topic.mayBeCompacted())
-                && hasEpoch(partition, saved);
-      }
-      if (!same) diverged.add(partition);
+    return found;
+  }
+
+  private boolean holds(
+      int partition, Landmark saved, @Nullable Landmark there, Map<Integer, Long> starts) {
+    if (there != null) {
+      return there.offset() == saved.offset()
+          && there.epoch() == saved.epoch()
+          && there.digest().equals(saved.digest());
     }
-    return diverged;
+    return saved.cluster().equals(cluster)
+        && (saved.offset() < starts.getOrDefault(partition, 0L) || topic.mayBeCompacted())
+        && hasEpoch(partition, saved);
   }
 
   /** Whether the leader who wrote a record that is gone has its offset in today's log. */

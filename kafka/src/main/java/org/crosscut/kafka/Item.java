@@ -13,8 +13,20 @@ final class Item {
   /** Null unless it is a row. */
   @Nullable Judged row;
 
-  /** The names of the row's values. */
-  List<String> header = List.of();
+  /** If it is the image from before an update: that row, as a delete. */
+  @Nullable Judged oldImage;
+
+  /** The deletes that must be saved before it, since an update has given their rows other names. */
+  List<Item> renamed = List.of();
+
+  /** Whether it is CSV that names no columns of its own. */
+  boolean isBare;
+
+  /** Whether it is a header, and not the one in use. */
+  boolean isOtherHeader;
+
+  /** Its nested fields that were not read, though their names have a meaning. */
+  List<String> passedOver = List.of();
 
   /** Null unless it is bad. */
   @Nullable String problem;
@@ -28,6 +40,8 @@ final class Item {
 
   void refuse(String why) {
     row = null;
+    oldImage = null;
+    renamed = List.of();
     problem = why;
   }
 

@@ -34,18 +34,18 @@ record Position(long next, @Nullable Landmark last, int badHere, int badInAll) {
    */
   record Landmark(String cluster, long offset, int epoch, String digest) {
     static Landmark of(String cluster, ConsumerRecord<byte[], byte[]> record) {
-      String all =
-          record.timestamp()
-              + " "
-              + Position.digest(record.key())
-              + " "
-              + Position.digest(record.value());
       return new Landmark(
-          cluster,
-          record.offset(),
-          record.leaderEpoch().orElse(NO_EPOCH),
-          Position.digest(all.getBytes(UTF_8)));
+          cluster, record.offset(), record.leaderEpoch().orElse(NO_EPOCH), digestOf(record));
     }
+  }
+
+  /** Tells a record from another that has got its offset. */
+  static String digestOf(ConsumerRecord<byte[], byte[]> record) {
+    return digest((record.timestamp() + " " + contentOf(record)).getBytes(UTF_8));
+  }
+
+  static String contentOf(ConsumerRecord<byte[], byte[]> record) {
+    return digest(record.key()) + " " + digest(record.value());
   }
 
   static String digest(byte @Nullable [] bytes) {
@@ -54,8 +54,13 @@ record Position(long next, @Nullable Landmark last, int badHere, int badInAll) {
 
   /** Below level 3, a bank keeps a stream's first note, which says nothing of a later offset. */
   static Position of(Load stream) {
-    Matcher note = NOTE.matcher(stream.note());
-    if (!note.matches() || Long.parseLong(note.group(1)) != stream.next()) return at(stream.next());
+    Position noted = parse(stream.note());
+    return noted.next == stream.next() ? noted : at(stream.next());
+  }
+
+  static Position parse(String text) {
+    Matcher note = NOTE.matcher(text);
+    if (!note.matches()) return START;
     Landmark last =
         note.group(4) == null
             ? null
@@ -65,7 +70,10 @@ record Position(long next, @Nullable Landmark last, int badHere, int badInAll) {
                 Integer.parseInt(note.group(6)),
                 note.group(7));
     return new Position(
-        stream.next(), last, Integer.parseInt(note.group(2)), Integer.parseInt(note.group(3)));
+        Long.parseLong(note.group(1)),
+        last,
+        Integer.parseInt(note.group(2)),
+        Integer.parseInt(note.group(3)));
   }
 
   static Position at(long next) {

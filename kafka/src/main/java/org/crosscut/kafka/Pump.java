@@ -6,18 +6,17 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.crosscut.base.Unavailable;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.kafka.Fetcher.Run;
 import org.crosscut.kafka.Saver.Outcome;
-import org.crosscut.kafka.Scanner.Stretch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,19 +36,21 @@ final class Pump implements AutoCloseable {
   private final Bank bank;
   private final Topic topic;
   private final History history;
+  private final Trails trails;
   private final DeadLetters deadLetters;
   private final Group group;
   private final Order order;
   private final Fetcher fetcher;
   private final Saver saver;
 
-  /** By partition, the correction at which it waits for the others. */
-  private final Map<Integer, ConsumerRecord<byte[], byte[]>> waiting = new HashMap<>();
+  /** By partition, the record at which it waits for the others. */
+  private final Map<Integer, Item> waiting = new HashMap<>();
 
   private Set<Integer> share = Set.of();
   private @Nullable Rules lastRules;
   private boolean inStep;
   private boolean hasFetched;
+  private boolean triedLetters;
   private long askedAtNanos;
   private long surveyedAtNanos;
 
@@ -58,11 +59,12 @@ final class Pump implements AutoCloseable {
     this.bank = bank;
     this.topic = topic;
     history = new History(bank, topic, settings, reporter);
-    group = new Group(settings, topic, history, bank.identity(), reporter);
-    deadLetters = new DeadLetters(settings, history, bank.identity(), reporter);
-    order = new Order(topic, history);
+    trails = history.trails;
+    group = new Group(settings, topic, history, reporter);
+    deadLetters = new DeadLetters(settings, topic, history, bank, reporter);
+    order = new Order(settings, topic, history, bank.name());
     fetcher = new Fetcher(settings, topic);
-    saver = new Saver(settings, bank, history, deadLetters, group, order, tally);
+    saver = new Saver(settings, bank, topic, history, deadLetters, order, tally, reporter);
   }
 
   /** The first offset that the bank is not known to have. Any thread may ask. */
@@ -72,49 +74,27 @@ final class Pump implements AutoCloseable {
 
   /** Only here does the operator's consent count. */
   void begin() {
-    Rules rules = bank.rules();
-    lastRules = rules;
+    lastRules = bank.rules();
+    trails.recall();
     history.begin();
     history.survey(settings.consent().loss());
-    requireNoHeaderAhead(rules);
     if (settings.consent().profile()) {
-      group.recall();
-      group
-          .trails()
-          .keySet()
-          .forEach(each -> group.change(each, trail -> trail.before(next(each))));
+      trails.all().keySet().forEach(each -> trails.change(each, trail -> trail.before(next(each))));
     }
+    commit();
   }
 
-  /** A file that is piped into several partitions has its header in only one. */
-  private void requireNoHeaderAhead(Rules rules) {
-    Map<TopicPartition, Stretch> firsts = new HashMap<>();
-    topic
-        .readableEnds()
-        .forEach((partition, end) -> {
-          long next = next(partition);
-          if (next < end)
-            firsts.put(
-                topic.partition(partition), new Stretch(new OffsetAndMetadata(next), next + 1));
-        });
-    if (firsts.size() < 2) return;
-    RecordReader reader = new RecordReader(rules.profile(), settings.reading(), bank.name());
-    try (Scanner scanner = new Scanner(settings, 1)) {
-      scanner.scan(
-          firsts,
-          record -> {
-            String question = reader.read(record).question;
-            if (question != null) throw new Failure(question);
-          });
-    }
+  private void commit() {
+    group.commit(trails.commit(this::next));
   }
 
   void step() {
     boolean wasInStep = inStep;
     inStep = false;
     try {
-      inStep = follow(wasInStep) && save(fetch());
-      group.commit();
+      boolean saved = follow(wasInStep) && save(fetch());
+      commit();
+      inStep = saved;
     } catch (OffsetOutOfRangeException _) {
       // The next step's survey names the gap, unless another consumer has saved those offsets.
       Tasks.sleep(PAUSE);
@@ -128,7 +108,7 @@ final class Pump implements AutoCloseable {
     long now = System.nanoTime();
     boolean unsure = !wasInStep || !before.containsAll(share);
     // Before the bank is asked, so that what others save meanwhile does not look lost.
-    if (unsure) group.recall();
+    if (unsure) trails.recall();
     if (unsure || now - askedAtNanos > ASK_AGAIN.toNanos()) {
       history.requireSameTopic();
       Streams streams = history.askBank();
@@ -148,26 +128,38 @@ final class Pump implements AutoCloseable {
     boolean wentBack = history.wentBack();
     if (unsure || wentBack) {
       waiting.clear();
-      deadLetters.recall(wentBack);
+      order.forget();
+      saver.forget();
+      deadLetters.expire(wentBack);
+      triedLetters = false;
     }
     return !wentBack;
   }
 
   private List<Run> fetch() {
+    order.expire(Objects.requireNonNull(lastRules));
     waiting
         .entrySet()
-        .removeIf(at -> next(at.getKey()) != at.getValue().offset() || order.allows(at.getValue()));
+        .removeIf(at ->
+            next(at.getKey()) != at.getValue().record.offset() || order.allows(at.getValue()));
     Map<Integer, Long> from = new HashMap<>();
     share.forEach(partition -> from.put(partition, next(partition)));
     from.keySet().removeAll(waiting.keySet());
-    Map<Integer, Trail> trails = group.trails();
-    if (trails.entrySet().stream()
+    if (trails.all().entrySet().stream()
         .anyMatch(trail -> next(trail.getKey()) < trail.getValue().end())) {
-      Map<Integer, Long> doubts = doubts(bank.rules());
+      Rules rules = bank.rules();
+      recallLetters(rules);
+      Map<Integer, Long> doubts = doubts(rules);
       from.entrySet().removeIf(at -> at.getValue() >= limit(at.getKey(), doubts));
       if (!doubts.isEmpty()
-          && trails.keySet().stream()
+          && trails.all().keySet().stream()
               .allMatch(each -> waiting.containsKey(each) || next(each) >= limit(each, doubts))) {
+        if (doubts.entrySet().stream()
+            .anyMatch(at -> lacksBanks(at.getKey(), at.getValue(), rules))) {
+          throw new Unavailable(
+              bank.name()
+                  + " has not yet heard of all banks that had joined before its restore. To read without them, add --accept-profile.");
+        }
         throw otherRules(doubts);
       }
     }
@@ -189,32 +181,64 @@ final class Pump implements AutoCloseable {
     lastRules = rules;
     // A restore may have changed them, and only a new look at the bank tells.
     if (changed) return false;
-    order.expire();
+    order.expire(rules);
+    recallLetters(rules);
     Map<Integer, Long> doubts = doubts(rules);
     List<Run> runs =
-        fetched.stream().map(run -> run.before(limit(run.partition(), doubts))).toList();
-    List<Outcome> outcomes =
-        Tasks.map(runs, run -> saver.save(run.partition(), run.records(), run.end(), rules));
+        fetched.stream()
+            .map(run -> run.before(limit(run.partition(), doubts)))
+            .map(run -> run.before(trails.of(run.partition()).endOfEra(next(run.partition()))))
+            .toList();
+    List<Outcome> outcomes = Tasks.map(runs, run -> saver.save(run, rules));
+    commit();
     for (int at = 0; at < runs.size(); at++) {
       int partition = runs.get(at).partition();
       switch (outcomes.get(at)) {
         case Saver.Saved _ -> {}
-        case Saver.Waits(var correction) -> waiting.put(partition, correction);
+        case Saver.Waits(var item) -> waiting.put(partition, item);
+        case Saver.Hindered(var outage) -> throw outage;
         case Saver.OutOfStep _ -> group.leaveToOthers(partition);
       }
     }
     return !outcomes.contains(new Saver.OutOfStep());
   }
 
+  /**
+   * A feed that goes on as it did can do without its letters while they cannot be read, since what
+   * was bad by the same rules is bad again.
+   */
+  private void recallLetters(Rules rules) {
+    Map<Integer, Trail> all = trails.all();
+    boolean goesOn =
+        !all.isEmpty()
+            && all.entrySet().stream()
+                .allMatch(at ->
+                    next(at.getKey()) > at.getValue().lastLetter()
+                        && next(at.getKey()) >= at.getValue().firstNoted())
+            && (all.values().stream().anyMatch(trail -> trail.wasLastReadBy(rules))
+                || all.values().stream().allMatch(trail -> trail.eras().isEmpty()));
+    if (goesOn && triedLetters) return;
+    triedLetters = true;
+    try {
+      deadLetters.recall();
+    } catch (Unavailable | RetriableException outage) {
+      if (!goesOn) throw outage;
+    }
+  }
+
+  private boolean lacksBanks(int partition, long offset, Rules rules) {
+    return trails.of(partition).banksAt(offset) > rules.banks().size();
+  }
+
   /** By partition, the first record that the bank has lost and that was read by other rules. */
   private Map<Integer, Long> doubts(Rules rules) {
     Map<Integer, Long> doubts = new TreeMap<>();
-    group
-        .trails()
+    trails
+        .all()
         .forEach((partition, trail) -> {
           long next = next(partition);
           boolean knowsLetters =
-              trail.lastLetter() < next || deadLetters.has(partition, trail.lastLetter());
+              trail.lastLetter() < next || deadLetters.hasAny(partition, trail.lastLetter());
           long first = trail.firstInDoubt(next, rules, knowsLetters);
           if (first < Long.MAX_VALUE) doubts.put(partition, first);
         });
@@ -225,7 +249,7 @@ final class Pump implements AutoCloseable {
   private long limit(int partition, Map<Integer, Long> doubts) {
     return doubts.isEmpty()
         ? Long.MAX_VALUE
-        : doubts.getOrDefault(partition, group.trails().getOrDefault(partition, Trail.NONE).end());
+        : doubts.getOrDefault(partition, trails.of(partition).end());
   }
 
   private Failure otherRules(Map<Integer, Long> doubts) {
@@ -245,8 +269,12 @@ final class Pump implements AutoCloseable {
   public void close() {
     try (history;
         deadLetters;
-        fetcher) {
-      group.close();
+        fetcher;
+        order;
+        group) {
+      commit();
+    } catch (RetriableException _) {
+      // As after a kill, the next batch extends the trail.
     }
   }
 }

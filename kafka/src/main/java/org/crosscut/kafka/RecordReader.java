@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.crosscut.client.input.CsvText;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.LoneRows;
@@ -24,6 +25,7 @@ import org.crosscut.ledger.rows.LoneRows.Judged;
 import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.NestedFields;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.Profile.Skip;
@@ -37,7 +39,7 @@ import tools.jackson.core.json.JsonFactory;
 /**
  * Splits a record into named fields. It is a JSON object if it begins with a brace, and otherwise a
  * row of CSV, perhaps under its header. It is judged alone, and nested fields count only if they
- * are declared.
+ * are declared. One that may be the payment's own is asked about.
  */
 final class RecordReader {
   private static final int MOST_FIELDS = 500;
@@ -60,7 +62,7 @@ final class RecordReader {
   }
 
   /** How the records that have the same fields are read. */
-  private record Shape(Layout layout, LoneRows rows, BitSet used) {}
+  private record Shape(Layout layout, LoneRows rows, BitSet used, NestedFields nested) {}
 
   private final Profile profile;
   private final String bank;
@@ -73,9 +75,11 @@ final class RecordReader {
   private final Set<String> declared = new HashSet<>();
 
   private final Set<String> holders = new HashSet<>();
+  private final Set<String> ignored = new HashSet<>();
   private final Map<String, String> paths = new HashMap<>();
   private final List<String> names = new ArrayList<>();
   private final List<String> values = new ArrayList<>();
+  private final List<Map.Entry<String, String>> undeclared = new ArrayList<>();
   private final BitSet compound = new BitSet();
   private final BitSet numbers = new BitSet();
 
@@ -85,6 +89,7 @@ final class RecordReader {
     this.bank = bank;
     header = CsvText.rows(Objects.requireNonNullElse(reading.header(), FIVE)).getFirst();
     profile.columns().values().forEach(name -> declare(path(name)));
+    reading.ignored().forEach(name -> ignored.add(path(name)));
     amountPath = path(profile.columns().getOrDefault(Column.AMOUNT, ""));
     if (amountPath.contains(".") && !profile.columns().containsKey(Column.CURRENCY)) {
       // An amount's own currency is part of it.
@@ -113,6 +118,7 @@ final class RecordReader {
     values.clear();
     numbers.clear();
     compound.clear();
+    undeclared.clear();
     try {
       if (record.value() == null) {
         throw new BadRecord(
@@ -152,14 +158,37 @@ final class RecordReader {
       values.set(amount, values.get(amount).replace('.', ','));
     }
     Judged row = shape.rows.judge(values);
-    if (row == null) return;
+    if (row.facts() != null && row.facts().change() == Change.OLD_IMAGE) {
+      item.oldImage = row;
+      return;
+    }
     // The bank would take it for a blank line.
     if (values.get(amount).isBlank() && row.values().stream().allMatch(String::isBlank)) {
       if (profile.skip().contains(Skip.INCOMPLETE)) return;
       throw new BadRecord("its banks, accounts and amount are all empty");
     }
     item.row = row;
-    item.header = shape.rows.header();
+    if (row.facts() != null) askAboutUndeclared(item, shape.nested, row.currency());
+  }
+
+  private void askAboutUndeclared(Item item, NestedFields nested, String currency) {
+    for (Map.Entry<String, String> field : undeclared) {
+      String name = field.getKey();
+      NestedFields.Likeness like = nested.of(name, field.getValue(), currency);
+      if (like == null || ignored.contains(path(name))) continue;
+      if (like.mayBeOwn()) {
+        item.question =
+            ("the record %s has the field %2$s, which is not read. If that is the payment's %3$s, add"
+                    + " --columns '%3$s=%2$s'. If not, add --ignore '%2$s'.")
+                .formatted(item.place(), quotable(name), like.column());
+        return;
+      }
+      item.passedOver = Stream.concat(item.passedOver.stream(), Stream.of(name)).toList();
+    }
+  }
+
+  private static String quotable(String text) {
+    return text.replaceAll("[\\p{Cntrl}']", "");
   }
 
   /** Fills the names and values, unless the record has no row. */
@@ -202,12 +231,27 @@ final class RecordReader {
         addEmptyParts(path(name) + ".");
         continue;
       }
-      json.skipChildren();
-      if (!prefix.isEmpty() && !declared.contains(path(name))) continue;
+      boolean isRead = prefix.isEmpty() || declared.contains(path(name));
+      if (!isRead || token.isStructStart()) passOver(json, name);
+      if (!isRead) continue;
       numbers.set(names.size(), token == JsonToken.VALUE_NUMBER_FLOAT);
       compound.set(names.size(), token.isStructStart());
       names.add(name);
       values.add(token.isStructStart() || token == JsonToken.VALUE_NULL ? "" : text(json));
+    }
+  }
+
+  private void passOver(JsonParser json, String name) {
+    JsonToken token = json.currentToken();
+    if (token == JsonToken.START_ARRAY || name.length() > MOST_NAME_CHARS) {
+      json.skipChildren();
+    } else if (token == JsonToken.START_OBJECT) {
+      for (String key = json.nextName(); key != null; key = json.nextName()) {
+        json.nextToken();
+        passOver(json, name + "." + key);
+      }
+    } else if (token != JsonToken.VALUE_NULL) {
+      undeclared.add(Map.entry(name, json.getString()));
     }
   }
 
@@ -239,6 +283,7 @@ final class RecordReader {
     if (rows.size() > 2 || (rows.size() == 2 && !namesColumns(rows.getFirst()))) {
       throw new BadRecord("it has several rows. Give each transfer a record of its own");
     }
+    item.isBare = rows.size() == 1 && rows.getFirst().size() >= HEADER_SCORE;
     names.addAll(rows.size() == 2 ? rows.getFirst() : header);
     values.addAll(rows.getLast());
     if (values.size() != names.size()) {
@@ -260,9 +305,10 @@ final class RecordReader {
     }
     if (!namesColumns(row)) return false;
     if (!simplified(row).equals(simplified(header))) {
+      item.isOtherHeader = true;
       item.question =
           "the record %s is a header. If the records after it have those columns, go on with --header '%s'."
-              .formatted(item.place(), String.join(",", row).replaceAll("[\\p{Cntrl}']", ""));
+              .formatted(item.place(), quotable(String.join(",", row)));
     }
     return true;
   }
@@ -282,7 +328,7 @@ final class RecordReader {
       BitSet used = new BitSet();
       rows.header().forEach(name -> used.set(names.indexOf(name)));
       if (layout.has(Column.CURRENCY)) used.set(layout.field(Column.CURRENCY));
-      shape = new Shape(layout, rows, used);
+      shape = new Shape(layout, rows, used, new NestedFields(layout));
       shapes.put(layout.header(), shape);
     }
     return shape;

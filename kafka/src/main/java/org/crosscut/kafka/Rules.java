@@ -3,26 +3,32 @@ package org.crosscut.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.crosscut.client.Failure;
 import org.crosscut.kafka.FeedSettings.Reading;
+import org.crosscut.ledger.rows.BankNames;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.rows.Profile.DecimalMark;
 import org.crosscut.ledger.rows.Profile.Minus;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * All that is declared about a feed's records at one time.
  *
  * @param meaning a digest of what makes a record one transfer rather than another
  * @param admission a digest of what says which banks' and sources' records are taken
+ * @param banks all that ever were members, in the order of their joining
  */
-record Rules(Profile profile, String meaning, String admission) {
+record Rules(Profile profile, String meaning, String admission, List<String> banks) {
   /**
    * @throws Failure if no topic can be read by them
    */
-  static Rules of(Profile stored, Reading reading) {
+  static Rules of(Profile stored, Reading reading, List<String> banks) {
     Profile all = stored.with(reading.declared());
     if (all.skip().contains(Skip.LEGS) && !all.skip().contains(Skip.CREDITS)) {
       throw new Failure(
@@ -49,7 +55,24 @@ record Rules(Profile profile, String meaning, String admission) {
             reading.header(),
             reading.correct(),
             reading.source()),
-        digest(all.bankNames(), all.ibanBanks(), all.outsiders()));
+        digest(all.bankNames(), all.ibanBanks(), all.outsiders()),
+        banks);
+  }
+
+  /** What to add to the profile, so that only the first so many banks are members. */
+  Profile withOnly(int members) {
+    if (members >= banks.size()) return Profile.NONE;
+    List<String> later = banks.subList(members, banks.size());
+    Map<String, String> names = new TreeMap<>();
+    later.forEach(bank -> names.put(bank, bank));
+    names.putAll(profile.bankNames());
+    Map<String, String> ibans = new TreeMap<>(profile.ibanBanks());
+    for (Map<String, String> each : List.of(names, ibans)) {
+      each.values().retainAll(later);
+      each.replaceAll((_, _) -> BankNames.OUTSIDER);
+    }
+    return Profile.parse(
+        JsonMapper.shared().writeValueAsString(Map.of("bank_names", names, "iban_banks", ibans)));
   }
 
   private static String digest(@Nullable Object... parts) {

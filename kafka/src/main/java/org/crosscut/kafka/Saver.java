@@ -2,16 +2,24 @@ package org.crosscut.kafka;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.crosscut.base.Unavailable;
 import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
+import org.crosscut.kafka.Fetcher.Run;
 import org.crosscut.kafka.Position.Landmark;
 import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Refusal;
 import org.crosscut.ledger.Refused;
+import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Profile;
 
 /**
  * Saves each partition's records in order, one batch at a time. A bad record is among the dead
@@ -23,6 +31,8 @@ final class Saver {
   /** The bank names one bad row in each reply, so batches are small where there are some. */
   private static final int ROWS_NEAR_BAD = 256;
 
+  private static final int MOST_NOTED_FIELDS = 20;
+
   /** How far a partition's records were saved. */
   sealed interface Outcome {}
 
@@ -31,34 +41,41 @@ final class Saver {
   /** The bank goes on at another offset, or by another profile. */
   record OutOfStep() implements Outcome {}
 
-  /** Up to a correction that the {@link Order} does not yet allow. */
-  record Waits(ConsumerRecord<byte[], byte[]> correction) implements Outcome {}
+  /** Up to a record that the {@link Order} does not yet allow. */
+  record Waits(Item item) implements Outcome {}
+
+  /** Up to an outage, which need not hold up the other partitions. */
+  record Hindered(RuntimeException outage) implements Outcome {}
 
   private final FeedSettings settings;
   private final Bank bank;
   private final History history;
   private final DeadLetters deadLetters;
-  private final Group group;
+  private final Images images;
   private final Order order;
   private final Tally tally;
+  private final Reporter reporter;
+  private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Integer> mostRows = new ConcurrentHashMap<>();
   private volatile int badInAll;
 
   Saver(
       FeedSettings settings,
       Bank bank,
+      Topic topic,
       History history,
       DeadLetters deadLetters,
-      Group group,
       Order order,
-      Tally tally) {
+      Tally tally,
+      Reporter reporter) {
     this.settings = settings;
     this.bank = bank;
     this.history = history;
     this.deadLetters = deadLetters;
-    this.group = group;
     this.order = order;
     this.tally = tally;
+    this.reporter = reporter;
+    images = new Images(settings, topic, bank.name());
   }
 
   /** Goes on counting the bad records in a row, which a restart must not forget. */
@@ -66,10 +83,24 @@ final class Saver {
     badInAll = newest.badInAll();
   }
 
+  /** The records that it has read may no longer be those before the positions. */
+  void forget() {
+    images.forget();
+  }
+
   /**
-   * @param records all that there are from the partition's position up to {@code end}
+   * @param run begins at its partition's position
    */
-  Outcome save(int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
+  Outcome save(Run run, Rules rules) {
+    try {
+      return save(run.partition(), run.records(), run.end(), rules);
+    } catch (Unavailable | RetriableException | OffsetOutOfRangeException outage) {
+      return new Hindered(outage);
+    }
+  }
+
+  private Outcome save(
+      int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
     RecordReader reader = new RecordReader(rules.profile(), settings.reading(), bank.name());
     Future<List<Item>> ahead = readAside(reader, records, 0);
     for (int to = MOST_ROWS; to < records.size(); to += MOST_ROWS) {
@@ -93,16 +124,30 @@ final class Saver {
     for (int at = 0; at < items.size(); at++) {
       Item item = items.get(at);
       long offset = item.record.offset();
-      if (deadLetters.has(partition, offset)) {
+      if (deadLetters.has(item.record)) {
         item.refuse("it is among the dead letters");
-      } else if (item.question != null
-          || (item.dependsOnOrder(settings.reading().correct()) && !order.allows(item.record))) {
-        if (!saveItems(partition, items.subList(0, at), offset, rules)) return new OutOfStep();
-        if (item.question != null) throw new Failure(item.question);
-        return new Waits(item.record);
+      } else if (!item.hasId() && deadLetters.hasUnsigned(item.record) && !item.isOtherHeader) {
+        item.refuse("release 0.5 wrote a dead letter for it too. Resend only one of the two");
+      } else {
+        boolean waits = !order.allows(item);
+        if (waits || item.question != null) {
+          if (!saveItems(partition, items.subList(0, at), offset, rules)) return new OutOfStep();
+          if (waits) return new Waits(item);
+          throw new Failure(String.valueOf(item.question));
+        }
+        images.pair(item, items.subList(0, at), rules);
+        item.passedOver.forEach(this::notePassedOver);
       }
     }
     return saveItems(partition, items, end, rules) ? new Saved() : new OutOfStep();
+  }
+
+  private void notePassedOver(String field) {
+    if (passedOver.size() < MOST_NOTED_FIELDS && passedOver.add(field)) {
+      reporter.note(
+          "The field %s is not read. If it is the payment's own, name it in --columns."
+              .formatted(Misread.show(field)));
+    }
   }
 
   private boolean saveItems(int partition, List<Item> items, long end, Rules rules) {
@@ -113,6 +158,10 @@ final class Saver {
       long to = after == items.size() ? end : items.get(after).record.offset();
       List<Item> bad = batch.items.stream().filter(item -> item.problem != null).toList();
       try {
+        if (!batch.items.isEmpty() && !batch.items.getFirst().renamed.isEmpty()) {
+          deleteRenamed(partition, batch, to, rules);
+          continue;
+        }
         if (bad.isEmpty()) {
           saveBatch(partition, batch, bad, to, rules);
         } else {
@@ -133,28 +182,61 @@ final class Saver {
     return true;
   }
 
+  /** A kill between this and the batch only has it done again. */
+  private void deleteRenamed(int partition, Batch batch, long end, Rules rules) {
+    Item first = batch.items.getFirst();
+    // So nothing is deleted by a consumer that has been overtaken.
+    bank.check(offsets(partition, Position.at(end)), Batch.EMPTY, Profile.NONE);
+    try {
+      for (Item delete : first.renamed) {
+        bank.save(new Batch(List.of(delete), 1), Bank.amountsAsIn(rules.profile()));
+      }
+      first.renamed = List.of();
+    } catch (Refused refused) {
+      first.refuse(
+          "its update changes what names the row, and the old one cannot be deleted: "
+              + reason(refused.refusal()));
+    }
+  }
+
+  private Load.Part offsets(int partition, Position to) {
+    return new Load.Part(
+        Streams.ofPartition(history.topicId, partition),
+        new Load.Rows(history.of(partition).next(), to.next() - 1),
+        to.note(settings.topic()));
+  }
+
+  /**
+   * A payment with a non-member may have been resent once that bank had joined. With no id, it must
+   * not become an edge too when it is read again.
+   */
+  private Profile onTop(int partition, Batch batch, Rules rules) {
+    Profile amounts = Bank.amountsAsIn(rules.profile());
+    int members = history.trails.of(partition).banksAt(history.of(partition).next());
+    return batch.rows.stream().anyMatch(Item::hasId)
+        ? amounts
+        : amounts.with(rules.withOnly(members));
+  }
+
   private void saveBatch(int partition, Batch batch, List<Item> bad, long end, Rules rules) {
     Position from = history.of(partition);
     Position to = after(from, batch, end);
-    Load.Part offsets =
-        new Load.Part(
-            Streams.ofPartition(history.topicId, partition),
-            new Load.Rows(from.next(), end - 1),
-            to.note(settings.topic()));
+    Load.Part offsets = offsets(partition, to);
+    Profile onTop = onTop(partition, batch, rules);
     if (!bad.isEmpty()) {
       // So no letter is sent by a consumer that has been overtaken.
-      bank.check(offsets, batch, rules.profile());
+      bank.check(offsets, batch, onTop);
       deadLetters.send(bad);
     }
     tally.add(
-        bank.save(offsets, batch, rules.profile()),
+        bank.save(offsets, batch, onTop),
         bad.size(),
         batch.items.size() - batch.rows.size() - bad.size());
     history.advance(partition, to);
     if (!bad.isEmpty() || !batch.rows.isEmpty()) badInAll = to.badInAll();
     deadLetters.passed(bad);
     long lastLetter = bad.isEmpty() ? -1 : bad.getLast().record.offset();
-    group.change(partition, trail -> trail.with(from.next(), end, lastLetter, rules));
+    history.trails.change(partition, trail -> trail.with(from.next(), to, lastLetter, rules));
   }
 
   /**
@@ -169,8 +251,7 @@ final class Saver {
         inAll = 0;
       } else if (item.problem != null && item.record.value() != null) {
         int run = Math.max(++here, ++inAll);
-        if (run >= settings.mostBadInARow()
-            && !deadLetters.has(item.record.partition(), item.record.offset())) {
+        if (run >= settings.mostBadInARow() && !deadLetters.has(item.record)) {
           throw new Failure(
               ("%,d records in a row cannot be saved, up to %s: %s. Mend the source's profile, or"
                       + " send them all to %s with a higher --stop-after.")
@@ -187,7 +268,7 @@ final class Saver {
 
   /** Makes a bad record of the row that the bank has refused, and returns its index. */
   private int blame(Batch batch, Refusal refusal) {
-    String why = inOptions(refusal.detail().replaceFirst("^line \\d+: ", ""));
+    String why = reason(refusal);
     if (refusal.line() == 0 || refusal.cause().equals(Refusal.LEVEL) || batch.rows.isEmpty()) {
       throw new Failure("%s refuses the feed: %s.".formatted(bank.name(), why));
     }
@@ -210,8 +291,10 @@ final class Saver {
         && refusal.source().equals(settings.reading().source());
   }
 
-  private static String inOptions(String advice) {
-    return advice
+  private static String reason(Refusal refusal) {
+    return refusal
+        .detail()
+        .replaceFirst("^line \\d+: ", "")
         .replace("an earlier row has", "a saved transfer has")
         .replaceAll("([Ss]end the header )?Unchecked: add", "use --as-new")
         .replace("Unchecked: skip", "--resume")

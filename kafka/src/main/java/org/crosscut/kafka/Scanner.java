@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads stretches of partitions, outside any group. */
 final class Scanner implements AutoCloseable {
+  /** A fetch's size where stretches are long. */
+  static final int BYTES_OF_MANY = 256 << 10;
+
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 

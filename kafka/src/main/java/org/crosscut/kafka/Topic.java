@@ -64,6 +64,10 @@ final class Topic implements AutoCloseable {
     return describe().partitions().size();
   }
 
+  short replicas() {
+    return (short) describe().partitions().getFirst().replicas().size();
+  }
+
   TopicPartition partition(int number) {
     return new TopicPartition(name, number);
   }
@@ -108,25 +112,6 @@ final class Topic implements AutoCloseable {
     return offsets;
   }
 
-  /** By partition that has any records, the time of the first. */
-  Map<Integer, Long> firstTimes() {
-    return list(
-        OffsetSpec.forTimestamp(0),
-        IsolationLevel.READ_UNCOMMITTED,
-        ListOffsetsResultInfo::timestamp);
-  }
-
-  /** By partition, the offset before which all records are older than that. */
-  Map<Integer, Long> offsetsAt(long millis) {
-    Map<Integer, Long> offsets = ends();
-    offsets.putAll(
-        list(
-            OffsetSpec.forTimestamp(millis),
-            IsolationLevel.READ_UNCOMMITTED,
-            ListOffsetsResultInfo::offset));
-    return offsets;
-  }
-
   private Map<Integer, Long> list(
       OffsetSpec which, IsolationLevel level, ToLongFunction<ListOffsetsResultInfo> part) {
     Map<TopicPartition, OffsetSpec> wanted =
@@ -148,6 +133,11 @@ final class Topic implements AutoCloseable {
           if (commit != null && each.topic().equals(name)) commits.put(each.partition(), commit);
         });
     return commits;
+  }
+
+  /** For a group that has no members. */
+  void commit(String group, Map<TopicPartition, OffsetAndMetadata> commits) {
+    Tasks.result(admin.alterConsumerGroupOffsets(group, commits).all());
   }
 
   /** Whether a record may be missing from its middle. That holds if the brokers do not say. */
@@ -172,16 +162,18 @@ final class Topic implements AutoCloseable {
     }
   }
 
-  /** Makes it with these settings or, if the brokers forbid them, with their defaults. */
-  void make(Map<String, String> settings) {
+  /**
+   * Makes it with these replicas and settings or, where the brokers refuse, with their defaults.
+   */
+  void make(Optional<Short> replicas, Map<String, String> settings) {
     try {
-      NewTopic topic = new NewTopic(name, Optional.empty(), Optional.empty()).configs(settings);
+      NewTopic topic = new NewTopic(name, Optional.empty(), replicas).configs(settings);
       Tasks.result(admin.createTopics(List.of(topic)).all());
     } catch (TopicExistsException _) {
       // Another consumer was quicker.
     } catch (PolicyViolationException | InvalidConfigurationException forbidden) {
       if (settings.isEmpty()) throw forbidden;
-      make(Map.of());
+      make(Optional.empty(), replicas.isEmpty() ? Map.of() : settings);
     }
   }
 

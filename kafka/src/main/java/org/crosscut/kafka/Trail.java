@@ -8,27 +8,33 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * How a partition has been read. The brokers keep it with the group's offset, so it outlasts a
- * restore of the bank: {@code END LAST_LETTER (FROM:MEANING:ADMISSION)…}.
+ * How a partition has been read: {@code POSITION LAST_LETTER (FROM:MEANING:ADMISSION:BANKS)…}.
  *
- * @param end the offset after the last that was ever saved
+ * @param reached the furthest that was ever saved
  * @param lastLetter the offset of the last dead letter, or -1
  * @param eras ascending. Nothing is known of the offsets before the first.
  */
-record Trail(long end, long lastLetter, List<Era> eras) {
-  static final Trail NONE = new Trail(0, -1, List.of());
+record Trail(Position reached, long lastLetter, List<Era> eras) {
+  static final Trail NONE = unnoted(0);
 
   /** Brokers keep 4,096 characters with an offset. */
   private static final int MOST_ERAS = 60;
 
-  private static final Pattern HEAD = Pattern.compile("(\\d{1,18}) (-?\\d{1,18})");
-  private static final Pattern ERA = Pattern.compile(" (\\d{1,18}):(\\w+):(\\w+)");
+  private static final Pattern HEAD = Pattern.compile("(\\S+) (-?\\d{1,18})");
+  private static final Pattern ERA = Pattern.compile(" (\\d{1,18}):(\\w+):(\\w+):(\\d{1,9})");
 
-  /** From this offset on, records were read by the {@link Rules} with these digests. */
-  record Era(long from, String meaning, String admission) {
-    boolean had(Rules rules) {
-      return meaning.equals(rules.meaning()) && admission.equals(rules.admission());
+  /**
+   * From this offset on, records were read by {@link Rules} with these digests and so many banks.
+   */
+  record Era(long from, String meaning, String admission, int banks) {
+    static Era of(long from, Rules rules) {
+      return new Era(from, rules.meaning(), rules.admission(), rules.banks().size());
     }
+  }
+
+  /** That of release 0.5, which committed only its offset. */
+  static Trail unnoted(long end) {
+    return new Trail(Position.at(end), -1, List.of());
   }
 
   static Trail parse(String text) {
@@ -37,37 +43,71 @@ record Trail(long end, long lastLetter, List<Era> eras) {
     List<Era> eras =
         ERA.matcher(text)
             .results()
-            .map(era -> new Era(Long.parseLong(era.group(1)), era.group(2), era.group(3)))
+            .map(era ->
+                new Era(
+                    Long.parseLong(era.group(1)),
+                    era.group(2),
+                    era.group(3),
+                    Integer.parseInt(era.group(4))))
             .toList();
-    return new Trail(Long.parseLong(head.group(1)), Long.parseLong(head.group(2)), eras);
+    return new Trail(Position.parse(head.group(1)), Long.parseLong(head.group(2)), eras);
   }
 
   String text() {
-    return end
+    return reached.note("")
         + " "
         + lastLetter
         + eras.stream()
-            .map(era -> " " + era.from + ":" + era.meaning + ":" + era.admission)
+            .map(era -> " " + era.from + ":" + era.meaning + ":" + era.admission + ":" + era.banks)
             .collect(joining());
   }
 
-  /** After the offsets from {@code from} up to {@code next} have been saved. */
-  Trail with(long from, long next, long letter, Rules rules) {
-    if (next <= end) return this;
+  long end() {
+    return reached.next();
+  }
+
+  /** The first offset of which it is known how it was read. */
+  long firstNoted() {
+    return eras.isEmpty() ? end() : eras.getFirst().from;
+  }
+
+  boolean wasLastReadBy(Rules rules) {
+    return !eras.isEmpty() && eras.getLast().equals(Era.of(eras.getLast().from, rules));
+  }
+
+  /** How many banks had joined when this offset was first read, or more than ever will. */
+  int banksAt(long offset) {
+    return eras.reversed().stream()
+        .filter(era -> era.from <= offset && offset < end())
+        .mapToInt(Era::banks)
+        .findFirst()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  /** The offset after this one's era, or {@link Long#MAX_VALUE}. */
+  long endOfEra(long offset) {
+    return eras.stream()
+        .mapToLong(Era::from)
+        .filter(from -> from > offset)
+        .findFirst()
+        .orElse(offset < end() ? end() : Long.MAX_VALUE);
+  }
+
+  /** After the offsets from {@code from} up to {@code to} have been saved. */
+  Trail with(long from, Position to, long letter, Rules rules) {
+    if (to.next() <= end()) return this;
     List<Era> all = new ArrayList<>(eras);
-    if (all.isEmpty() || !all.getLast().had(rules)) {
-      all.add(new Era(Math.max(end, from), rules.meaning(), rules.admission()));
-    }
+    if (!wasLastReadBy(rules)) all.add(Era.of(Math.max(end(), from), rules));
     if (all.size() > MOST_ERAS) all.removeFirst();
-    return new Trail(next, Math.max(lastLetter, letter), List.copyOf(all));
+    return new Trail(to, Math.max(lastLetter, letter), List.copyOf(all));
   }
 
   /** As if nothing had been read from {@code next} on. */
   Trail before(long next) {
-    return next >= end
+    return next >= end()
         ? this
         : new Trail(
-            next,
+            Position.at(next),
             Math.min(lastLetter, next - 1),
             eras.stream().filter(era -> era.from < next).toList());
   }
@@ -79,9 +119,10 @@ record Trail(long end, long lastLetter, List<Era> eras) {
   long firstInDoubt(long next, Rules rules, boolean knowsLetters) {
     for (int at = 0; at < eras.size(); at++) {
       Era era = eras.get(at);
-      long to = at + 1 < eras.size() ? eras.get(at + 1).from : end;
+      long to = at + 1 < eras.size() ? eras.get(at + 1).from : end();
       boolean alike =
           era.meaning.equals(rules.meaning())
+              && era.banks <= rules.banks().size()
               && eras.subList(at, knowsLetters ? eras.size() : at + 1).stream()
                   .anyMatch(later -> later.admission.equals(rules.admission()));
       if (next < to && !alike) return Math.max(next, era.from);

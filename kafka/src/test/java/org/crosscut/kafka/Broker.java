@@ -24,6 +24,7 @@ final class Broker implements AutoCloseable {
       "org.apache.kafka.common.security.plain.PlainLoginModule required";
 
   private final Path folder;
+  private final Uuid cluster = Uuid.randomUuid();
   private final int plainPort;
   private final int securePort;
   private KafkaRaftServer server;
@@ -69,9 +70,31 @@ final class Broker implements AutoCloseable {
                 keys(),
                 PASSWORD,
                 LOGIN));
-    String[] format = {"format", "--cluster-id=" + Uuid.randomUuid(), "-c", settings().toString()};
-    assertEquals(0, StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream())));
+    format(settings());
     server = start();
+  }
+
+  private void format(Path settings) {
+    String[] format = {"format", "--cluster-id=" + cluster, "-c", settings.toString()};
+    assertEquals(0, StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream())));
+  }
+
+  /** Broker 2 runs only meanwhile. */
+  void withASecond(Runnable action) throws IOException {
+    Path settings = folder.resolve("second.properties");
+    Files.writeString(
+        settings,
+        Files.readString(settings())
+            + "process.roles=broker\nnode.id=2\nlisteners=PLAINTEXT://127.0.0.1:0\nlog.dirs="
+            + folder.resolve("second"));
+    format(settings);
+    KafkaRaftServer second = start(settings);
+    try {
+      action.run();
+    } finally {
+      second.shutdown();
+      second.awaitShutdown();
+    }
   }
 
   private static ServerSocket free() throws IOException {
@@ -107,7 +130,11 @@ final class Broker implements AutoCloseable {
   }
 
   private KafkaRaftServer start() throws IOException {
-    KafkaConfig config = KafkaConfig.fromProps(Utils.loadProps(settings().toString()), false);
+    return start(settings());
+  }
+
+  private static KafkaRaftServer start(Path settings) throws IOException {
+    KafkaConfig config = KafkaConfig.fromProps(Utils.loadProps(settings.toString()), false);
     KafkaRaftServer started = new KafkaRaftServer(config, Time.SYSTEM);
     started.startup();
     return started;
@@ -130,6 +157,19 @@ final class Broker implements AutoCloseable {
     close();
     Utils.delete(folder.resolve("log").toFile());
     Files.move(folder.resolve("copy"), folder.resolve("log"));
+    server = start();
+  }
+
+  /** Restarts it with none of these partitions' records. */
+  void lose(String... partitions) throws IOException {
+    close();
+    for (String partition : partitions) {
+      try (var files = Files.newDirectoryStream(folder.resolve("log").resolve(partition), "0*")) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
+      }
+    }
     server = start();
   }
 

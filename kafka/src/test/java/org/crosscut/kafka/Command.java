@@ -26,6 +26,7 @@ final class Command {
   String source = "default";
   String profile = "{}";
   @Nullable String header;
+  List<String> ignored = List.of();
   Unchecked unchecked = Unchecked.REFUSE;
   int stopAfter = 100;
   String newTopic = "";
@@ -42,7 +43,7 @@ final class Command {
 
   FeedSettings settings() {
     var reading =
-        new FeedSettings.Reading(source, Profile.parse(profile), header, false, unchecked);
+        new FeedSettings.Reading(source, Profile.parse(profile), header, ignored, false, unchecked);
     return new FeedSettings(
         client,
         topic,

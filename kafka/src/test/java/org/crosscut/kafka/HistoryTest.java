@@ -7,13 +7,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
 import org.crosscut.kafka.Scene.Books;
 import org.crosscut.ledger.Load;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A position holds only in the history in which it was saved. */
@@ -38,6 +43,39 @@ class HistoryTest extends OnABroker {
             Request.transfers(stream, NO_ROWS.getBytes(UTF_8))
                 .withHeader("Load", Load.OF_TOPIC + stream + " 0 " + last + " " + topic))
         .orFail();
+  }
+
+  /** As release 0.5 does, or a reset of the offsets. */
+  private static void commit(String topic, long offset) {
+    Tasks.result(
+        scene
+            .admin
+            .alterConsumerGroupOffsets(
+                topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)))
+            .all());
+  }
+
+  /** Sends a payment, and a letter for it. */
+  private static void sendWithLetter(
+      Command command, UnaryOperator<String> originByDigest, String bank) {
+    scene.make(command.topic + ".dead", 1);
+    command.send(EURO);
+    var letter = new ProducerRecord<>(command.topic + ".dead", "key", EURO);
+    letter.headers().add(DeadLetters.BANK, bank.getBytes(UTF_8));
+    try (Scanner scanner = new Scanner(command.settings(), 1);
+        var producer = scene.producer(Map.of())) {
+      scanner.scan(
+          Map.of(
+              new TopicPartition(command.topic, 0),
+              new Scanner.Stretch(new OffsetAndMetadata(0), 1)),
+          record ->
+              letter
+                  .headers()
+                  .add(
+                      DeadLetters.ORIGIN,
+                      originByDigest.apply(Position.digestOf(record)).getBytes(UTF_8)));
+      Tasks.result(producer.send(letter));
+    }
   }
 
   private static String idOf(Command command) {
@@ -74,6 +112,29 @@ class HistoryTest extends OnABroker {
   }
 
   @Test
+  void aTrailShowsALostTailThatTheBankCannot() throws Exception {
+    Command both = new Command(scene, "both", 1);
+    Command low = new Command(scene, "low", 1);
+    scene.backUpBank();
+    both.send("junk", "junk", EURO);
+    both.once();
+    low.send(EURO);
+    low.once();
+    scene.restoreBank();
+    // Below level 3, the bank keeps no more of a position than this.
+    saveAsBefore("low", idOf(low) + ":0", 0);
+    scene.lose("both-0", "low-0");
+
+    low.send(EURO, EURO);
+    low.refused("low-0 has lost records");
+    both.send(EURO, "other junk", EURO, EURO);
+    both.refused("both-0 has lost records between the offsets 0 and 2");
+    both.acceptLoss = true;
+    assertTrue(both.once().startsWith("3 records saved"));
+    assertEquals(3, Set.copyOf(scene.origins("both")).size());
+  }
+
+  @Test
   void positionsOfTheEarlierReleaseGoOn() {
     Command command = new Command(scene, "kept", 1);
     command.send(EURO, EURO, EURO);
@@ -83,18 +144,45 @@ class HistoryTest extends OnABroker {
   }
 
   @Test
+  void lettersOfTheBanksEarlierKeysAndReleaseHoldButNotThoseOfANamesake() {
+    Command rekeyed = new Command(scene, "rekeyed", 1);
+    Command namesake = new Command(scene, "namesake", 1);
+    Command old = new Command(scene, "old", 1);
+    Command foreign = new Command(scene, "foreign", 1);
+    saveAsBefore("-", "as.earlier", 0);
+    sendWithLetter(rekeyed, digest -> "rekeyed-0@0/" + idOf(rekeyed) + "/" + digest, "a/earlier");
+    sendWithLetter(namesake, digest -> "namesake-0@0/" + idOf(namesake) + "/" + digest, "a/other");
+    sendWithLetter(old, _ -> "old-0@0", "");
+    commit("old", 1);
+    sendWithLetter(foreign, _ -> "foreign-0@0", "");
+    List.of(rekeyed, old).forEach(Command::once);
+    assertEquals(before, scene.books());
+    List.of(namesake, foreign).forEach(Command::once);
+    assertEquals(before.plus(2, 200), scene.books());
+  }
+
+  @Test
+  @KnownBug(
+      "once all groups' offsets have expired, a bank from before its feed passes deleted records")
+  void aRestoredBankNoticesAGapThoughAllOffsetsHaveExpired() throws Exception {
+    Command command = new Command(scene, "forgotten", 1);
+    scene.backUpBank();
+    command.send(EURO, EURO);
+    command.once();
+    command.deleteBefore(1);
+    scene.restoreBank();
+    command.group = "-with-no-offsets";
+    command.refused("has deleted the offsets");
+  }
+
+  @Test
   void aTopicThatHadNoIdGoesOnWhereItsGroupOrItsUserSaysSo() throws Exception {
     scene.backUpBank();
     Command committed = new Command(scene, "upgraded", 1);
     Command doubted = new Command(scene, "doubted", 1);
     saveAsBefore("doubted", Topic.NO_ID + ":0", 1);
     List.of(committed, doubted).forEach(each -> each.send(EURO, EURO, EURO));
-    Tasks.result(
-        scene
-            .admin
-            .alterConsumerGroupOffsets(
-                "upgraded", Map.of(new TopicPartition("upgraded", 0), new OffsetAndMetadata(2)))
-            .all());
+    commit("upgraded", 2);
     assertTrue(committed.once().startsWith("1 records saved"));
     doubted.refused("--same-topic=" + idOf(doubted));
     doubted.sameTopic = idOf(doubted);
@@ -155,6 +243,14 @@ class HistoryTest extends OnABroker {
     expired.send(EURO, EURO);
     expired.once();
     expired.deleteBefore(1);
+    commit("signed", 0);
+    Command joined = new Command(scene, "joined", 1);
+    joined.profile = "{\"outsiders\": true}";
+    joined.send("a,x,c,y,5");
+    joined.once();
+    scene.cluster.admit("c", Reporter.SILENT);
+    joined.send("a,x,c,y,5");
+    joined.once();
     scene.restoreBank();
     // The bank has a guard of its own, if a watermark has told of the new profile in time.
     // The feed's must hold once an operator has waived that.
@@ -171,6 +267,8 @@ class HistoryTest extends OnABroker {
     signed.acceptProfile = true;
     signed.once();
     assertEquals(right, scene.books());
+    joined.once();
+    assertEquals(right.plus(1, 500), scene.books());
   }
 
   @Test

@@ -2,31 +2,27 @@ package org.crosscut.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
-import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.kafka.Scene.Books;
 import org.crosscut.ledger.Load;
 import org.crosscut.ledger.rows.Profile;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A record means the same in any batch, and each is accounted for. */
@@ -40,6 +36,8 @@ class RecordsTest extends OnABroker {
           ",'type':'D'",
           ",'country':'IN'",
           ",'rating':'C'",
+          ",'riskClass':'C'",
+          ",'billing_state':'IN'",
           ",'valuta':978",
           ",'unit':392",
           ",'event':'booking'",
@@ -59,6 +57,10 @@ class RecordsTest extends OnABroker {
           ",'currency_cd':'BTC'",
           ",'unit':'TRY'",
           ",'type':'C'",
+          ",'statement_type':'C'",
+          ",'txn_class':'C'",
+          ",'designation':'CR'",
+          ",'operating_code':'C'",
           ",'leg':'CR'",
           ",'currency_cd':392",
           ",'valuta':392",
@@ -75,6 +77,7 @@ class RecordsTest extends OnABroker {
     Set<List<String>> allLetters = new HashSet<>();
     for (int seed = 0; seed < 4; seed++) {
       Command command = new Command(scene, "cut" + seed, 1);
+      command.ignored = List.of("transaction.id", "settlement.status");
       Books expected = scene.books().plus(1, 100);
       Set<String> bad = new TreeSet<>();
       List<String> records = new ArrayList<>(List.of(json("'amount':1,'currency':'EUR'")));
@@ -120,6 +123,7 @@ class RecordsTest extends OnABroker {
   @Test
   void onlyDeclaredNestedFieldsAndTheAmountsCurrencyAreRead() {
     Command command = new Command(scene, "nested", 1);
+    command.ignored = List.of("transaction.id", "meta.currency");
     command.profile = "{\"columns\": {\"amount\": \"money.value\", \"status\": \"meta.state\"}}";
     String rest = ",'transaction':{'id':'7'},'meta':{'state':'%s','currency':'USD'}";
     command.send(
@@ -144,7 +148,7 @@ class RecordsTest extends OnABroker {
         new Batch(
             List.of(new RecordReader(earlier, command.settings().reading(), "a").read(record)), 1);
     scene.declare("marks", "{'decimal':'comma'}");
-    bank.save(Load.Part.parse("marks 0 0"), batch, earlier);
+    bank.save(Load.Part.parse("marks 0 0"), batch, Bank.amountsAsIn(earlier));
     assertEquals(before.plus(1, 125), scene.books());
   }
 
@@ -189,6 +193,23 @@ class RecordsTest extends OnABroker {
   }
 
   @Test
+  void goodRecordsAreSavedWhileTheDeadLettersHaveNoLeader() throws IOException {
+    Command command = new Command(scene, "alone", 1);
+    scene.broker.withASecond(() -> {
+      Tasks.result(
+          scene
+              .admin
+              .createTopics(List.of(new NewTopic("alone.dead", Map.of(0, List.of(2)))))
+              .all());
+      command.send("junk", EURO);
+      command.once();
+    });
+    command.send(EURO);
+    command.once();
+    assertEquals(before.plus(2, 200), scene.books());
+  }
+
+  @Test
   void aCompressedBacklogIsFetchedByItsUnpackedSize() {
     Command command = new Command(scene, "backlog", 1);
     try (Producer<String, String> producer = scene.producer(Map.of("compression.type", "lz4"))) {
@@ -225,43 +246,90 @@ class RecordsTest extends OnABroker {
         IntStream.range(0, 3000)
             .mapToObj(at -> json("'amount':1,'op':'c','tx_id':'g" + at + "'"))
             .toList());
-    long sent = System.currentTimeMillis();
-    assertTrue(Tasks.await(Scene.PATIENCE, () -> System.currentTimeMillis() > sent));
+    awaitAnotherTimestamp();
     scene.send("grown", 1, List.of(json("'amount':1,'op':'d','tx_id':'g2999'")));
     command.once();
     assertEquals(before.cents() + 299_900, scene.books().cents());
   }
 
   @Test
-  @KnownBug(
-      "a delete with no version may overtake its insert if its key moves between two old partitions")
   void aDeleteWaitsForItsInsertInAnyPartition() {
     Command command = new Command(scene, "rehashed", 2);
     scene.send("rehashed", 0, List.of(EURO));
     scene.send("rehashed", 1, List.of(EURO));
     command.once();
-    command.send(json("'amount':1,'op':'c','tx_id':'r'"));
-    var delete =
-        new ConsumerRecord<>(
-            "rehashed",
-            1,
-            1,
-            Long.MAX_VALUE,
-            TimestampType.CREATE_TIME,
-            0,
-            0,
-            "r",
-            "",
-            new RecordHeaders(),
-            Optional.empty());
-    FeedSettings settings = command.settings();
-    try (Topic topic = new Topic("rehashed", settings);
-        History history =
-            new History(
-                new Bank(scene.bank(), settings.reading()), topic, settings, Reporter.SILENT)) {
-      history.askBank();
-      assertFalse(new Order(topic, history).allows(delete));
+    scene.send(
+        "rehashed",
+        0,
+        IntStream.range(0, 3000)
+            .mapToObj(at -> json("'amount':1,'op':'c','tx_id':'r" + at + "'"))
+            .toList());
+    awaitAnotherTimestamp();
+    scene.send(
+        "rehashed",
+        1,
+        List.of(
+            json("'amount':1,'op':'d','tx_id':'r2999'"), json("'amount':5,'op':'u','tx_id':'r0'")));
+    awaitAnotherTimestamp();
+    command.send(json("'amount':7,'op':'u','tx_id':'r0'"));
+    command.once();
+    assertEquals(Map.of(), scene.deadLetters("rehashed"));
+    assertEquals(before.cents() + 200 + 299_900 + 600, scene.books().cents());
+  }
+
+  private static void awaitAnotherTimestamp() {
+    long sent = System.currentTimeMillis();
+    assertTrue(Tasks.await(Scene.PATIENCE, () -> System.currentTimeMillis() > sent));
+  }
+
+  @Test
+  void aHeaderPartsTheRowsOfAllPartitionsByTime() {
+    Command command = new Command(scene, "two-files", 2);
+    String header = "to_bank,to_account,from_bank,from_account,amount";
+    command.send("a,x,b,y,1");
+    scene.send("two-files", 1, Collections.nCopies(2000, "a,x,b,y,1"));
+    awaitAnotherTimestamp();
+    command.send(header);
+    scene.send("two-files", 1, Collections.nCopies(10, "b,y,a,x,1"));
+    command.refused("--header");
+    assertEquals(before.plus(2001, 200_100), scene.books());
+    command.header = header;
+    command.once();
+    assertEquals(before.plus(2011, 201_100), scene.books());
+  }
+
+  @Test
+  void aNestedIdStopsTheFeedUntilItIsDeclared() {
+    Command command = new Command(scene, "nested-id", 1);
+    String record = json("'amount':1,'transaction':{'id':'n1'},'merchant':{'currency':'USD'}");
+    command.send(record, record);
+    command.refused("--columns 'transaction_id=transaction.id'");
+    command.profile = "{\"columns\": {\"transaction_id\": \"transaction.id\"}}";
+    assertEquals("1 records saved, 1 repeated, 0 skipped, 0 dead letters", command.once());
+    assertTrue(command.notes.toString().contains("merchant.currency"), command.notes::toString);
+  }
+
+  @Test
+  void anUpdateThatRenamesItsRowDeletesTheOldOneHoweverItsImagesAreCut() {
+    Command command = new Command(scene, "images", 1);
+    command.header =
+        "from_bank,from_account,to_bank,to_account,amount,tx_id,_change_type,_commit_version";
+    for (int id = 1; id <= 4; id++) {
+      command.send("a,x,b,y,100,i" + id + ",insert,1");
     }
+    command.send(
+        "a,x,b,y,100,i1,update_preimage,2",
+        "b,y,a,x,100,i1,update_postimage,2",
+        "a,x,b,y,-1,i2,update_postimage,2",
+        "a,x,b,y,100,i2,update_preimage,2",
+        "a,x,b,y,100,i3,update_preimage,2",
+        "a,x,b,y,100,i4,update_preimage,2");
+    command.once();
+    assertEquals(before.cents() + 19_900, scene.books().cents());
+    command.send("b,y,a,x,100,i3,update_postimage,2", "a,x,b,y,7,i4,update_postimage,2");
+    command.once();
+    assertEquals(Map.of(), scene.deadLetters("images"));
+    assertEquals(before.cents() + 600, scene.books().cents());
   }
 
   @Test

@@ -96,6 +96,12 @@ final class Scene implements AutoCloseable {
     producer = producer(Map.of());
   }
 
+  void lose(String... partitions) throws IOException {
+    producer.close(Duration.ZERO);
+    broker.lose(partitions);
+    producer = producer(Map.of());
+  }
+
   void declare(String source, String profile) {
     bank()
         .send(Request.putJson("/v1/sources/" + source, profile.replace('\'', '"')), PATIENCE)

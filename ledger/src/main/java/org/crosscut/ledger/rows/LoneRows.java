@@ -1,13 +1,16 @@
 package org.crosscut.ledger.rows;
 
+import static java.util.stream.Collectors.joining;
 import static org.crosscut.ledger.rows.Misread.show;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -15,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Direction.Mark;
 import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.Profile.Scope;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +28,24 @@ import org.jspecify.annotations.Nullable;
  * something of the transfer. So such a row means the same in any batch.
  */
 public final class LoneRows {
-  /** Here C is a grade and IN is India. In a file, the other rows show that. */
-  private static final Predicate<String> NAMES_NO_SIDE =
+  /** Here IN is India, and CR is Costa Rica. In a file, the other rows show that. */
+  private static final Predicate<String> NAMES_A_PLACE =
       Pattern.compile(
-              "country|ctry|cntry|land|pays|nation|state|region|province|jurisdiction|residen|lang"
-                  + "|locale|grade|rating|risk|score|class|tier|segment|priority|initial|channel")
+              "country|ctry|cntry|province|jurisdiction|residen|locale|language|nationality"
+                  + "|(land|state|region|destination|\\b(pays|nation|lang))(code|cd|iso)?\\b")
           .asPredicate();
 
-  private static final Predicate<String> NAMES_ITS_CURRENCY =
+  /** And here C is a grade. A payment's own class may well be its side. */
+  private static final Predicate<String> NAMES_A_GRADE =
+      Pattern.compile(
+              "\\brisk|(grade|score|tier|segment|priority|initials?|channel|(\\b|credit)rating"
+                  + "|(customer|client|merchant|asset|share|fare|service|product|tax) ?class)"
+                  + " ?(code|cd|id|level|band|group|class|category|type)?$")
+          .asPredicate();
+
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})");
+
+  static final Predicate<String> NAMES_ITS_CURRENCY =
       Pattern.compile(
               "(txn?|trx|trans|transaction|payment|pmt|amount|amt)?(currency|ccy|crncy)"
                   + "(code|cd|iso|num|number|no|nr|id|key)*")
@@ -44,13 +58,35 @@ public final class LoneRows {
   private static final int ROWS_OF_A_FILE = 8;
 
   /**
-   * @param values one for each name of the {@link #header}
+   * The fields that are kept.
+   *
+   * @param roles what each says, in the same words for all layouts
+   */
+  public record Form(List<String> names, List<String> roles) {}
+
+  /**
+   * @param values one for each field of the form. An old image has those of its row's delete.
+   * @param kind rows of one kind may share a batch, with empty cells for each other's fields
    * @param currency the one that the row names anywhere, or ""
    * @param facts null if the bank will leave it out or refuse it
+   * @param name of an update's image: all that may name its row beside the id
+   * @param isOfCommit whether the rows of its version come in any order
    */
-  public record Judged(List<String> values, String currency, @Nullable Facts facts) {}
+  public record Judged(
+      Form form,
+      List<String> values,
+      String kind,
+      String currency,
+      @Nullable Facts facts,
+      List<String> name,
+      boolean isOfCommit) {
+    public String valueOf(String role) {
+      int at = form.roles.indexOf(role);
+      return at < 0 ? "" : values.get(at);
+    }
+  }
 
-  private record Fields(List<String> values) implements Row {
+  record Fields(List<String> values) implements Row {
     @Override
     public int fields() {
       return values.size();
@@ -80,8 +116,17 @@ public final class LoneRows {
   private final Meaning meaning;
   private final int[] kept;
   private final int[] others;
-  private final List<String> header;
+  private final Form form;
+  private final boolean isNet;
+  private final String kind;
+
+  /** A declared value may mean something else once its column has a flag beside it. */
+  private final List<Standing> standings;
+
+  private final List<Standing> besideAFlag;
+
   private final int direction;
+  private final int updateFlag;
   private final Direction[] meaningsOfYes;
   private final int currencyField;
 
@@ -117,11 +162,34 @@ public final class LoneRows {
             .filter(field -> layout.uses(field) && field != layout.field(Column.CURRENCY))
             .toArray();
     direction = layout.field(Column.DIRECTION);
+    updateFlag =
+        IntStream.of(layout.unusedNamed(Feed.UPDATE_FLAG::equals))
+            .findFirst()
+            .orElse(Layout.ABSENT);
     others =
         IntStream.range(0, names.size())
             .filter(field -> field == direction || Arrays.binarySearch(kept, field) < 0)
             .toArray();
-    header = IntStream.of(kept).mapToObj(names::get).toList();
+    form =
+        new Form(
+            IntStream.of(kept).mapToObj(names::get).toList(),
+            IntStream.of(kept).mapToObj(this::roleOf).toList());
+    isNet = new FeedOrder(layout).by() == FeedOrder.By.NET;
+    standings = Standing.of(layout);
+    Layout flagged = standings.size() == 1 ? widen(layout, "is_voided_flag") : null;
+    besideAFlag =
+        flagged == null
+            ? List.of()
+            : Standing.of(flagged).stream().filter(each -> each.field < names.size()).toList();
+    kind =
+        isNet
+            + IntStream.of(kept)
+                .filter(layout::needs)
+                .mapToObj(this::roleOf)
+                .filter(role ->
+                    !role.equals(Column.BOOKING_DATE.name()) && !role.equals(Column.VERSION.name()))
+                .sorted()
+                .collect(joining("\n", "\n", ""));
     meaningsOfYes = names.stream().map(Direction::flaggedBy).toArray(Direction[]::new);
     currencyField =
         layout.currencyField() != Layout.ABSENT || profile.rulesOut(Column.CURRENCY)
@@ -131,6 +199,25 @@ public final class LoneRows {
                 .orElse(Layout.ABSENT);
     layout.currencyColumns().watches().forEach(this::probe);
     layout.currencyColumns().watchesOfOthers().forEach(this::probe);
+  }
+
+  /** With one more field, or null if it can have none of that name. */
+  static @Nullable Layout widen(Layout layout, String name) {
+    try {
+      List<String> names = Stream.concat(layout.header().stream(), Stream.of(name)).toList();
+      return new Layout(names, 1, layout.profile(), Medium.BATCH, true);
+    } catch (Misread _) {
+      return null;
+    }
+  }
+
+  /** What a status or an operation says depends on its name. */
+  private String roleOf(int field) {
+    return EnumSet.range(Column.FROM_BANK, Column.VERSION).stream()
+        .filter(column -> layout.field(column) == field)
+        .map(Column::name)
+        .findFirst()
+        .orElse(":" + layout.header().get(field));
   }
 
   private void probe(CurrencyWatch watch) {
@@ -149,28 +236,62 @@ public final class LoneRows {
 
   /** The names of the fields that are kept. None names a currency. */
   public List<String> header() {
-    return header;
+    return form.names;
   }
 
   /**
-   * @return null for the image from before an update, which is no news
    * @throws Misread if the row cannot be saved. The bank may still refuse one that passes.
    */
-  public @Nullable Judged judge(List<String> values) {
+  public Judged judge(List<String> values) {
     Row row = new Fields(values);
     Facts facts = factsOf(row);
-    if (facts != null && facts.change() == Change.OLD_IMAGE) return null;
+    boolean isOld = facts != null && facts.change() == Change.OLD_IMAGE;
     String currency = "";
-    if (facts != null) {
+    if (facts != null && !isOld) {
       if (verdicts.size() == MOST_VERDICTS) verdicts.clear();
       currency = verdicts.computeIfAbsent(clues(row), _ -> verdict(values));
     }
-    if (!profile.ibanBanks().isEmpty()) requireBanks(row);
+    if (!profile.ibanBanks().isEmpty() && !isOld) requireBanks(row);
     String[] cells = new String[kept.length];
     for (int at = 0; at < cells.length; at++) {
       cells[at] = kept[at] == direction ? plainSide(row) : values.get(kept[at]);
+      if (isOld) cells[at] = asDelete(kept[at], cells[at]);
     }
-    return new Judged(Arrays.asList(cells), currency, facts);
+    return new Judged(
+        form,
+        Arrays.asList(cells),
+        mayShareFlags(row) ? kind : kind + form.roles,
+        currency,
+        facts,
+        facts != null && (isOld || facts.change() == Change.UPDATE) ? name(row, facts) : List.of(),
+        isNet && facts != null && facts.version() != Facts.NO_VERSION);
+  }
+
+  private boolean mayShareFlags(Row row) {
+    if (besideAFlag.isEmpty()) return true;
+    Standing alone = standings.getFirst();
+    Standing beside = besideAFlag.getFirst();
+    return alone.knows(row) && beside.knows(row) && alone.of(row) == beside.of(row);
+  }
+
+  private String asDelete(int field, String value) {
+    for (Standing standing : standings) {
+      if (standing.field == field) return standing.isOperation() ? "delete" : value;
+    }
+    return field == updateFlag ? "false" : value;
+  }
+
+  /** Only the bank knows the members, so this has an account wherever that may count. */
+  private List<String> name(Row row, Facts facts) {
+    boolean byAccount = profile.idScope().contains(Scope.ACCOUNT);
+    boolean byPayer = byAccount || profile.outsiders() || !profile.ibanBanks().isEmpty();
+    boolean swapped = facts.swapped();
+    return List.of(
+        row.bare(layout.field(swapped ? Column.TO_BANK : Column.FROM_BANK)),
+        (facts.negated() ? -signOf(row) : signOf(row)) < 0 ? "-" : "",
+        profile.idScope().contains(Scope.DAY) ? String.valueOf(facts.day()) : "",
+        byPayer ? row.bare(layout.field(swapped ? Column.TO_ACCOUNT : Column.FROM_ACCOUNT)) : "",
+        byAccount ? row.bare(layout.field(swapped ? Column.FROM_ACCOUNT : Column.TO_ACCOUNT)) : "");
   }
 
   private @Nullable Facts factsOf(Row row) {
@@ -184,6 +305,10 @@ public final class LoneRows {
 
   /** Only the bank knows who owns a row, and refuses one of its own that lacks its id. */
   private @Nullable Facts read(Meaning by, Row row) {
+    return by.read(row, signOf(row), false, false);
+  }
+
+  private int signOf(Row row) {
     String amount = row.bare(layout.field(Column.AMOUNT));
     int sign = 0;
     boolean minus = false;
@@ -193,7 +318,7 @@ public final class LoneRows {
       minus |= "-\u2212(".indexOf(amount.charAt(at)) >= 0;
       if (amount.charAt(at) >= '1' && amount.charAt(at) <= '9') sign = 1;
     }
-    return by.read(row, minus ? -sign : sign, false, false);
+    return minus ? -sign : sign;
   }
 
   private boolean isDeclaredSkipped(Row row) {
@@ -277,7 +402,7 @@ public final class LoneRows {
       if (mark != null
           && mark.direction() == Direction.CREDIT
           && !values.get(field).strip().equalsIgnoreCase("i")
-          && !NAMES_NO_SIDE.test(Row.simplify(layout.header().get(field)))) {
+          && !isNoSide(layout.header().get(field), values.get(field).strip())) {
         spelledOut.set(field, mark.pairs() == 0 ? "cr" : "credit");
       } else if (field != direction
           && Feed.mayDelete(layout.header().get(field), values.get(field).strip())) {
@@ -292,6 +417,12 @@ public final class LoneRows {
           Doubt.CURRENCY_COLUMN, row.line(), show(inAFile) + " may be the amount's currency");
     }
     return currency;
+  }
+
+  /** Whether a field's name explains a value that would otherwise mark a credit. */
+  private static boolean isNoSide(String name, String value) {
+    String words = BETWEEN_WORDS.matcher(name).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
+    return NAMES_A_GRADE.test(words) || (value.length() <= 3 && NAMES_A_PLACE.test(words));
   }
 
   private String currencyOf(Row row, int copies) {
