@@ -384,6 +384,14 @@ class GuardsTest extends OneBank {
   }
 
   @Test
+  void inATopicADIsDoubtedWhateverItsNeighbours() {
+    String records = csv(",transaction_id,op", "a,x,b,y,5,1,I", "a,x,b,y,5,2,D");
+    String offsets = Load.OF_TOPIC + "t:0 0 1 t";
+    assertThrows(BadBatch.class, () -> bank.post(records, "Load", offsets));
+    assertEquals(1, bank.post(records.replace("2,D", "1,D"), "Load", offsets).corrected());
+  }
+
+  @Test
   void deletesThatShowWhatTheyAreNeedNoDeclaration() {
     String op = ",booking_date,transaction_id,op";
     assertEquals(1, bank.post(csv(op, "a,x,b,y,5,@0,1,I", "a,x,b,y,5,@0,2,D")).skipped());
