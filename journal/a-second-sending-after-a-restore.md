@@ -2,7 +2,7 @@
 
 **Found by** the fixer of RB1, from reading.
 
-**How it showed.** A profile skipped rows with no ids. It was put right, and they were sent again under a new key. All that came after the backup. After a restore the runbook declares today's profile first, so both batches were saved.
+**How it showed.** A profile skipped rows with no ids. It was put right, and they were sent again under a new key. All that came after the backup. After a restore the runbook declared today's profile first, so both batches were saved.
 
 **Cause.** Only keys name such rows, and the receipt that said "skipped" was lost.
 

@@ -66,6 +66,12 @@ class AfterALossTest {
       succeed("start", dir, "north-1");
       awaitRefusal("had at least 1 rows", "status", dir, "--check");
 
+      Request ofAnother =
+          batch
+              .withHeader("Source", "cards")
+              .withHeader("Dry-Run", "true")
+              .withHeader("Profile", "{\"statuses\":{\"HELD\":\"none\"}}");
+      north.ask("north-1", ofAnother).orFail();
       Reply misread = north.ask("north-1", batch);
       assertEquals(503, misread.status(), misread.text());
       assertContains(misread.text(), "Declare the source default again");

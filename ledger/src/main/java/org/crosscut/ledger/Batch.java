@@ -97,6 +97,27 @@ record Batch(
     }
   }
 
+  /** One with no rows, from a source that can have no profile. */
+  static Batch empty(boolean guarded, byte[] keyDigest, Members members) {
+    Sender nobody =
+        new Sender(
+            Terms.EARLIER_RELEASE, 0, Set.of(), false, false, Unchecked.REFUSE, Recovery.NONE);
+    return new Batch(
+        guarded,
+        keyDigest,
+        0,
+        "",
+        nobody,
+        Way.KEYS,
+        null,
+        null,
+        members.names().size(),
+        members.left().size(),
+        0,
+        Prefix.EMPTY,
+        new byte[0]);
+  }
+
   static Batch read(ByteReader in, boolean guarded) {
     byte[] keyDigest = in.readRaw(KEY_DIGEST_BYTES);
     long bodyDigest = in.readLong();
@@ -120,6 +141,16 @@ record Batch(
         in.readVarInt(),
         new Prefix(in.readVarInt(), in.readLong()),
         in.readBytes());
+  }
+
+  int payments() {
+    ByteReader in = new ByteReader(rows);
+    Transfer row = new Transfer();
+    int payments = 0;
+    for (int index = 0; index < count; index++) {
+      if (!row.read(rows, in, index).isVoid && row.payment) payments++;
+    }
+    return payments;
   }
 
   @Override

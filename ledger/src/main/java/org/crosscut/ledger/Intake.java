@@ -2,7 +2,9 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -10,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.BatchParser.Parsed;
@@ -40,6 +43,18 @@ public final class Intake {
   private static final int HEAP_BYTES_A_BYTE_OF_CSV = 24;
 
   private static final int MAX_PROFILE_CHARS = 1 << 18;
+
+  private static final Set<String> PLAIN_COLUMNS =
+      Set.of(
+          "from_bank",
+          "from_account",
+          "to_bank",
+          "to_account",
+          "amount",
+          "currency",
+          "booking_date",
+          "transaction_id",
+          "version");
 
   private final Ledger ledger;
   private final GroupCommit log;
@@ -154,6 +169,35 @@ public final class Intake {
             terms.during(new Recovery(Recovery.Turn.AGAIN, false)));
   }
 
+  /** For a new key whose batch may first have been sent before its source's last declaration. */
+  public void refuseIfFormerProfileSavesMore(String key, byte[] csv, Terms terms) {
+    if (terms.file() != null || ledger.find(RowNames.ofKey(key)) != null) return;
+    Sources.Stored now = ledger.source(terms.source());
+    int payments = payments(csv, terms, now);
+    if (payments >= 0 && payments(csv, terms, now.former()) > payments) {
+      throw new Refused(
+          Refusal.of(
+              Refusal.ORDER,
+              "this source was declared again after a restore, and now skips rows of this batch that were"
+                  + " payments before. Declare it as it was when the batch was first sent. If it is so"
+                  + " already, send the header In-Order: true"));
+    }
+  }
+
+  /** By that profile, or -1 if it cannot read the batch. */
+  private int payments(byte[] csv, Terms terms, Sources.Stored profile) {
+    try {
+      return withRoom(
+          csv,
+          () ->
+              BatchParser.parse(ledger.members(), true, "", csv, terms, profile, null)
+                  .batch()
+                  .payments());
+    } catch (BadBatch _) {
+      return -1;
+    }
+  }
+
   /** Whether rows that another batch has saved would be saved again: only a new key names them. */
   public boolean takesAllAsNew(String key, byte[] csv, Terms terms) {
     return ledger.find(RowNames.ofKey(key)) == null
@@ -173,6 +217,35 @@ public final class Intake {
     String kept = profile.toJson();
     log.commit(new Entry.Source(Terms.sourceName(source), kept, profile.disjointFrom()).encode());
     return kept;
+  }
+
+  /** Has every voter know a fact for a week. It is an empty batch's key, which any level takes. */
+  public void note(String fact) {
+    if (log.commit(Batch.empty(isGuarded(), keyOf(fact), ledger.members()).encode())
+        instanceof Verdict.Unsaved(Refusal refusal)) {
+      throw new Unavailable(refusal.detail() + "; send this again");
+    }
+  }
+
+  /** By this node's ledger. */
+  public boolean isNoted(String fact) {
+    return ledger.find(keyOf(fact)) != null;
+  }
+
+  /** No header can hold a line's end. */
+  private static byte[] keyOf(String fact) {
+    return RowNames.ofKey("\n" + fact);
+  }
+
+  /** Whether a batch has only columns that need no profile, and no minus. */
+  public static boolean speaksForItself(byte[] csv) {
+    CsvScanner row = new CsvScanner(csv);
+    if (!row.next()) return true;
+    List<String> header = IntStream.range(0, row.fields()).mapToObj(row::text).toList();
+    int amount = header.indexOf("amount");
+    boolean plain = PLAIN_COLUMNS.containsAll(header);
+    while (plain && row.next()) plain = !row.bare(amount).startsWith("-");
+    return plain;
   }
 
   /** Gives the ledger this currency, unless it has one. */

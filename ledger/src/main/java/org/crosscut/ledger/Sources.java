@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Sources = count:varint (name:string position:varint profile:string){count}
  *           count:varint (name:string disjointFrom:Sources){count}
  *           [count:varint name:string{count}]          once guarded: the numbered ones
+ *           [former:string*]                            and each profile's predecessor
  * </pre>
  */
 final class Sources {
@@ -28,15 +29,22 @@ final class Sources {
 
   /** A profile, and the position at which it was logged. */
   static final class Stored {
-    static final Stored NONE = new Stored("{}", 0);
+    static final Stored NONE = new Stored("{}", 0, "{}");
 
     private final String json;
     private final long position;
+    private final String former;
     private volatile @Nullable Profile profile;
 
-    private Stored(String json, long position) {
+    private Stored(String json, long position, String former) {
+      this.former = former;
       this.json = json;
       this.position = position;
+    }
+
+    /** The last different one that its source had. */
+    Stored former() {
+      return new Stored(former, position, former);
     }
 
     long position() {
@@ -84,7 +92,11 @@ final class Sources {
   }
 
   void set(Entry.Source source, long position) {
-    profiles.put(source.name(), new Stored(source.profile(), position));
+    Stored old = get(source.name());
+    profiles.put(
+        source.name(),
+        new Stored(
+            source.profile(), position, old.json.equals(source.profile()) ? old.former : old.json));
     declare(source.name(), source.disjointFrom());
   }
 
@@ -113,6 +125,7 @@ final class Sources {
     if (guarded) {
       out.writeVarInt(numbered.size());
       numbered.forEach(out::writeString);
+      profiles.values().forEach(stored -> out.writeString(stored.former));
     }
   }
 
@@ -121,11 +134,14 @@ final class Sources {
     for (int left = in.readVarInt(); left > 0; left--) {
       String name = in.readString();
       long position = in.readVarLong();
-      profiles.put(name, new Stored(in.readString(), position));
+      String json = in.readString();
+      profiles.put(name, new Stored(json, position, json));
     }
     for (int left = in.readVarInt(); left > 0; left--) {
       disjointFrom.put(in.readString(), Entry.readSources(in));
     }
     for (int left = guarded ? in.readVarInt() : 0; left > 0; left--) numbered.add(in.readString());
+    if (guarded)
+      profiles.replaceAll((_, stored) -> new Stored(stored.json, stored.position, in.readString()));
   }
 }

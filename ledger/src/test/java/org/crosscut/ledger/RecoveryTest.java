@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.Recovery.Turn;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +89,39 @@ class RecoveryTest extends OneBank {
     send(Turn.LAST_LOST, change("update", 2, 1));
     send(Turn.UNSURE, change("update", 2, 2));
     assertEquals(Map.of("v>a:y", 3f, "x1>a:y", 3f, "x2>a:y", 2f), bank.graph());
+  }
+
+  @Test
+  void aBatchThatTheFormerProfileSavedIsNotSkipped() throws IOException {
+    bank.post(csv("", "a,x,a,y,1"));
+    for (String meaning : List.of("payment", "none", "none")) {
+      bank.intake.declare("default", "{\"statuses\": {\"AUTH\": \"" + meaning + "\"}}");
+    }
+    bank.restart();
+    byte[] early = csv(",status", "a,x,a,y,1,AUTH").getBytes(UTF_8);
+    assertRefused(
+        "order", () -> bank.intake.refuseIfFormerProfileSavesMore("k", early, Terms.NONE));
+    bank.intake.refuseIfFormerProfileSavesMore(
+        "k", csv(",status", "a,x,a,y,1,failed").getBytes(UTF_8), Terms.NONE);
+  }
+
+  @Test
+  void aDeclarationIsNotedInAnEntryThatTheLastReleaseReads() throws IOException {
+    bank.mayGuard = false;
+    bank.intake.note("declared");
+    bank.restart();
+    assertEquals(
+        List.of(true, false), List.of(bank.intake.isNoted("declared"), bank.intake.isNoted("not")));
+    assertEquals(4, Envelope.version(bank.entries.getLast()));
+  }
+
+  @Test
+  void onlyAPlainBatchNeedsNoProfile() {
+    List<String> batches =
+        List.of(ids("a,x,a,y,1,@0,T"), ids("a,x,a,y,-1,@0,T"), csv(",status", "a,x,a,y,1,pending"));
+    assertEquals(
+        List.of(true, false, false),
+        batches.stream().map(csv -> Intake.speaksForItself(csv.getBytes(UTF_8))).toList());
   }
 
   @Test

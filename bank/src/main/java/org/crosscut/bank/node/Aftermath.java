@@ -4,11 +4,8 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
 import org.crosscut.base.Levels;
-import org.crosscut.base.Unavailable;
-import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Receipt;
@@ -16,7 +13,6 @@ import org.crosscut.ledger.Recovery;
 import org.crosscut.ledger.Recovery.Turn;
 import org.crosscut.ledger.Terms;
 import org.crosscut.protocol.control.BankState;
-import org.crosscut.site.http.ApiError;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 record Aftermath(
     Voter<BankState, ?, ?> voter, Ledger ledger, LedgerMarks marks, Positions positions) {
   private static final Duration LOOK = Duration.ofMillis(100);
-
-  /** A restored bank that is in touch with the hub has heard from it after so many. */
-  private static final int LOOKS = 30;
 
   void start() {
     voter
@@ -50,29 +43,8 @@ record Aftermath(
         .orElseGet(() -> CompletableFuture.completedFuture(new byte[0]));
   }
 
-  /** Profiles go back with the log, and a batch that one of them misreads would use up its key. */
-  void requireKnownProfile(String source) {
-    long declaredAt = ledger.declaredAt(source);
-    for (int look = 0; declaredAt > 0 && marks.isUnexamined(); look++) {
-      if (look == LOOKS) {
-        throw new Unavailable(
-            "this bank was restored, and has yet to hear from the hub whether it has lost a change of this source's profile; send the batch again shortly");
-      }
-      LockSupport.parkNanos(LOOK.toNanos());
-    }
-    BankState.Loss loss = voter.state().unacceptedLoss().orElse(null);
-    Positions.Leap leap = positions.last();
-    if (loss == null || (leap.loss() == loss.id() && declaredAt > leap.to())) return;
-    if (marks
-        .lacked(loss)
-        .map(Mark::context)
-        .filter(had -> !marks.hasProfiles(had.profiles()))
-        .isPresent()) {
-      throw new Unavailable(
-          ("this bank was restored, and has lost a change of its sources' profiles. Declare the source %s again, as it was when"
-                  + " this batch was first sent, and then send the batch again")
-              .formatted(source));
-    }
+  LostProfiles profiles(Intake intake) {
+    return new LostProfiles(voter, ledger, marks, positions, intake);
   }
 
   /**
@@ -103,36 +75,13 @@ record Aftermath(
   Receipt submit(Intake intake, String key, byte[] csv, Terms terms) {
     // The leap tells the backup's receipts, which stand, from those given since.
     if (voter.log().isLeader()) leap().exceptionally(_ -> new byte[0]).join();
+    profiles(intake).requireNoneSkippedEarly(key, csv, terms);
     Receipt first = intake.submit(key, csv, terms);
     boolean wasSaved = first.replayed() || (terms.part() != null && first.repeated() > 0);
     if (wasSaved && terms.recovery().turn() == Turn.IN_ORDER && terms.file() == null) {
       intake.putUpdatesBack(csv, terms);
     }
-    return readAgain(first, intake, key, csv, terms);
-  }
-
-  /**
-   * No watermark tells of a profile that changed in the last second before the loss. So a batch
-   * whose rows a profile has skipped since the loss is read once more, if that saves no row twice.
-   */
-  private Receipt readAgain(Receipt first, Intake intake, String key, byte[] csv, Terms terms) {
-    if (!first.replayed() || first.skipped() == 0 || voter.state().unacceptedLoss().isEmpty())
-      return first;
-    voter.log().awaitCurrent();
-    if (first.position() < positions.last().to()) return first;
-    long declaredAt = ledger.declaredAt(terms.source());
-    if (declaredAt < first.position()) return first;
-    Receipt now = intake.preview(csv, terms.during(Recovery.NONE), false).receipt();
-    if (now.skipped() >= first.skipped() || now.corrected() > 0) return first;
-    String again = new Sha256().add(key).hex() + " read again";
-    boolean savedSince = ledger.watermark().position() > first.position();
-    if (now.repeated() < first.changes() + first.repeated()
-        || (savedSince && intake.takesAllAsNew(again, csv, terms))) {
-      throw new ApiError(
-          409,
-          "under the restored profile, this key has skipped rows that are now payments, and without ids they might count twice. Unless another batch has saved them, send only the skipped ones, under a new key");
-    }
-    return intake.submit(again, csv, terms);
+    return profiles(intake).readAgain(first, key, csv, terms);
   }
 
   /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */

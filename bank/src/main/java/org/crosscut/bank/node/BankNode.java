@@ -77,7 +77,7 @@ public final class BankNode {
       intake.beforeOutsiders(role::requireKnownMembers);
       currency.start(node, voter.log(), intake);
       new TransferRoutes(api, voter, intake, role.aftermath(voter)).add(api);
-      new SourceRoutes(voter, ledger, intake).add(api);
+      new SourceRoutes(voter, ledger, intake, role.aftermath(voter).profiles(intake)).add(api);
       new AccountRoutes(voter, servedClusterings, tables, flows, role.desk()).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);

@@ -1,20 +1,15 @@
 package org.crosscut.bank.node;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.crosscut.bank.node.WatermarkSeal.Context;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
 import org.crosscut.base.Unavailable;
-import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Watermark;
 import org.crosscut.net.raft.VoterSet;
@@ -84,23 +79,6 @@ final class LedgerMarks {
                 voter.log().lastOverrule().orElse(null), origin.standing().copy()));
   }
 
-  /** Whether the profiles are those of that digest, but for sources that were added after them. */
-  boolean hasProfiles(long digest) {
-    Map<String, String> profiles = new TreeMap<>(ledger.profiles());
-    while (digestOf(profiles) != digest) {
-      if (profiles.isEmpty()) return false;
-      profiles.remove(
-          Collections.max(profiles.keySet(), Comparator.comparingLong(ledger::declaredAt)));
-    }
-    return true;
-  }
-
-  private static long digestOf(Map<String, String> profiles) {
-    Sha256 digest = new Sha256();
-    profiles.forEach((source, json) -> digest.add(source).add(json));
-    return HexFormat.fromHexDigitsToLong(digest.hex(), 0, 16);
-  }
-
   /** The entry that takes positions past the history that this loss gave up. */
   byte[] leapPast(BankState.Loss loss) {
     Optional<Mark> lost = lacked(loss);
@@ -163,7 +141,7 @@ final class LedgerMarks {
               highestPosition(lost),
               lost.map(Mark::context)
                   .map(Context::profiles)
-                  .orElseGet(() -> digestOf(ledger.profiles())));
+                  .orElseGet(() -> ProfileDigest.of(ledger.profiles())));
       long voters = here.voter.log().voters().number();
       return seal.seal(
           new Mark(now, open.map(BankState.Loss::id).orElse(0L), origin.age(), voters, context));

@@ -20,7 +20,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** What a bank keeps so as to count each transfer once: its sources' profiles, loads and names. */
-record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake) {
+record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake, LostProfiles profiles) {
   private static final Set<Role> INGEST_OR_ADMIN = Set.of(Role.INGEST, Role.ADMIN);
 
   void add(Api api) {
@@ -67,7 +67,7 @@ record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake) {
 
   private void declare(Context request) throws IOException {
     String json = new String(TransferRoutes.body(request), UTF_8);
-    Api.json(request, Json.MAPPER.readTree(intake.declare(request.pathParam("source"), json)));
+    Api.json(request, Json.MAPPER.readTree(profiles.declare(request.pathParam("source"), json)));
   }
 
   private void limit(Context request) {

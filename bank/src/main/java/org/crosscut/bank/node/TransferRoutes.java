@@ -77,12 +77,12 @@ final class TransferRoutes {
 
   private void take(Context request) throws IOException {
     Terms sent = Terms.read(request::header);
-    aftermath.requireKnownProfile(sent.source());
+    byte[] csv = body(request);
+    aftermath.profiles(intake).requireKnown(sent, csv);
     String key = request.header("Idempotency-Key");
     Terms terms =
         sent.during(aftermath.recovery(sent, key, Terms.flag(request::header, "In-Order")));
     if (Terms.flag(request::header, "Dry-Run")) {
-      byte[] csv = body(request);
       voter.log().awaitCurrent();
       Api.json(request, intake.preview(csv, terms, Terms.flag(request::header, "Check-Reversals")));
       return;
@@ -91,7 +91,7 @@ final class TransferRoutes {
       throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
     }
     try {
-      acknowledge(request, aftermath.submit(intake, key, body(request), terms));
+      acknowledge(request, aftermath.submit(intake, key, csv, terms));
     } catch (BadBatch e) {
       refused.labelValues(Refusal.BAD_BATCH).inc();
       throw e;
