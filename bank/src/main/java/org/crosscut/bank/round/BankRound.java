@@ -40,8 +40,7 @@ public record BankRound(RoundSpec spec, int bank) {
       SpareMemory.OF_PROCESS.reclaimHeap();
       try (FlowSearch flows =
           new FlowSearch(spec, bank, team.rank(), brief.flows(), courier, voters)) {
-        Optional<BankResult> result =
-            new Closing(built, post, voters, progress).run(brief.earlier());
+        Optional<BankResult> result = new Closing(built, post, voters, progress, brief).run();
         List<String> blocks = opening.blockFiles();
         return result.map(found -> found.withBlocks(blocks).withFlows(flows.await()));
       }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.flows.FlowBrief;
 import org.crosscut.bank.rings.RingMemory;
+import org.crosscut.base.Levels;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
@@ -18,14 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param earlier the bank's last label table, if it has one that can be read
  * @param blocks the files of its {@link KeptBlocks}, or none
  * @param flows null if the bank does not search for flows; only rank 0 needs it
+ * @param incomeKey for exact comparisons of sums with peers; null below {@link Levels#GUARDS}
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record Brief(
     long cut,
     int accounts,
     Greeting greeting,
     @Nullable Earlier earlier,
     List<String> blocks,
-    @Nullable FlowBrief flows) {
+    @Nullable FlowBrief flows,
+    byte @Nullable [] incomeKey) {
   /**
    * A stored label table, and the round that made it.
    *
@@ -60,16 +64,17 @@ public record Brief(
         Greeting.of(secret, spec.round(), snapshot.position()),
         earlier,
         blocks,
-        null);
+        null,
+        spec.level() >= Levels.GUARDS ? Greeting.keyFor("income", secret, spec.round()) : null);
   }
 
   public Brief forRank(int rank) {
     if (rank == 0 || earlier == null) return this;
     Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0]);
-    return new Brief(cut, accounts, greeting, less, blocks, null);
+    return new Brief(cut, accounts, greeting, less, blocks, null, null);
   }
 
   public Brief withFlows(@Nullable FlowBrief search) {
-    return new Brief(cut, accounts, greeting, earlier, blocks, search);
+    return new Brief(cut, accounts, greeting, earlier, blocks, search, incomeKey);
   }
 }

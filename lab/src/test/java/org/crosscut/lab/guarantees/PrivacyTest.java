@@ -84,6 +84,8 @@ class PrivacyTest {
           "ghost-support",
           "ghost-labels",
           "credits",
+          "equal-ask",
+          "equal-answer",
           "flow-ask-1",
           "flow-ask-2",
           "flow-ask-3",

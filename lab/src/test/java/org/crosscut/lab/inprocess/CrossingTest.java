@@ -50,7 +50,8 @@ class CrossingTest extends Rounds {
 
     Switchboard others = new Switchboard();
     withManyClusters(data, false).attempt(others, site -> site == banks ? 3 : 1 + site % 3);
-    Predicate<Message> afterAlignment = message -> !message.kind().equals("align");
+    // Only alignment and the tests of the mirrors' own sums may depend on mirrors.
+    Predicate<Message> afterAlignment = message -> !message.kind().matches("align|equal-.*");
     assertTrue(bodies(links, afterAlignment).equals(bodies(others, afterAlignment)));
   }
 

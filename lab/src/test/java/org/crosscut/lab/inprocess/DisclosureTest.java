@@ -37,6 +37,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.Credits;
+import org.crosscut.protocol.wire.EqualityTests;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.Topics;
@@ -175,7 +176,9 @@ class DisclosureTest extends Rounds {
             "ghost-support",
             GhostLabels.TOPIC,
             LabelChanges.TOPIC,
-            Credits.TOPIC),
+            Credits.TOPIC,
+            EqualityTests.QUESTION_TOPIC,
+            EqualityTests.ANSWER_TOPIC),
         links.messages().stream()
             .filter(message -> message.from() != HUB && message.to() != HUB)
             .map(Message::kind)

@@ -155,7 +155,6 @@ class RingAnswersTest {
   }
 
   @Test
-  @KnownBug("banks compare rounded sums, so a mirror that is off by under 0.8% may pass")
   void incomeWhoseMirrorIsSlightlyOffIsUnknown() {
     ringBesideTowns();
     for (int end : List.of(RING, RING + 1)) {

@@ -32,13 +32,14 @@ import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
 /** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
-public record Closing(BuiltShare built, Post post, Voters voters, Progress progress) {
+public record Closing(BuiltShare built, Post post, Voters voters, Progress progress, Brief brief) {
   /**
    * The labels are stored while the hub checks the sums. Collective.
    *
    * @return present at rank 0
    */
-  public Optional<BankResult> run(Brief.@Nullable Earlier earlier) {
+  public Optional<BankResult> run() {
+    Brief.Earlier earlier = brief.earlier();
     progress.stage("label table");
     post.map().takeIdsBack();
     try (TableDraft table =
@@ -127,7 +128,7 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
         progress.stage("rings");
         List<Member> members = table.label(idOfRow, candidateOfRow(list));
         post.tellHub(RingOverlaps.TOPIC, () -> overlaps(members, memory).encode());
-        return evidence.await().conclude(members);
+        return evidence.await().conclude(members, brief.incomeKey());
       }
     }
   }

@@ -22,6 +22,7 @@ import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Shards.Received;
 import org.crosscut.ledger.Shards.Total;
 import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exact amounts that the bank's own members of ring candidates paid and received. The share has
@@ -124,7 +125,7 @@ final class RingEvidence {
   /**
    * Swaps credits with the peers. At rank 0, returns all members with their payments. Collective.
    */
-  Rings conclude(List<Member> members) {
+  Rings conclude(List<Member> members, byte @Nullable [] incomeKey) {
     List<Pair> allPairs =
         Gathering.atFirstRank(post.team(), pairs, Pair::write, in -> Pair.read(in, true));
     Map<Long, Flow> allFlows = gather(flows);
@@ -132,7 +133,8 @@ final class RingEvidence {
     TreeMap<Integer, Sum> bySeat = new TreeMap<>();
     gather(credits).values().forEach(credit -> bySeat.put(credit.member(), credit.paid()));
     if (post.team().rank() == 0) {
-      RingIncome income = new RingIncome(post);
+      RingIncome income =
+          new RingIncome(post, incomeKey == null ? null : new ExactIncome(post, incomeKey));
       income.tell(watched, bySeat);
       doubt(
           allFlows, income.hear(memberRows, (row, peer) -> of(allMirrored, row, peer).received()));

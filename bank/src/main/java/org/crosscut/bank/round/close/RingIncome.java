@@ -15,14 +15,17 @@ import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Ring.Sum;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Credits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the members of ring candidates received from other banks. A bank has the exact amounts only
  * from mirrors, of which any may be missing or early. So the paying bank sends {@link Credits}, and
  * an amount counts as known only if it fits them. A sum here counts payments less reversals, also
  * in pairs that cancel. Rank 0 does it all.
+ *
+ * @param exact null in a round with banks that know only the rounded sums
  */
-record RingIncome(Post post) {
+record RingIncome(Post post, @Nullable ExactIncome exact) {
   /** A peer that pays the member in a row, and whether the mirrors have what it has saved. */
   record Payer(int row, int peer, boolean isConfirmed) {}
 
@@ -36,6 +39,7 @@ record RingIncome(Post post) {
       Credits credits = new Credits(end - first);
       bySeat.subMap(first, end).forEach((seat, sum) -> add(credits, seat - first, sum));
       post.courier().send(peer, Credits.TOPIC, credits.encode());
+      if (exact != null) exact.expect(peer, List.copyOf(bySeat.subMap(first, end).values()));
     }
   }
 
@@ -60,18 +64,29 @@ record RingIncome(Post post) {
             .mapToObj(peer -> new Courier.From(peer, Credits.TOPIC))
             .toList();
     List<byte[]> heard = post.courier().receiveAll(awaited);
-    List<Payer> payers = new ArrayList<>();
+    List<BitSet> fitting = new ArrayList<>();
     for (int i = 0; i < heard.size(); i++) {
       int peer = awaited.get(i).site();
       int[] rows = post.map().paid(peer);
       int[] places = placesByPeer.get(peer);
       Credits own = new Credits(rows.length);
-      for (int place : places) {
-        add(own, place, mirrored.apply(rows[place], peer));
-      }
+      List<Sum> sums =
+          IntStream.of(places).mapToObj(place -> mirrored.apply(rows[place], peer)).toList();
+      for (int at = 0; at < places.length; at++) add(own, places[at], sums.get(at));
       Set<Integer> confirmed = own.confirmedBy(heard.get(i));
-      for (int place : places) {
-        payers.add(new Payer(rows[place], peer, confirmed.contains(place)));
+      BitSet fits = new BitSet();
+      for (int at = 0; at < places.length; at++) fits.set(at, confirmed.contains(places[at]));
+      fitting.add(fits);
+      if (exact != null) exact.ask(peer, sums, fits);
+    }
+    if (exact != null) exact.settle();
+    List<Payer> payers = new ArrayList<>();
+    for (int i = 0; i < heard.size(); i++) {
+      int peer = awaited.get(i).site();
+      int[] rows = post.map().paid(peer);
+      int[] places = placesByPeer.get(peer);
+      for (int at = 0; at < places.length; at++) {
+        payers.add(new Payer(rows[places[at]], peer, fitting.get(i).get(at)));
       }
     }
     return payers;
