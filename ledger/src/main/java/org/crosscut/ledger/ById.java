@@ -52,6 +52,9 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   private int[] standing = {};
 
   private final Int2ObjectMap<Revision> revisions = new Int2ObjectLinkedOpenHashMap<>();
+  /** Unknown names that are deleted out of turn, since their rows may be lost and yet to come. */
+  private final Int2ObjectMap<Revision> onlyMarked = new Int2ObjectLinkedOpenHashMap<>(0);
+
   private final Transfer earlier = new Transfer();
 
   ById(LedgerState state, Batch batch) {
@@ -96,14 +99,9 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   /** Decides a row whose name is unknown, and says whether that is recorded. */
   final boolean decideNew(int slot, Transfer row) {
-    // The row that a delete is meant for may be lost, and yet to come again.
-    boolean awaitsItsRow =
-        row.role != Role.MIRROR
-            && corrects(row)
-            && batch.sender().recovery().turn() == Recovery.Turn.UNSURE;
     // With no version, a pending row is not recorded, so that it may come again as booked.
     if (!admission.admits(row)
-        || (!row.payment && row.version == Facts.NO_VERSION && !awaitsItsRow)) {
+        || (!row.payment && row.version == Facts.NO_VERSION )) {
       skipped++;
       return false;
     }
@@ -135,7 +133,14 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   final void mark(int slot, Transfer row, int mark) {
     if (mark == Turns.IN_TURN && savedMark(slot) == mark) return;
     Known known = known(slot, row);
-    if (known != null) revise(slot, row, known).mark = mark;
+    if (known != null) {
+      revise(slot, row, known).mark = mark;
+    } else if (!row.payment && batch.sender().recovery().turn() == Recovery.Turn.UNSURE) {
+      Revision revision = onlyMarked.computeIfAbsent(slot, _ -> new Revision());
+      revision.day = row.day;
+      revision.role = row.role;
+      revision.mark = mark;
+    }
   }
 
   /**
@@ -189,7 +194,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     }
     if (shelf == null) return null;
     SavedRow saved = SavedRow.read(slots.value(slot));
-    boolean erased = saved.payment() && state.books.isErased(shelf.bin);
+    if (saved.isOnlyAMark()) return null;
+ boolean erased = saved.payment() && state.books.isErased(shelf.bin);
     return known(
         revision == null ? saved : saved.withVersion(revision.version), shelf.day, asking, erased);
   }
@@ -282,6 +288,10 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   @Override
   void post(Postings postings) {
     revisions.forEach((slot, revision) -> post(slot, revision, postings));
+    onlyMarked.forEach((slot, revision) -> {
+      if (standing[slot] != NONE || revisions.containsKey((int) slot)) return;
+      SavedRow.onlyAMark(revision.role, revision.mark).write(slots.put(slot, postings.shelf(postings.bin(revision.day), revision.role)));
+    });
     postings.addAll(
         adds,
         row -> {

@@ -98,18 +98,18 @@ final class GuardedById extends ById {
       slotOf[row.index] = slotApart(row);
       found = null;
     }
-    if (isAppliedAgain() && (found == null || !corrects(row))) {
+    int home = found == null ? slotOf[row.index] : found.home;
+ if (turns.leavesAlone(() -> savedMark(home))) {
       repeated++;
       return;
     }
     if (found == null) {
-      decideUnknown(row);
+ if (row.payment && row.role != Role.MIRROR) turns.requireOrder(savedMark(home), row);
+ decideUnknown(row);
     } else {
       decideKnown(found, row);
     }
-    if (corrects(row) && row.role != Role.MIRROR) {
-      mark(found == null ? slotOf[row.index] : found.home, row, turns.mark());
-    }
+    if (corrects(row) || (turns.isReplay() && adds[row.index] > 0)) mark(home, row, turns.mark());
   }
 
   @Override
@@ -135,8 +135,8 @@ final class GuardedById extends ById {
     boolean differs =
         succession == Succession.CORRECTS
             || (succession == Succession.CONFLICTS && batch.file() == null);
-    if (differs && row.role != Role.MIRROR && row.version <= known.version()) {
-      turns.requireOrder(savedMark(found.slot), row);
+    if (differs && row.version <= known.version()) {
+ if (row.role != Role.MIRROR) turns.requireOrder(savedMark(found.slot), row);
       if (turns.rewinds(savedMark(found.slot))) succession = Succession.CORRECTS;
     }
     switch (succession) {

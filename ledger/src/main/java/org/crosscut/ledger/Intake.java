@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -159,14 +160,12 @@ public final class Intake {
         });
   }
 
-  /** Has the updates and deletes of a saved batch stand again, and adds nothing. */
-  public void putUpdatesBack(byte[] csv, Terms terms) {
-    if (!isGuarded()) throw new Refused(LevelCheck.tooEarly(0));
-    var _ =
-        submit(
-            UUID.randomUUID().toString(),
-            csv,
-            terms.during(new Recovery(Recovery.Turn.AGAIN, false)));
+  /** For a batch that was saved out of turn: once puts back what a replay has since undone of it. */
+  public void putBack(String key, byte[] csv, Terms terms) {
+    catchUp.run();
+    byte[] second = Turns.outOfTurn(RowNames.ofKey(key));
+    if (ledger.find(second) == null) return;
+    var _ = submit("\n" + HexFormat.of().formatHex(second), csv, terms.during(new Recovery(Recovery.Turn.AGAIN, false)));
   }
 
   /** For a new key whose batch may first have been sent before its source's last declaration. */

@@ -110,6 +110,9 @@ final class LedgerState implements AutoCloseable {
     }
     Verdict.Saved saved = new Verdict.Saved(batch.bodyDigest(), receipt);
     keys.add(batch.keyDigest(), saved, position);
+    if (batch.way().isById() && batch.sender().recovery().mayBeOutOfTurn()) {
+      keys.add(Turns.outOfTurn(batch.keyDigest()), saved, position);
+    }
     return saved;
   }
 

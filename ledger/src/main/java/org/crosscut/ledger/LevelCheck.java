@@ -56,7 +56,7 @@ final class LevelCheck {
     return right.takenBack == logged.takenBack ? null : tooEarly(0);
   }
 
-  static Refusal tooEarly(long row) {
+  private static Refusal tooEarly(long row) {
     String detail =
         ("this cannot be saved rightly until the bank is at level %d. Upgrade all of its nodes, end"
                 + " any hold on its level, and send it again")

@@ -21,13 +21,17 @@ public record Recovery(Turn turn, boolean redeclared) {
     LAST_LOST,
     /** Its sender says that all are coming again, in their first order. */
     IN_ORDER,
-    /** The same, and it is saved already: it only puts its updates back in their place. */
+    /** The same, and it was saved out of turn: it puts back what the replay has undone. */
     AGAIN;
 
     private static final List<Turn> BY_CODE = List.of(SURE, UNSURE, LAST_LOST, IN_ORDER, AGAIN);
   }
 
-  static Recovery of(int code) {
+  boolean mayBeOutOfTurn() {
+ return turn == Turn.UNSURE || turn == Turn.LAST_LOST;
+ }
+
+ static Recovery of(int code) {
     return new Recovery(Turn.BY_CODE.get(code >> 1), (code & 1) != 0);
   }
 

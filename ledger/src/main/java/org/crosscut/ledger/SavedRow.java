@@ -65,6 +65,15 @@ record SavedRow(
     return new SavedRow(role, banks, false, version, 0, false, 0, 0, new Decimal());
   }
 
+  /** Of a name that is otherwise unknown. No other value is corrected and no payment. */
+  static SavedRow onlyAMark(Role role, int mark) {
+    return new SavedRow(role, 0, true, Facts.NO_VERSION, 0, false, 0, 0, new Decimal(), mark);
+  }
+
+  boolean isOnlyAMark() {
+    return corrected && !payment;
+  }
+
   SavedRow withVersion(long newVersion) {
     return new SavedRow(
         role, banks, corrected, newVersion, written, payment, payer, payee, amount, mark);
@@ -83,7 +92,8 @@ record SavedRow(
     int banks = (flags & BANKS) == 0 ? 0 : in.readVarInt();
     int mark = (flags & MARKED) == 0 ? Turns.IN_TURN : in.readVarInt();
     long version = (flags & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
-    if ((flags & PAYMENT) == 0) return noPayment(role, banks, version).withMark(mark);
+    if ((flags & (PAYMENT | CORRECTED)) == CORRECTED) return onlyAMark(role, mark);
+ if ((flags & PAYMENT) == 0) return noPayment(role, banks, version).withMark(mark);
     int written = (flags & CONVERTED) == 0 ? 0 : in.readInt();
     int payer = role.knowsPayer() ? in.readVarInt() : in.readInt();
     int payee = role.knowsPayee() ? in.readVarInt() : in.readInt();

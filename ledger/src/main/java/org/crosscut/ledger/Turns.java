@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import java.util.HexFormat;
+import java.util.function.IntSupplier;
 import org.crosscut.ledger.Recovery.Turn;
 
 /**
@@ -11,7 +13,10 @@ final class Turns {
   /** The mark of a name whose last change came in its turn. */
   static final int IN_TURN = 0;
 
-  private static final int OF_KEYS = 1;
+  /** That of one which a replay in order has changed, perhaps over a newer batch's change. */
+ private static final int REPLAYED = 1;
+
+ private static final int OF_KEYS = 2;
 
   private final Turn turn;
   private final int sender;
@@ -29,18 +34,36 @@ final class Turns {
         file != null || (part != null && stream != null && stream.next() <= part.rows().last());
   }
 
+  /** A second key, which a batch has if it was saved while its turn was unknown. */
+  static byte[] outOfTurn(byte[] keyDigest) {
+    return RowNames.ofKey("\nout of turn " + HexFormat.of().formatHex(keyDigest));
+  }
+
   private static int markOf(String load) {
     return OF_KEYS + 1 + (load.hashCode() & 0xffffff);
   }
 
-  /** What the batch leaves on each name that it updates. */
+  boolean isReplay() {
+ return mark() == REPLAYED;
+ }
+
+ /** What the batch leaves on each name that it updates, and a replay on each that it adds. */
   int mark() {
-    return turn == Turn.UNSURE ? sender : IN_TURN;
+    return switch (turn) {
+ case SURE, LAST_LOST -> IN_TURN;
+ case IN_ORDER, AGAIN -> REPLAYED;
+ case UNSURE -> sender;
+ };
   }
 
   /** Whether the batch sets such a name back to where it stood in the batch's own time. */
   boolean rewinds(int mark) {
-    return mark != IN_TURN && turn == Turn.IN_ORDER;
+    return turn == Turn.AGAIN || (turn == Turn.IN_ORDER && mark > REPLAYED);
+  }
+
+  /** A saved batch that comes again in its turn only restores what the replay has changed. */
+  boolean leavesAlone(IntSupplier mark) {
+    return turn == Turn.AGAIN && mark.getAsInt() != REPLAYED;
   }
 
   /**
@@ -49,7 +72,7 @@ final class Turns {
    * @throws Refused if it may be the older of the two
    */
   void requireOrder(int mark, Transfer row) {
-    if (mark == IN_TURN || (turn != Turn.UNSURE && turn != Turn.LAST_LOST)) return;
+    if (mark <= REPLAYED || (turn != Turn.UNSURE && turn != Turn.LAST_LOST)) return;
     if (mark == sender && followsItsOwn) return;
     throw new Refused(
         Refusal.ofRow(
@@ -57,7 +80,8 @@ final class Turns {
             row,
             "another batch has changed this id since the bank was restored, and no version says"
                 + " which is newer. Stop the feed, and send all its batches since the backup again,"
-                + " up to its very latest, in their first order and with the header In-Order: true."
+                + " up to its very latest, in their first order, with their keys and the header"
+ + " In-Order: true."
                 + " If none is missing, run 'crosscut accept-loss' and send this one again"));
   }
 }

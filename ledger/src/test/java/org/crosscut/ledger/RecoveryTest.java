@@ -20,7 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Batches that come while a restored bank lacks others. */
 class RecoveryTest extends OneBank {
-  RecoveryTest(@TempDir Path folder) {
+  private static final List<String> KINDS = List.of("1,booked,insert", "1,pending,insert", "1,booked,update", "2,booked,update", "1,pending,update", "1,booked,delete");
+
+ RecoveryTest(@TempDir Path folder) {
     super(folder);
   }
 
@@ -37,42 +39,57 @@ class RecoveryTest extends OneBank {
 
   /** The backup has some of an id's changes, the next are lost, and the feed goes on first. */
   @Test
-  void aReplayEndsAtTheNewestChangeOrIsRefusedWithAdviceThatWorks() throws IOException {
-    SplittableRandom random = new SplittableRandom(1);
-    Map<String, Float> truth = new TreeMap<>();
-    for (int id = 0; id < 300; id++) {
-      List<String> history = new ArrayList<>();
-      for (int at = 0; at < 4; at++) {
-        int amount = random.nextInt(1, 4);
-        String op = at == 0 ? "insert" : at == 3 && random.nextBoolean() ? "delete" : "update";
-        history.add(change(op, id, amount));
-        truth.compute(
-            "x" + id + ">a:y", (_, _) -> op.equals("delete") ? null : (Float) (float) amount);
-      }
-      int kept = random.nextInt(4);
-      int sent = random.nextInt(kept, 5);
-      history.subList(0, kept).forEach(bank::post);
-      Set<Integer> saved = new HashSet<>();
+  void aReplayEndsAsItsHistoryDidOrIsRefusedWithAdviceThatWorks() throws IOException {
+    int id = 0;
+    for (int draw = 0; draw < 6 * 6 * 6; draw++) {
+      List<String> kinds = IntStream.of(draw % 6, draw / 6 % 6, draw / 36).mapToObj(KINDS::get).toList();
+      int first = id++;
       try {
-        for (int at :
-            IntStream.concat(IntStream.range(sent, 4), IntStream.range(kept, sent)).toArray()) {
-          send(Turn.UNSURE, history.get(at));
-          saved.add(at);
-          if (id % 100 == 0) bank.restart();
-        }
-      } catch (Refused refused) {
-        assertEquals(Refusal.ORDER, refused.refusal().cause());
-        for (int at = kept; at < 4; at++) {
-          if (saved.contains(at)) {
-            bank.intake.putUpdatesBack(history.get(at).getBytes(UTF_8), Terms.NONE);
-          } else {
-            send(Turn.IN_ORDER, history.get(at));
+        IntStream.range(0, 3).forEach(at -> send(Turn.SURE, first, kinds, at));
+      } catch (Refused _) {
+        continue;
+      }
+      for (int kept = 0; kept < 3; kept++) {
+        for (int lost = kept + 1; lost <= 3; lost++) {
+          // Nothing shows that an insert is newer than an update of its own row.
+          boolean mayBeSilent = kinds.subList(lost, 3).contains(KINDS.getFirst());
+          int again = id++;
+          boolean refused = isRefused(again, kinds, kept, lost);
+          String story = kinds + " " + kept + " " + lost;
+          if (!refused && !mayBeSilent) assertEquals(amount(first), amount(again), story);
+          for (int from : List.of(kept, 0)) {
+            IntStream.range(from, 3).forEach(at -> send(Turn.IN_ORDER, again, kinds, at));
+            assertEquals(amount(first), amount(again), story);
           }
         }
       }
+      if (draw % 50 == 0) bank.restart();
     }
-    assertEquals(truth, bank.graph());
     bank.replay();
+  }
+
+  private boolean isRefused(int id, List<String> kinds, int kept, int lost) {
+    IntStream.range(0, kept).forEach(at -> send(Turn.SURE, id, kinds, at));
+    try {
+      IntStream.concat(IntStream.range(lost, 3), IntStream.range(kept, lost)).forEach(at -> send(Turn.UNSURE, id, kinds, at));
+      return false;
+    } catch (Refused _) {
+      return true;
+    }
+  }
+
+  private void send(Turn turn, int id, List<String> kinds, int at) {
+    Terms terms = Terms.NONE.during(new Recovery(turn, false));
+    byte[] csv = batch(id, kinds.get(at));
+    if (bank.intake.submit(id + " " + at, csv, terms).replayed()) bank.intake.putBack(id + " " + at, csv, terms);
+  }
+
+  private static byte[] batch(int id, String kind) {
+    return csv(",status,op,transaction_id", "a,x,a,y," + kind + ",T" + id).getBytes(UTF_8);
+  }
+
+  private int amount(int id) {
+    return IntStream.of(1, 2).filter(amount -> bank.intake.preview(batch(id, amount + ",booked,update"), Terms.NONE, false).receipt().repeated() > 0).sum();
   }
 
   @Test
@@ -128,7 +145,7 @@ class RecoveryTest extends OneBank {
   void aSecondSendingOfSkippedRowsIsRefused() {
     String first = csv("", "a,x,a,y,1", "a,x,b,y,2.0");
     send(Turn.UNSURE, first);
-    bank.intake.putUpdatesBack(first.getBytes(UTF_8), Terms.NONE);
+    
     assertRefused("order", () -> send(Turn.UNSURE, first));
     assertRefused("order", () -> send(Turn.IN_ORDER, csv("", "a,x,b,y,2")));
     assertCounts("owned 2", send(Turn.UNSURE, csv("", "a,x,b,y,2", "a,x,a,y,4")));

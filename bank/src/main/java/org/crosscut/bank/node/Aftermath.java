@@ -61,8 +61,8 @@ record Aftermath(
         loss.isPresent()
             && positions.last().to() > 0
             && ledger.declaredAt(terms.source()) > positions.last().to();
-    // A file has no keys, so loading it again under its own word puts it back in its place.
-    if (terms.file() == null ? inOrder : terms.correct())
+    // A file has no keys, and its sender gives the word as for any other doubt.
+    if (terms.file() == null ? inOrder : terms.unchecked() != Terms.Unchecked.REFUSE)
       return new Recovery(Turn.IN_ORDER, redeclared);
     boolean isLast =
         key != null
@@ -77,10 +77,7 @@ record Aftermath(
     if (voter.log().isLeader()) leap().exceptionally(_ -> new byte[0]).join();
     profiles(intake).requireNoneSkippedEarly(key, csv, terms);
     Receipt first = intake.submit(key, csv, terms);
-    boolean wasSaved = first.replayed() || (terms.part() != null && first.repeated() > 0);
-    if (wasSaved && terms.recovery().turn() == Turn.IN_ORDER && terms.file() == null) {
-      intake.putUpdatesBack(csv, terms);
-    }
+    if (first.replayed() && terms.recovery().turn() == Turn.IN_ORDER) intake.putBack(key, csv, terms);
     return profiles(intake).readAgain(first, key, csv, terms);
   }
 

@@ -27,7 +27,7 @@ final class Advice {
               .formatted(bank);
       case Refusal.ORDER ->
           ("another load has changed this id since %s was restored, and no version says which is"
-                  + " newer. Load all files since the backup again with --correct, in their first order,"
+                  + " newer. Load all files since the backup again with --resume, in their first order,"
                   + " up to the very latest.")
               .formatted(bank);
       case Refusal.OTHER_WAY -> otherWay(refusal, bank);
