@@ -52,6 +52,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   private int[] standing = {};
 
   private final Int2ObjectMap<Revision> revisions = new Int2ObjectLinkedOpenHashMap<>();
+
   /** Unknown names that are deleted out of turn, since their rows may be lost and yet to come. */
   private final Int2ObjectMap<Revision> onlyMarked = new Int2ObjectLinkedOpenHashMap<>(0);
 
@@ -100,8 +101,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   /** Decides a row whose name is unknown, and says whether that is recorded. */
   final boolean decideNew(int slot, Transfer row) {
     // With no version, a pending row is not recorded, so that it may come again as booked.
-    if (!admission.admits(row)
-        || (!row.payment && row.version == Facts.NO_VERSION )) {
+    if (!admission.admits(row) || (!row.payment && row.version == Facts.NO_VERSION)) {
       skipped++;
       return false;
     }
@@ -195,7 +195,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     if (shelf == null) return null;
     SavedRow saved = SavedRow.read(slots.value(slot));
     if (saved.isOnlyAMark()) return null;
- boolean erased = saved.payment() && state.books.isErased(shelf.bin);
+    boolean erased = saved.payment() && state.books.isErased(shelf.bin);
     return known(
         revision == null ? saved : saved.withVersion(revision.version), shelf.day, asking, erased);
   }
@@ -290,7 +290,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     revisions.forEach((slot, revision) -> post(slot, revision, postings));
     onlyMarked.forEach((slot, revision) -> {
       if (standing[slot] != NONE || revisions.containsKey((int) slot)) return;
-      SavedRow.onlyAMark(revision.role, revision.mark).write(slots.put(slot, postings.shelf(postings.bin(revision.day), revision.role)));
+      SavedRow.onlyAMark(revision.role, revision.mark)
+          .write(slots.put(slot, postings.shelf(postings.bin(revision.day), revision.role)));
     });
     postings.addAll(
         adds,

@@ -42,7 +42,8 @@ final class DryRun {
           days,
           unmatched.mapToObj(row -> (long) parsed.lines().getInt(row)).toList(),
           run.moved(parsed),
-          run.known());
+          run.known(),
+          run.decision.takenBack);
     } catch (Refused refused) {
       if (refused.refusal().cause().equals(Refusal.STALE_RULES)) {
         throw new Unavailable(refused.refusal().detail() + "; ask again");

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.Copies.Lot;
 import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.store.Decimal;
@@ -24,6 +25,9 @@ final class GuardedByContent extends ByContent {
 
   /** By slot: how many copies leave the totals with non-members, since their bank has joined. */
   private final Int2IntOpenHashMap moved = new Int2IntOpenHashMap();
+
+  /** By slot: how many copies the batch itself still has with non-members. Those do not move. */
+  private final Int2IntOpenHashMap staying = new Int2IntOpenHashMap();
 
   private final Map<Integer, Boolean> comparesEarly = new HashMap<>();
   private final BitSet recorded = new BitSet();
@@ -54,6 +58,13 @@ final class GuardedByContent extends ByContent {
   void find() throws IOException {
     super.find();
     departed.findClaims();
+    if (!hasOutside) return;
+    ByteReader in = new ByteReader(batch.rows());
+    Transfer row = new Transfer();
+    for (int index = 0; index < batch.count(); index++) {
+      if (row.read(batch.rows(), in, index).isVoid || row.again || !row.role.isOutside()) continue;
+      staying.mergeInt(slotOf[index], row.copy - departed.count(row, _ -> true), Math::max);
+    }
   }
 
   @Override
@@ -163,11 +174,14 @@ final class GuardedByContent extends ByContent {
           own.count(stands.and(early))
               + (row.role.knowsPayer() || isFirstOfItsBank ? 0 : asMember));
     }
+    int movable =
+        Math.clamp(
+            (long) former.count(stands) - staying.get(formerSlot), 0, former.count(movable(row)));
     return new Saved(
         own.count(stands),
-        former.count(movable(row)),
+        movable,
         own.count(gone) + former.count(gone.and(lot -> hasJoinedSince(lot, row))),
-        former.count(movable(row).and(early)));
+        Math.min(movable, former.count(movable(row).and(early))));
   }
 
   private Predicate<Lot> movable(Transfer row) {

@@ -99,13 +99,13 @@ final class GuardedById extends ById {
       found = null;
     }
     int home = found == null ? slotOf[row.index] : found.home;
- if (turns.leavesAlone(() -> savedMark(home))) {
+    if (turns.leavesAlone(() -> savedMark(home))) {
       repeated++;
       return;
     }
     if (found == null) {
- if (row.payment && row.role != Role.MIRROR) turns.requireOrder(savedMark(home), row);
- decideUnknown(row);
+      if (row.payment && row.role != Role.MIRROR) turns.requireOrder(savedMark(home), row);
+      decideUnknown(row);
     } else {
       decideKnown(found, row);
     }
@@ -136,7 +136,7 @@ final class GuardedById extends ById {
         succession == Succession.CORRECTS
             || (succession == Succession.CONFLICTS && batch.file() == null);
     if (differs && row.version <= known.version()) {
- if (row.role != Role.MIRROR) turns.requireOrder(savedMark(found.slot), row);
+      if (row.role != Role.MIRROR) turns.requireOrder(savedMark(found.slot), row);
       if (turns.rewinds(savedMark(found.slot))) succession = Succession.CORRECTS;
     }
     switch (succession) {

@@ -1,12 +1,11 @@
 package org.crosscut.ledger;
 
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -160,12 +159,18 @@ public final class Intake {
         });
   }
 
-  /** For a batch that was saved out of turn: once puts back what a replay has since undone of it. */
+  /**
+   * For a batch that was saved out of turn: once puts back what a replay has since undone of it.
+   */
   public void putBack(String key, byte[] csv, Terms terms) {
     catchUp.run();
     byte[] second = Turns.outOfTurn(RowNames.ofKey(key));
     if (ledger.find(second) == null) return;
-    var _ = submit("\n" + HexFormat.of().formatHex(second), csv, terms.during(new Recovery(Recovery.Turn.AGAIN, false)));
+    var _ =
+        submit(
+            "\n" + HexFormat.of().formatHex(second),
+            csv,
+            terms.during(new Recovery(Recovery.Turn.AGAIN, false)));
   }
 
   /** For a new key whose batch may first have been sent before its source's last declaration. */

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param unmatched if asked for, the lines of new reversals whose pair has no payment at the bank
  * @param moved the corrections that take a payment away from a member; release 0.5 gives no list
  * @param known only for a file's batch. Release 0.5 does not say.
+ * @param replaced how many saved payments its rows would take the place of. Nor does it say that.
  */
 public record Preview(
     Receipt receipt,
     List<DayCount> days,
     List<Long> unmatched,
     @Nullable List<Moved> moved,
-    @Nullable Known known) {
+    @Nullable Known known,
+    int replaced) {
   /** A row's line, and the bank that may have a mirror of what it replaces. */
   public record Moved(long line, String bank) {}
 

@@ -28,10 +28,10 @@ public record Recovery(Turn turn, boolean redeclared) {
   }
 
   boolean mayBeOutOfTurn() {
- return turn == Turn.UNSURE || turn == Turn.LAST_LOST;
- }
+    return turn == Turn.UNSURE || turn == Turn.LAST_LOST;
+  }
 
- static Recovery of(int code) {
+  static Recovery of(int code) {
     return new Recovery(Turn.BY_CODE.get(code >> 1), (code & 1) != 0);
   }
 

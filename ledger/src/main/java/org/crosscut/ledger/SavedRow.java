@@ -93,7 +93,7 @@ record SavedRow(
     int mark = (flags & MARKED) == 0 ? Turns.IN_TURN : in.readVarInt();
     long version = (flags & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
     if ((flags & (PAYMENT | CORRECTED)) == CORRECTED) return onlyAMark(role, mark);
- if ((flags & PAYMENT) == 0) return noPayment(role, banks, version).withMark(mark);
+    if ((flags & PAYMENT) == 0) return noPayment(role, banks, version).withMark(mark);
     int written = (flags & CONVERTED) == 0 ? 0 : in.readInt();
     int payer = role.knowsPayer() ? in.readVarInt() : in.readInt();
     int payee = role.knowsPayee() ? in.readVarInt() : in.readInt();

@@ -14,9 +14,9 @@ final class Turns {
   static final int IN_TURN = 0;
 
   /** That of one which a replay in order has changed, perhaps over a newer batch's change. */
- private static final int REPLAYED = 1;
+  private static final int REPLAYED = 1;
 
- private static final int OF_KEYS = 2;
+  private static final int OF_KEYS = 2;
 
   private final Turn turn;
   private final int sender;
@@ -44,16 +44,16 @@ final class Turns {
   }
 
   boolean isReplay() {
- return mark() == REPLAYED;
- }
+    return mark() == REPLAYED;
+  }
 
- /** What the batch leaves on each name that it updates, and a replay on each that it adds. */
+  /** What the batch leaves on each name that it updates, and a replay on each that it adds. */
   int mark() {
     return switch (turn) {
- case SURE, LAST_LOST -> IN_TURN;
- case IN_ORDER, AGAIN -> REPLAYED;
- case UNSURE -> sender;
- };
+      case SURE, LAST_LOST -> IN_TURN;
+      case IN_ORDER, AGAIN -> REPLAYED;
+      case UNSURE -> sender;
+    };
   }
 
   /** Whether the batch sets such a name back to where it stood in the batch's own time. */
@@ -81,7 +81,7 @@ final class Turns {
             "another batch has changed this id since the bank was restored, and no version says"
                 + " which is newer. Stop the feed, and send all its batches since the backup again,"
                 + " up to its very latest, in their first order, with their keys and the header"
- + " In-Order: true."
+                + " In-Order: true."
                 + " If none is missing, run 'crosscut accept-loss' and send this one again"));
   }
 }

@@ -77,7 +77,8 @@ record Aftermath(
     if (voter.log().isLeader()) leap().exceptionally(_ -> new byte[0]).join();
     profiles(intake).requireNoneSkippedEarly(key, csv, terms);
     Receipt first = intake.submit(key, csv, terms);
-    if (first.replayed() && terms.recovery().turn() == Turn.IN_ORDER) intake.putBack(key, csv, terms);
+    if (first.replayed() && terms.recovery().turn() == Turn.IN_ORDER)
+      intake.putBack(key, csv, terms);
     return profiles(intake).readAgain(first, key, csv, terms);
   }
 

@@ -282,6 +282,12 @@ final class Share {
       }
       fates.add(Fates.of(spool.rows(index, file.notes()), batch, preview, receipts, file.hasIds()));
     });
+    boolean replaces =
+        Stream.of(previews).anyMatch(preview -> preview != null && preview.replaced() > 0);
+    // A newcomer's row may have taken the copy of an equal one with a non-member in another batch.
+    if (replaces && !file.hasIds() && spool.batches() > 1 && content.rows(Spool.Kind.OUTSIDE) > 0) {
+      forEachBatch(index -> saveBetween(index, 0, Integer.MAX_VALUE, _ -> {}));
+    }
     return overtaken;
   }
 
@@ -299,7 +305,8 @@ final class Share {
   }
 
   private static Preview withoutLists(Preview preview) {
-    return new Preview(preview.receipt(), List.of(), List.of(), null, preview.known());
+    return new Preview(
+        preview.receipt(), List.of(), List.of(), null, preview.known(), preview.replaced());
   }
 
   private void saveBetween(int index, int from, int to, Consumer<Receipt> onSaved) {

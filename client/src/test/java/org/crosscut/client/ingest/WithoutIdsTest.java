@@ -19,6 +19,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files with no ids are compared exactly, one booking day at a time. */
 class WithoutIdsTest extends Loading {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50_000})
+  void aPaymentToANewcomerLeavesAnEqualOneToANonMember(int rowsBetween) {
+    String first = "a,p,x,q,5,2027-03-01";
+    load(file(",booking_date", first), "--outsiders");
+    banks.seatThird(true);
+    load(
+        file(
+            ",booking_date",
+            first,
+            rows(0, rowsBetween, _ -> ",2027-03-02") + "a,p,c,q,5,2027-03-01"),
+        "--outsiders");
+    assertEquals(5, banks.outside(0, false).intValueExact());
+    assertEquals(rowsBetween + 1, banks.transfers());
+  }
+
   private static final String DATED = ",booking_date";
 
   /** Enough for several batches. */
