@@ -54,6 +54,11 @@ public final class Ledger implements AutoCloseable {
         new Stamper(InstantSource.system(), () -> System.nanoTime() / 1_000_000));
   }
 
+  /** One whose date and running time both follow that clock. */
+  public Ledger(Path folder, List<String> banks, int bank, InstantSource clock) {
+    this(folder, banks, bank, MEMTABLE_ROWS, new Stamper(clock, clock::millis));
+  }
+
   Ledger(Path folder, List<String> banks, int bank, int memtableRows, Stamper stamper) {
     this.stamper = stamper;
     this.scratchFolder = folder.resolve("ledger-scratch");

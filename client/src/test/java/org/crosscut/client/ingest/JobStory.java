@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,9 +21,15 @@ import org.crosscut.ledger.Watermark;
  * A nightly job with drawn habits and options. Its files have standing orders, which are often all
  * that b pays, and payments with x, which is no member, and with c, which joins and leaves. Its
  * operator follows each refusal's advice, and runs a load that has begun again with any option.
+ * Loads are killed, and a window erases dated rows and has their names forgotten.
  */
 final class JobStory extends Loading {
   private static final int NIGHTS = 7;
+  private static final LocalDate FIRST_DAY = LocalDate.of(2027, 3, 1);
+
+  /** Long enough for a story to outlast the three days for which names are kept. */
+  private static final Duration NIGHT = Duration.ofHours(36);
+
   private static final List<String> WORDS = List.of("", "--resume", "--as-new");
 
   enum Columns {
@@ -37,7 +45,11 @@ final class JobStory extends Loading {
     CONSTANT
   }
 
-  private record Payment(int number, int night, String ends, int amount) {}
+  private record Payment(int number, int night, String ends, int amount) {
+    LocalDate day() {
+      return FIRST_DAY.plusDays(night / 2 * 3L);
+    }
+  }
 
   private record Export(int night, List<Payment> rows) {}
 
@@ -67,6 +79,7 @@ final class JobStory extends Loading {
   }
 
   void run() {
+    banks.windowDays = columns == Columns.PLAIN ? 0 : List.of(0, 2, 5).get(random.nextInt(3));
     int joins = random.nextInt(1, NIGHTS + 2);
     for (int night = 0; night < NIGHTS; night++) {
       if (night == joins || night == joins + 3) {
@@ -76,6 +89,8 @@ final class JobStory extends Loading {
       int failing = random.nextInt(5);
       if (failing < 2) {
         interrupted(tonight, failing);
+      } else if (failing == 2) {
+        killed(tonight);
       } else {
         finish(tonight, usualWord);
       }
@@ -83,6 +98,7 @@ final class JobStory extends Loading {
         finish(exports.get(random.nextInt(exports.size())), random.nextBoolean() ? "" : usualWord);
       }
       check();
+      banks.passNight(NIGHT);
     }
   }
 
@@ -114,6 +130,17 @@ final class JobStory extends Loading {
     }
   }
 
+  /** Once or twice, and the load is then run to its end. */
+  private void killed(Export export) {
+    for (int kills = random.nextInt(1, 3); kills > 0; kills--) {
+      steps.append(" kill");
+      banks.killLoads(random.nextLong() | 1);
+      submit(export, usualWord);
+    }
+    banks.killLoads(0);
+    finish(export, random.nextBoolean() ? "" : usualWord);
+  }
+
   private void finish(Export export, String word) {
     submit(export, word);
     held.addAll(export.rows);
@@ -127,7 +154,9 @@ final class JobStory extends Loading {
     } catch (Failure refusal) {
       steps.append(trueWord);
       String message = String.valueOf(refusal.getMessage());
-      assertTrue(columns != Columns.IDS && word.isEmpty() && message.contains(trueWord), message);
+      boolean mayDoubt =
+          columns != Columns.IDS || (banks.windowDays > 0 && message.contains("forgotten"));
+      assertTrue(mayDoubt && word.isEmpty() && message.contains(trueWord), message);
       assertEquals(before, marks(), message);
       send(export, trueWord);
     }
@@ -143,7 +172,7 @@ final class JobStory extends Loading {
   }
 
   private String line(Payment row) {
-    String day = ",2027-03-%02d".formatted(1 + row.night / 2);
+    String day = "," + row.day();
     return row.ends
         + ","
         + row.amount
@@ -179,7 +208,12 @@ final class JobStory extends Loading {
   }
 
   private long sum(Predicate<String> ends) {
-    return held.stream().filter(row -> ends.test(row.ends)).mapToLong(Payment::amount).sum();
+    return held.stream()
+        .filter(row -> ends.test(row.ends))
+        .filter(row ->
+            banks.windowDays == 0 || !row.day().isBefore(banks.today().minusDays(banks.windowDays)))
+        .mapToLong(Payment::amount)
+        .sum();
   }
 
   private List<Watermark> marks() {

@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -42,6 +46,10 @@ final class LocalBanks implements AutoCloseable {
   private final Path folder;
   private final List<One> banks = new ArrayList<>();
   private List<String> members = NAMES;
+  private volatile Instant now = Instant.parse("2027-03-01T06:00:00Z");
+
+  /** Of all cuts; 0 for none. */
+  int windowDays;
 
   LocalBanks(Path folder) {
     this.folder = folder;
@@ -58,6 +66,28 @@ final class LocalBanks implements AutoCloseable {
   /** From now on, files leave this bank as they would if it failed once all others had saved. */
   void ignoreBatchesAt(int failing) {
     banks.forEach(bank -> bank.ignores = bank.index == failing);
+  }
+
+  /**
+   * From now on, each bank saves only a part of a file, as if it had many batches and its load were
+   * killed. A seed of 0 ends that.
+   */
+  void killLoads(long seed) {
+    banks.forEach(bank -> bank.killSeed = seed);
+  }
+
+  /** Publishes a round, and lets time pass. */
+  void passNight(Duration time) {
+    for (One one : banks) {
+      long round = one.cut();
+      one.ledger.published(round);
+      one.ledger.release(round);
+    }
+    now = now.plus(time);
+  }
+
+  LocalDate today() {
+    return LocalDate.ofInstant(now, ZoneOffset.UTC);
   }
 
   /** {@code beforeSave} hears of each batch's bank, and may throw or do something first. */
@@ -106,9 +136,7 @@ final class LocalBanks implements AutoCloseable {
 
   private <T> T atCut(int bank, Function<Snapshot, T> reader) {
     One one = banks.get(bank);
-    long round = ++one.position;
-    Stamp now = one.ledger.stamp();
-    one.ledger.cut(round, round, now, 0, one.ledger.clocks(now.dateMillis()));
+    long round = one.cut();
     T read = reader.apply(one.ledger.snapshot(round));
     one.ledger.release(round);
     return read;
@@ -128,9 +156,7 @@ final class LocalBanks implements AutoCloseable {
 
   /** To members and to others. */
   BigDecimal paid(int bank) {
-    return totals(bank).stream()
-        .map(PeerTotals::ownedAmount)
-        .reduce(outside(bank, false), BigDecimal::add);
+    return atCut(bank, Snapshot::amount).add(outside(bank, false));
   }
 
   private static Map<String, BigDecimal> pairsOf(Snapshot snapshot) {
@@ -153,7 +179,7 @@ final class LocalBanks implements AutoCloseable {
     One one = banks.get(bank);
     one.intake.limitNames(0);
     long week = Duration.ofDays(7).toMillis();
-    Stamp later = new Stamp(System.currentTimeMillis() + week, one.position, week);
+    Stamp later = new Stamp(now.toEpochMilli() + week, one.position, week);
     one.ledger.cut(1, ++one.position, later, 0, new Clocks(later.dateMillis(), 0));
     one.ledger.published(1);
     one.ledger.release(1);
@@ -184,17 +210,34 @@ final class LocalBanks implements AutoCloseable {
     banks.forEach(bank -> bank.ledger.close());
   }
 
-  private static final class One {
+  private final class One {
     final int index;
     final Ledger ledger;
     final Intake intake;
     private long position;
     private volatile boolean ignores;
+    private volatile long killSeed;
 
     One(Path folder, List<String> names, int index) {
       this.index = index;
-      ledger = new Ledger(folder.resolve("bank" + index), names, index);
+      ledger = new Ledger(folder.resolve("bank" + index), names, index, () -> now);
       intake = new Intake(ledger, this::append);
+    }
+
+    private long cut() {
+      long round = ++position;
+      Stamp stamp = ledger.stamp();
+      ledger.cut(round, round, stamp, windowDays, ledger.clocks(stamp.dateMillis()));
+      return round;
+    }
+
+    private byte[] savedPart(byte[] csv) {
+      if (killSeed == 0) return csv;
+      SplittableRandom random = new SplittableRandom(killSeed + index);
+      List<String> lines = new ArrayList<>(new String(csv, UTF_8).lines().toList());
+      int from = random.nextInt(1, lines.size() + 1);
+      lines.subList(from, random.nextInt(from, lines.size() + 1)).clear();
+      return (String.join("\n", lines) + "\n").getBytes(UTF_8);
     }
 
     private synchronized CompletableFuture<byte[]> append(byte[] entry) {
@@ -217,7 +260,7 @@ final class LocalBanks implements AutoCloseable {
     public Receipt save(String key, byte[] csv, Map<String, String> headers) {
       beforeSave.accept(bank.index);
       if (bank.ignores) return new Receipt(0, 0, 0, false);
-      return apart(() -> bank.intake.submit(key, csv, Terms.of(headers)));
+      return apart(() -> bank.intake.submit(key, bank.savedPart(csv), Terms.of(headers)));
     }
 
     /** A run that fails interrupts its threads, and that must not reach into the bank. */
