@@ -99,7 +99,7 @@ final class GuardedById extends ById {
       found = null;
     }
     int home = found == null ? slotOf[row.index] : found.home;
-    if (turns.leavesAlone(() -> savedMark(home))) {
+    if (turns.isReplay() && turns.leavesAlone(savedMark(home))) {
       repeated++;
       return;
     }
@@ -109,7 +109,8 @@ final class GuardedById extends ById {
     } else {
       decideKnown(found, row);
     }
-    if (corrects(row) || (turns.isReplay() && adds[row.index] > 0)) mark(home, row, turns.mark());
+    if (corrects(row) || (turns.isReplay() && adds[row.index] > 0))
+      mark(home, row, turns.mark(savedMark(home)));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.crosscut.ledger;
 
 import java.util.HexFormat;
-import java.util.function.IntSupplier;
 import org.crosscut.ledger.Recovery.Turn;
 
 /**
@@ -13,10 +12,13 @@ final class Turns {
   /** The mark of a name whose last change came in its turn. */
   static final int IN_TURN = 0;
 
-  /** That of one which a replay in order has changed, perhaps over a newer batch's change. */
+  /** That of one which a replay in order has changed. */
   private static final int REPLAYED = 1;
 
-  private static final int OF_KEYS = 2;
+  /** The same, where that undid a change that came too soon. */
+  private static final int REWOUND = 2;
+
+  private static final int OF_KEYS = 3;
 
   private final Turn turn;
   private final int sender;
@@ -44,14 +46,15 @@ final class Turns {
   }
 
   boolean isReplay() {
-    return mark() == REPLAYED;
+    return turn == Turn.IN_ORDER || turn == Turn.AGAIN;
   }
 
   /** What the batch leaves on each name that it updates, and a replay on each that it adds. */
-  int mark() {
+  int mark(int before) {
     return switch (turn) {
       case SURE, LAST_LOST -> IN_TURN;
-      case IN_ORDER, AGAIN -> REPLAYED;
+      case IN_ORDER -> rewinds(before) ? REWOUND : REPLAYED;
+      case AGAIN -> REPLAYED;
       case UNSURE -> sender;
     };
   }
@@ -62,8 +65,8 @@ final class Turns {
   }
 
   /** A saved batch that comes again in its turn only restores what the replay has changed. */
-  boolean leavesAlone(IntSupplier mark) {
-    return turn == Turn.AGAIN && mark.getAsInt() != REPLAYED;
+  boolean leavesAlone(int mark) {
+    return turn == Turn.AGAIN && mark != REPLAYED && mark != REWOUND;
   }
 
   /**
@@ -72,7 +75,7 @@ final class Turns {
    * @throws Refused if it may be the older of the two
    */
   void requireOrder(int mark, Transfer row) {
-    if (mark <= REPLAYED || (turn != Turn.UNSURE && turn != Turn.LAST_LOST)) return;
+    if (mark <= REWOUND || (turn != Turn.UNSURE && turn != Turn.LAST_LOST)) return;
     if (mark == sender && followsItsOwn) return;
     throw new Refused(
         Refusal.ofRow(
