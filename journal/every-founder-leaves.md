@@ -2,8 +2,12 @@
 
 **Found by** letting the simulation's last founder leave.
 
-**Cause.** A hub trusts only the banks that it knows of, and one that has left says nothing. That part is not fixed: having leavers call a hub for ever would add handshakes that nobody counts,
-and most leavers are stopped. Such a hub is made again from today's list, as the runbook says, and the simulation now does so. That showed four bugs.
+**Cause.** A hub trusts only the banks that it knows of, and one that had left said nothing.
+
+**Fix.** A hub leaves its card at each member that does not call. A bank that has left now answers a card with its list of members, so it need not call for ever.
+A hub with an offer that no member is left to take up gives that round an unknown ending, and can then log them.
+
+**What stays.** If those banks are all stopped, no running site has a key that the hub has reason to trust. It is made again from today's list, as the runbook says. While the simulation did that, it showed four bugs.
 
 | Bug | Fix |
 |---|---|
@@ -12,4 +16,4 @@ and most leavers are stopped. Such a hub is made again from today's list, as the
 | It called a published round refused, on the word of banks that had all joined later. | A newcomer that has been in no round is no witness, and the ending stays unknown. |
 | A standby among such banks left its reads unmarked. | It marks them until the next publication. |
 
-**Test.** The simulation of `MembersTest`.
+**Test.** The simulation of `MembersTest`, in which no operator helps such a hub, and `FormerMembersTest`, with a `@KnownBug` for what stays.

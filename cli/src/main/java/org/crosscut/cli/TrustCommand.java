@@ -7,6 +7,7 @@ import org.crosscut.client.http.ClusterFile;
 import org.crosscut.cluster.ClusterFolder;
 import org.crosscut.cluster.SiteKeys;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,9 +26,17 @@ final class TrustCommand extends FolderAction {
       description = "The certificate of a site's authority, named after the site.")
   private List<Path> files;
 
+  @Option(
+      names = "--left",
+      split = ",",
+      paramLabel = "BANK",
+      description = "Banks of the list that have left, whose certificates are not needed.")
+  private List<String> left = List.of();
+
   @Override
   void run(Terminal terminal) throws IOException {
     ClusterFolder made = new ClusterFolder(folder);
+    SiteKeys.doWithout(made, left);
     List<String> missing = SiteKeys.trust(made, files);
     Columns table = new Columns("SITE", "SHA-256");
     for (String site : ClusterFile.read(folder).sites().keySet()) {
@@ -39,6 +48,8 @@ final class TrustCommand extends FolderAction {
         missing.isEmpty()
             ? "The folders in %s are complete. A node reads its own when it starts."
                 .formatted(folder.resolve("nodes"))
-            : "No node can start without the certificates of " + String.join(", ", missing) + ".");
+            : "No node can start without the certificates of "
+                + String.join(", ", missing)
+                + ". If a bank has left, name it with --left.");
   }
 }

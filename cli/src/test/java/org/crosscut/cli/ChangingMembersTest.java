@@ -14,11 +14,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -26,16 +28,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.faults.nemesis.Testbed;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.http.MemberList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -160,6 +165,67 @@ class ChangingMembersTest {
       Manifest kept =
           post(sites, "south", Request.get("/v1/clusterings/latest")).orFail().as(Manifest.class);
       assertTrue(kept.id() == joined.id() && kept.stale());
+    }
+  }
+
+  @Test
+  void aRemovedBankLearnsOfItAndTellsARebuiltHub() throws IOException {
+    List<String> first = List.of("north", "south", "hub");
+    Path list =
+        Files.write(
+            scratch.resolve("hosts.txt"), first.stream().map(site -> site + " localhost").toList());
+    try (SeparateSites sites = new SeparateSites(scratch)) {
+      for (String site : first) type(sites, "hosts %s/ hosts.txt --site %1$s".formatted(site));
+      for (String site : first) {
+        for (String other : first) succeed("trust", sites.folder(site), sites.certificate(other));
+        sites.start(site + "-1", QUICK);
+      }
+      awaitSuccess("status", sites.folder("hub"), "--check");
+      post(sites, "north", batch("first", "north,1,north,2,9,a\n")).orFail();
+      round(sites, "north", "south");
+      sites.process("south-1").destroyForcibly().onExit().join();
+      type(sites, "leave north/ south");
+      type(sites, "leave hub/ south");
+      assertEquals("south\n", Files.readString(sites.keys("hub-1").resolve("left")));
+      sites.start("south-1", QUICK);
+
+      Files.writeString(
+          list, "joined:\nwest localhost\neast localhost\n", StandardOpenOption.APPEND);
+      type(sites, "hosts east/ hosts.txt --site east");
+      Map<String, Object> outOfTurn =
+          Map.of(
+              "bank", "east",
+              "certificate", Files.readString(sites.certificate("east")),
+              "gateways", List.of(Map.of("host", "localhost", "port", sites.firstPort() + 14)));
+      Reply refusal = post(sites, "north", Request.postJson("/v1/members/admit", outOfTurn));
+      assertContains(refusal.json().path("detail").asString(), "east would be bank number 2");
+
+      type(sites, "hosts west/ hosts.txt --site west");
+      assertContains(type(sites, "trust west/ received/north.pem received/east.pem"), "--left");
+      assertContains(type(sites, "trust west/ received/hub.pem --left south"), "are complete");
+      sites.start("west-1", QUICK);
+      awaitRefusal("has left", "status", sites.folder("south"), "--check");
+      sites.process("south-1").destroyForcibly().onExit().join();
+      type(sites, "admit north/ west --hosts hosts.txt --certificate received/west.pem");
+      type(sites, "leave north/ north");
+      awaitRefusal("has left", "status", sites.folder("north"), "--check");
+
+      sites.process("hub-1").destroyForcibly().onExit().join();
+      Folders.delete(sites.config("hub-1").resolveSibling("data"));
+      sites.start("hub-1", QUICK);
+      try (ClusterClient hub = ClusterClient.open(sites.folder("hub"))) {
+        Request members = Request.get("/v1/members");
+        assertTrue(
+            Tasks.await(
+                Duration.ofMinutes(2),
+                () ->
+                    hub.site("hub")
+                        .send(members, SiteClient.PATIENCE)
+                        .orFail()
+                        .as(MemberList.class)
+                        .present()
+                        .equals(List.of("west"))));
+      }
     }
   }
 

@@ -185,7 +185,15 @@ public final class Admissions {
             "there is no bank %s. The members are %s."
                 .formatted(bank, String.join(", ", now.present())));
       }
-      return changes.leave(bank, reporter);
+      boolean left = changes.leave(bank, reporter);
+      // An applicant lists itself, and may yet be admitted.
+      if (left
+          && now.knows(bank)
+          && changes.current().banks().stream()
+              .anyMatch(each -> each.left() && each.name().equals(bank))) {
+        folder.locked(() -> SiteKeys.noteDeparture(folder, bank));
+      }
+      return left;
     }
   }
 

@@ -99,7 +99,7 @@ public record ClusterFolder(Path path) {
     Disk.list(path).stream().filter(ClusterFolder::isMadeHere).forEach(Folders::delete);
     Map<String, SiteTokens> tokens = new LinkedHashMap<>();
     for (String site : own) {
-      tokens.put(site, makeSecrets(site, topology));
+      tokens.put(site, makeSecrets(site, topology, topology.banks()));
     }
     write(topology, settings, Map.of(), tokens);
     SiteKeys.trust(this, List.of());
@@ -184,10 +184,12 @@ public record ClusterFolder(Path path) {
     });
   }
 
-  SiteTokens makeSecrets(String site, Topology topology) throws IOException {
+  /** {@code banks} are all that have ever joined. */
+  SiteTokens makeSecrets(String site, Topology topology, List<String> banks) throws IOException {
     List<Member> members = topology.members(site);
     KeyFolders.createAlone(
-        new KeyFolders.Site(site, authority(site), members.stream().map(this::keyPlan).toList()));
+        new KeyFolders.Site(site, authority(site), members.stream().map(this::keyPlan).toList()),
+        topology.numberOfNewcomer(site, banks));
     KeyFolders.copyAuthority(
         authority(site).resolve(KeyFolders.AUTHORITY_CERTIFICATE), certificate(site));
     List<Path> voterKeys =

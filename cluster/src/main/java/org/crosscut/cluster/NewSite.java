@@ -19,7 +19,7 @@ final class NewSite {
   static SiteTokens makeKeys(
       ClusterFolder folder, String site, Topology topology, List<String> banks) throws IOException {
     if (Files.exists(folder.authority(site))) Folders.delete(folder.authority(site));
-    SiteTokens tokens = folder.makeSecrets(site, topology);
+    SiteTokens tokens = folder.makeSecrets(site, topology, banks);
     folder.noteListedBanks(site, banks);
     return tokens;
   }

@@ -76,6 +76,34 @@ public final class SiteKeys {
     }
   }
 
+  /** Has the folder do without the certificates that it lacks of these banks, which have left. */
+  public static void doWithout(ClusterFolder folder, List<String> banks) throws IOException {
+    List<String> listed = ClusterFile.read(folder.path()).banks();
+    for (String bank : banks) {
+      if (!listed.contains(bank)) {
+        throw new Failure(
+            "there is no bank %s. The banks are %s.".formatted(bank, String.join(", ", listed)));
+      }
+    }
+    for (String bank : banks) {
+      Path certificate = folder.certificate(bank);
+      if (Files.notExists(certificate)) KeyFolders.writeBlank(bank, certificate);
+    }
+  }
+
+  /** Lists a bank that has left in the keys of the hubs here, for when one is rebuilt. */
+  static void noteDeparture(ClusterFolder folder, String bank) {
+    ClusterFile cluster = ClusterFile.read(folder.path());
+    try {
+      for (String hub : cluster.hubs()) {
+        if (Files.isDirectory(folder.authority(hub)))
+          KeyFolders.noteDeparture(presentKeys(folder, cluster, hub), bank);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** The fingerprint of the certificate that the folder holds for a site. */
   public static String fingerprint(ClusterFolder folder, String site) throws IOException {
     return KeyFolders.fingerprint(folder.certificate(site));

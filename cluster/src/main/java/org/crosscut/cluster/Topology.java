@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.protocol.members.Membership;
@@ -117,6 +118,14 @@ public record Topology(Map<String, List<Member>> sites) {
   public List<String> banks() {
     List<String> hubs = ClusterFile.hubsAmong(sites.keySet());
     return sites.keySet().stream().filter(site -> !hubs.contains(site)).toList();
+  }
+
+  /** That of a bank which is listed as having joined later, among all that ever have. */
+  OptionalInt numberOfNewcomer(String site, List<String> banks) {
+    List<String> order = List.copyOf(sites.keySet());
+    return banks.contains(site) && order.indexOf(site) > order.indexOf(NodeConfig.HUB)
+        ? OptionalInt.of(banks.indexOf(site))
+        : OptionalInt.empty();
   }
 
   /** Loopback if that is where all nodes are, and otherwise every interface. */

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import org.crosscut.base.Unavailable;
+import org.crosscut.net.tls.KeyFolders;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
@@ -169,7 +170,7 @@ final class MotionRoutes {
           "%d banks have joined before %s, and its list has %d. List them all in order, also those that have left"
               .formatted(members.banks().size(), bank, number));
     }
-    Motion motion = new Motion(number, bank, contact(bank, body));
+    Motion motion = new Motion(number, bank, contact(bank, number, body));
     long before =
         voter.state().register().moving(motion).motions().stream()
             .filter(own -> own.admits() && own.number() < number)
@@ -192,7 +193,7 @@ final class MotionRoutes {
     return next;
   }
 
-  private Contact contact(String bank, Body body) {
+  private Contact contact(String bank, int number, Body body) {
     List<Contact.Address> gateways = Objects.requireNonNullElse(body.gateways, List.of());
     if (gateways.isEmpty()
         || gateways.size() > MOST_VOTERS
@@ -211,6 +212,13 @@ final class MotionRoutes {
         if (taken != null && taken.certificate().equals(pem) && !other.name().equals(bank)) {
           throw new CertificateException("it was given for " + other.name());
         }
+      }
+      int own = KeyFolders.numberIn(pem).orElse(number);
+      if (own != number) {
+        throw new ApiError(
+            409,
+            "%s would be bank number %d, but its folder was made from a list with %d banks before it. Admit the banks in the order of that list, or have it make a new folder from one with all banks that have ever joined"
+                .formatted(bank, number, own));
       }
       return new Contact(pem, gateways);
     } catch (IOException | CertificateException e) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.net.tls.FormerMembers;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
@@ -30,13 +31,15 @@ final class HubErrands extends OutcomeKeeper implements Coordinator.Errands {
   private final FileStore files;
   private final Tenure<?, ?, ?> tenure;
   private final Juror juror;
+  private final FormerMembers former;
   private @Nullable Proof proof;
 
-  HubErrands(FileStore files, Tenure<?, ?, ?> tenure, Juror juror) {
+  HubErrands(FileStore files, Tenure<?, ?, ?> tenure, Juror juror, FormerMembers former) {
     super(files, tenure);
     this.files = files;
     this.tenure = tenure;
     this.juror = juror;
+    this.former = former;
   }
 
   @Override
@@ -52,6 +55,11 @@ final class HubErrands extends OutcomeKeeper implements Coordinator.Errands {
       case SUCCESS -> Custody.STORED;
       case FAILED, CANCELLED -> Custody.ABSENT;
     };
+  }
+
+  @Override
+  public boolean hasLeft(String bank) {
+    return former.isListed(bank);
   }
 
   @Override

@@ -33,7 +33,12 @@ public final class HubNode {
     if (config.self().voter()) {
       MarkBook marks = new MarkBook(node.path("watermarks"), config.banks().size());
       Diary diary = new Diary(node.path("jury"), Instant.now());
-      HubRole role = new HubRole(config, marks, new Juror(diary, InstantSource.system()));
+      HubRole role =
+          new HubRole(
+              config,
+              marks,
+              new Juror(diary, InstantSource.system()),
+              node.credentials().formerMembers());
       var voter = Voter.start(node, worker, role);
       marks.start(node, () -> !voter.log().identity().isEmpty());
       voter.recallSilence(diary.outages(Instant.now()));

@@ -11,6 +11,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.hub.round.HubMemory;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.net.tls.FormerMembers;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
@@ -36,11 +37,13 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   private final NodeConfig config;
   private final MarkBook marks;
   private final Juror juror;
+  private final FormerMembers former;
   private final CompletableFuture<Jury> jury = new CompletableFuture<>();
   private final RoundState<HubState> rounds;
 
-  HubRole(NodeConfig config, MarkBook marks, Juror juror) {
+  HubRole(NodeConfig config, MarkBook marks, Juror juror, FormerMembers former) {
     this.juror = juror;
+    this.former = former;
     this.marks = marks;
     this.config = config;
     this.rounds = new RoundState<>(HubState.class, HubState.empty(config.hub().orElseThrow()));
@@ -101,7 +104,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         tenure.id(),
         rounds.get(),
         tenure,
-        new HubErrands(files, tenure, juror),
+        new HubErrands(files, tenure, juror, former),
         marks,
         InstantSource.system(),
         nowMillis);

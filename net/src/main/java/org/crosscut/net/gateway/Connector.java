@@ -124,10 +124,35 @@ final class Connector implements AutoCloseable {
    * to.
    */
   boolean leaveCard(int site, Packet.Carded card) {
-    if (site > credentials.site() || isHub(site) || !toBanks.isOpen() || !cardCalls.tryAcquire())
-      return false;
-    List<Callable<Boolean>> calls =
-        routesTo(site).<Callable<Boolean>>map(route -> () -> leaveCard(route, card)).toList();
+    if (site > credentials.site() || isHub(site) || !toBanks.isOpen()) return false;
+    return callBriefly(
+        routesTo(site).<Callable<Boolean>>map(route -> () -> leaveCard(route, card)).toList());
+  }
+
+  /** Leaves a signal with a site's leader in the background, whether or not either is a member. */
+  void leaveNote(List<Route> routes, Packet.Signal note) {
+    var _ =
+        callBriefly(
+            routes.stream().<Callable<Boolean>>map(route -> () -> leaveNote(route, note)).toList());
+  }
+
+  /** Nothing that the far end says is taken in. Returns whether it hung up. */
+  private boolean leaveNote(Route route, Packet.Signal note) throws IOException {
+    try (RawSocket socket = new RawSocket()) {
+      open(route, socket);
+      Connection connection =
+          Connection.patientClient(
+              socket, credentials.contextFor(route.to()), credentials.onLink(Packet.PROTOCOL));
+      new Packet.Hello(ThreadLocalRandom.current().nextLong(), Packet.CARD_LANE)
+          .writeTo(connection);
+      note.writeTo(connection);
+      return socket.getInputStream().readNBytes(MOST_UNREAD_BYTES).length < MOST_UNREAD_BYTES;
+    }
+  }
+
+  /** Says whether it has begun the calls. */
+  private boolean callBriefly(List<Callable<Boolean>> calls) {
+    if (!cardCalls.tryAcquire()) return false;
     Threads.LIGHT.execute(() -> {
       try {
         Threads.LIGHT.invokeAll(calls, CARD_CALL_SECONDS, TimeUnit.SECONDS);
@@ -202,8 +227,9 @@ final class Connector implements AutoCloseable {
     if (porter) {
       peers.apply(site).servePorter(node, connection);
     } else if (hello.lane() == Packet.CARD_LANE) {
-      if (Packet.readFrom(connection) instanceof Packet.Carded left)
-        peers.apply(site).takeCard(left);
+      Packet left = Packet.readFrom(connection);
+      if (left instanceof Packet.Carded card) peers.apply(site).takeCard(card);
+      if (left instanceof Packet.Signal note) peers.apply(site).takeNote(note);
     } else {
       peers.apply(site).attach(node, hello.session()).run(hello.lane(), connection);
     }
@@ -332,14 +358,7 @@ final class Connector implements AutoCloseable {
   /** Returns once the voter answers, which it does when it leads. */
   Connection dial(Route route, RawSocket socket, long session) throws IOException {
     if (!sites.containsKey(route.to())) throw new ConnectException("the site has left");
-    boolean light = isLight(route.to()) && !isHub(credentials.site());
-    if (config.link() == null) {
-      socket.dial(route.address());
-    } else {
-      new LinkRequest.Dial(credentials.site(), route.to(), route.address().getPort(), light)
-          .open(socket, config.link());
-    }
-    if (light) lighten(socket);
+    open(route, socket);
     meter.watch(socket, route.to(), session);
     Connection connection =
         Connection.patientClient(
@@ -350,5 +369,16 @@ final class Connector implements AutoCloseable {
     }
 
     return connection;
+  }
+
+  private void open(Route route, RawSocket socket) throws IOException {
+    boolean light = isLight(route.to()) && !isHub(credentials.site());
+    if (config.link() == null) {
+      socket.dial(route.address());
+    } else {
+      new LinkRequest.Dial(credentials.site(), route.to(), route.address().getPort(), light)
+          .open(socket, config.link());
+    }
+    if (light) lighten(socket);
   }
 }

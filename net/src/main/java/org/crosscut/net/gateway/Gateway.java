@@ -53,6 +53,7 @@ public final class Gateway implements AutoCloseable {
 
   private volatile BiConsumer<Integer, Card> cardListener = (_, _) -> {};
   private volatile IntConsumer retiredListener = _ -> {};
+  private volatile IntConsumer knockListener = _ -> {};
   private volatile @Nullable Card ownCard;
   private List<Integer> banks = List.of();
   private HubSite publisher = HubSite.HUB;
@@ -85,6 +86,7 @@ public final class Gateway implements AutoCloseable {
     // A standby that is not configured is as one that never answers.
     addPeer(HubSite.STANDBY.site());
     connector = new Connector(config, credentials, meter, this::peer);
+    credentials.formerMembers().onCall(new Dispatch()::knock);
     seat(config.sites());
     Runnable tick =
         () -> {
@@ -247,6 +249,18 @@ public final class Gateway implements AutoCloseable {
     peer(site).signal(body);
   }
 
+  /** The same in a call of its own, for a site that is not seated. */
+  public void leaveNote(int site, List<InetSocketAddress> addresses, byte[] body) {
+    Packet.Signal note = new Packet.Signal(1, body);
+    capture.packet(true, site, note);
+    connector.leaveNote(addresses.stream().map(at -> new Route(site, at)).toList(), note);
+  }
+
+  /** Sets who hears the number of a site that calls although it is no longer seated. */
+  public void onKnock(IntConsumer listener) {
+    knockListener = listener;
+  }
+
   /** Sets who hears signals. All listeners run on one thread, in order of arrival. */
   public void onSignal(SignalListener listener) {
     signalListener = listener;
@@ -351,6 +365,11 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void retired(int site) {
       dispatcher.execute(() -> retiredListener.accept(site));
+    }
+
+    @Override
+    public void knock(int site) {
+      dispatcher.execute(() -> knockListener.accept(site));
     }
 
     @Override

@@ -53,7 +53,7 @@ sealed interface Packet {
   /** The lane that a porter names. */
   int PORTER_LANE = 127;
 
-  /** The lane of a call that only leaves a {@link Card}. */
+  /** The lane of a call that only leaves a {@link Card}, or one signal, not in shorthand. */
   int CARD_LANE = 125;
 
   /** As many fingerprints as fit in a body. */

@@ -60,6 +60,8 @@ final class Peer {
 
     void card(int site, Card card);
 
+    void knock(int site);
+
     void retired(int site);
   }
 
@@ -231,6 +233,13 @@ final class Peer {
   synchronized void takeCard(Packet.Carded left) {
     capture.packet(false, site, left);
     if (leader == null) events.card(site, left.card());
+    if (!member) events.knock(site);
+  }
+
+  /** The same for a signal, which any of the site's nodes may have left. */
+  synchronized void takeNote(Packet.Signal note) {
+    capture.packet(false, site, note);
+    if (active) events.signal(site, note.body());
   }
 
   void hearRetired() {

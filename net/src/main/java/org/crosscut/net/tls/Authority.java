@@ -8,12 +8,15 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -48,15 +51,18 @@ record Authority(X509Certificate certificate, PrivateKey key) {
   private static final Duration NODE_LIFETIME = Duration.ofDays(820);
 
   private static final String NAME_PREFIX = "Crosscut site ";
+  private static final String NUMBER_PREFIX = "urn:crosscut:bank:";
 
   /** A machine whose clock is behind must still accept a certificate made a moment ago. */
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  static Authority create(String site) throws IOException, GeneralSecurityException {
+  /** {@code number} is that of a bank which is to be admitted, by its own list. */
+  static Authority create(String site, OptionalInt number)
+      throws IOException, GeneralSecurityException {
     KeyPair keys = newKeyPair();
-    return selfSigned(commonName(NAME_PREFIX + site), keys.getPublic(), keys.getPrivate());
+    return selfSigned(commonName(NAME_PREFIX + site), keys.getPublic(), keys.getPrivate(), number);
   }
 
   /**
@@ -67,16 +73,34 @@ record Authority(X509Certificate certificate, PrivateKey key) {
     boolean madeHere =
         certificate.getSubjectX500Principal().getName().startsWith("CN=" + NAME_PREFIX);
     boolean due = Validity.end(certificate).isBefore(Instant.now().plus(NODE_LIFETIME));
-    return madeHere && due ? selfSigned(name(), certificate.getPublicKey(), key) : this;
+    return madeHere && due
+        ? selfSigned(name(), certificate.getPublicKey(), key, numberIn(certificate))
+        : this;
   }
 
-  private static Authority selfSigned(X500Name name, PublicKey publicKey, PrivateKey key)
+  private static Authority selfSigned(
+      X500Name name, PublicKey publicKey, PrivateKey key, OptionalInt number)
       throws IOException, GeneralSecurityException {
     X509v3CertificateBuilder draft =
         draft(name, name, publicKey, LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    if (number.isPresent()) {
+      GeneralName uri =
+          new GeneralName(GeneralName.uniformResourceIdentifier, NUMBER_PREFIX + number.getAsInt());
+      draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(uri));
+    }
     return new Authority(sign(draft, key), key);
+  }
+
+  /** The bank's number for which an authority was made, if it names one. */
+  static OptionalInt numberIn(X509Certificate authority) throws CertificateParsingException {
+    return Stream.ofNullable(authority.getSubjectAlternativeNames())
+        .flatMap(Collection::stream)
+        .map(name -> String.valueOf(name.get(1)))
+        .filter(name -> name.matches(NUMBER_PREFIX + "[0-9]{1,3}"))
+        .mapToInt(name -> Integer.parseInt(name.substring(NUMBER_PREFIX.length())))
+        .findFirst();
   }
 
   private X500Name name() {

@@ -61,6 +61,7 @@ public final class Credentials {
   /** By name, the key folder's certificates of banks that joined later. */
   private final Map<String, X509Certificate> replaced;
 
+  private final FormerMembers formerMembers;
   private final Handshakes handshakes = new Handshakes();
   private final RenewableKey keyManager;
   private final Trust siteTrust;
@@ -92,6 +93,7 @@ public final class Credentials {
     for (int place = 0; place < authorities.size(); place++) {
       configured.put(siteAt(place), authorities.get(place));
     }
+    formerMembers = new FormerMembers(KeyFolders.departed(keys));
     replaced = KeyFolders.admitted(keys);
     siteTrust = Trust.in(List.of(authority), peer -> noteRefused(peer, site, authority));
     Identity own = readIdentity();
@@ -123,23 +125,41 @@ public final class Credentials {
    * key folder comes before the one with which a bank was admitted, so that it can be replaced.
    */
   public void trust(Membership members) throws IOException {
-    consortium = KeyWork.in(keys, () -> consortiumOf(authoritiesOf(members)));
+    Map<Integer, X509Certificate> former = KeyWork.in(keys, () -> authoritiesOf(members));
+    Map<Integer, X509Certificate> trusted = new TreeMap<>(former);
+    trusted
+        .keySet()
+        .removeIf(other -> other != site && !HubSite.isHub(other) && !members.has(other));
+    consortium = KeyWork.in(keys, () -> consortiumOf(trusted));
+    former.keySet().removeIf(other -> other == site || !members.hasLeft(other));
+    formerMembers.follow(former);
+  }
+
+  public FormerMembers formerMembers() {
+    return formerMembers;
+  }
+
+  /** Presents this node's certificate and trusts only that site, even if it has left. */
+  public SSLContext contextFor(int other) throws IOException {
+    X509Certificate signer =
+        formerMembers
+            .authorityOf(other)
+            .or(() -> Optional.ofNullable(consortium.authorities.get(other)))
+            .orElseThrow(() -> new SSLPeerUnverifiedException("site " + other + " is unknown"));
+    return KeyWork.in(keys, () -> context(keyManager, Trust.in(List.of(signer), _ -> {})));
   }
 
   private Map<Integer, X509Certificate> authoritiesOf(Membership members)
       throws CertificateException {
-    Map<Integer, X509Certificate> trusted = new TreeMap<>(configured);
-    trusted
-        .keySet()
-        .removeIf(other -> other != site && !HubSite.isHub(other) && !members.has(other));
-    for (int bank : members.numbers()) {
+    Map<Integer, X509Certificate> all = new TreeMap<>(configured);
+    for (int bank = 0; bank < members.banks().size(); bank++) {
       Contact contact = members.banks().get(bank).contact();
-      if (contact != null && !trusted.containsKey(bank)) {
-        trusted.put(
+      if (contact != null && !all.containsKey(bank)) {
+        all.put(
             bank, replaced.getOrDefault(members.nameOf(bank), Pem.parse(contact.certificate())));
       }
     }
-    return trusted;
+    return all;
   }
 
   /**
@@ -389,6 +409,7 @@ public final class Credentials {
   }
 
   private void noteRefused(X509Certificate peer) {
+    formerMembers.noteRefused(peer);
     consortium.authorities.forEach((other, signer) -> noteRefused(peer, other, signer));
   }
 

@@ -13,6 +13,7 @@ import java.security.KeyPair;
 import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -38,8 +40,9 @@ import org.crosscut.base.files.Disk;
  *
  * <p>{@code consortium.pem} lists every site's {@code ca.pem} in site order: the banks, the hub,
  * and any standby. No running node needs {@code ca.key}; it only signs new and renewed nodes.
- * {@code retired}, if it is there, has the name of one of the site's retired nodes on each line.
- * {@code admitted/BANK.pem} replaces the certificate with which a bank joined after this site.
+ * {@code retired}, if it is there, has the name of one of the site's retired nodes on each line. At
+ * a hub, {@code left} likewise names banks that have left. {@code admitted/BANK.pem} replaces the
+ * certificate with which a bank joined after this site.
  */
 public final class KeyFolders {
   /** The certificate that verifies a site's nodes, and so its {@code https} addresses. */
@@ -52,6 +55,7 @@ public final class KeyFolders {
   static final String NODE_CERTIFICATE = "node.pem";
   static final String NODE_KEY = "node.key";
 
+  private static final String LEFT = "left";
   private static final String ADMITTED = "admitted";
   private static final String PEM = ".pem";
   private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
@@ -80,17 +84,21 @@ public final class KeyFolders {
    */
   public static void create(List<Site> sites) throws IOException {
     for (Site site : sites) requireNoAuthority(site);
-    for (Site site : sites) createAlone(site);
+    for (Site site : sites) createAlone(site, OptionalInt.empty());
     List<Path> consortium =
         sites.stream().map(site -> site.authorityFolder().resolve(AUTHORITY_CERTIFICATE)).toList();
     for (int own = 0; own < sites.size(); own++) trust(sites.get(own), own, consortium);
   }
 
-  /** Makes one site's authority and a key for each node. They need {@link #trust} to start. */
-  public static void createAlone(Site site) throws IOException {
+  /**
+   * Makes one site's authority and a key for each node. They need {@link #trust} to start.
+   *
+   * @param number that under which a newcomer must be admitted
+   */
+  public static void createAlone(Site site, OptionalInt number) throws IOException {
     requireNoAuthority(site);
     Path folder = site.authorityFolder();
-    Authority authority = KeyWork.in(folder, () -> Authority.create(site.name()));
+    Authority authority = KeyWork.in(folder, () -> Authority.create(site.name(), number));
     Pem.writeKeys(folder.resolve(AUTHORITY_KEY), List.of(authority.key()));
     writeAuthority(folder, authority.certificate());
     try {
@@ -148,7 +156,9 @@ public final class KeyFolders {
             Pem.writeCertificates(
                 node.keyFolder().resolve(CONSORTIUM), Pem.readCertificates(consortium));
           }
-          writeRetired(node.keyFolder(), retired(authorityFolder));
+          for (String list : List.of(RETIRED, LEFT)) {
+            writeNames(node.keyFolder(), list, names(authorityFolder, list));
+          }
           for (Map.Entry<String, X509Certificate> bank : admitted(authorityFolder).entrySet()) {
             writeAdmitted(node.keyFolder(), bank.getKey(), bank.getValue());
           }
@@ -185,17 +195,39 @@ public final class KeyFolders {
     return KeyWork.in(file, () -> Pem.text(authority));
   }
 
+  /** The number that a newcomer's own list gives it, if its authority's certificate tells. */
+  public static OptionalInt numberIn(String pem) throws CertificateException {
+    return Authority.numberIn(Pem.parse(pem));
+  }
+
   /** Adds a name to the authority's list of retired nodes, and gives the site's nodes that list. */
   public static void retire(Site site, String name) throws IOException {
-    SortedSet<String> names = retired(site.authorityFolder());
+    addName(site, RETIRED, name);
+  }
+
+  /** The same for its list of banks that have left. */
+  public static void noteDeparture(Site site, String bank) throws IOException {
+    addName(site, LEFT, bank);
+  }
+
+  private static void addName(Site site, String list, String name) throws IOException {
+    SortedSet<String> names = names(site.authorityFolder(), list);
     names.add(name);
-    writeRetired(site.authorityFolder(), names);
-    for (Node node : site.nodes()) writeRetired(node.keyFolder(), names);
+    writeNames(site.authorityFolder(), list, names);
+    for (Node node : site.nodes()) writeNames(node.keyFolder(), list, names);
   }
 
   /** The names in a folder's list. */
   public static SortedSet<String> retired(Path folder) throws IOException {
-    Path file = folder.resolve(RETIRED);
+    return names(folder, RETIRED);
+  }
+
+  static SortedSet<String> departed(Path folder) throws IOException {
+    return names(folder, LEFT);
+  }
+
+  private static SortedSet<String> names(Path folder, String list) throws IOException {
+    Path file = folder.resolve(list);
     return Files.exists(file)
         ? Files.readAllLines(file).stream()
             .map(String::strip)
@@ -204,10 +236,10 @@ public final class KeyFolders {
         : new TreeSet<>();
   }
 
-  private static void writeRetired(Path folder, Set<String> names) throws IOException {
+  private static void writeNames(Path folder, String list, Set<String> names) throws IOException {
     if (!names.isEmpty()) {
       Disk.write(
-          Disk.createFolder(folder).resolve(RETIRED),
+          Disk.createFolder(folder).resolve(list),
           (String.join("\n", names) + "\n").getBytes(UTF_8));
     }
   }
@@ -225,6 +257,12 @@ public final class KeyFolders {
     return KeyWork.in(keyFolder, () -> Pem.readCertificates(keyFolder.resolve(CONSORTIUM))).stream()
         .map(authority -> new Sha256().add(authority.getPublicKey().getEncoded()).hex())
         .toList();
+  }
+
+  /** Writes the certificate of an authority whose key nobody has, to hold a site's place. */
+  public static void writeBlank(String site, Path to) throws IOException {
+    Authority blank = KeyWork.in(to, () -> Authority.create(site, OptionalInt.empty()));
+    Pem.writeCertificates(to, List.of(blank.certificate()));
   }
 
   /** Copies an authority's certificate, and nothing else that its file may hold. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
@@ -31,9 +32,15 @@ record Ballot(Membership members, SortedMap<Integer, List<Motion>> words) {
     }
   }
 
-  static Ballot among(List<Integer> banks, Membership members, Stances stances) {
+  /** A bank that has {@code left}, though these members lack that, has no say about others. */
+  static Ballot among(
+      List<Integer> banks, Membership members, Stances stances, Predicate<String> left) {
     SortedMap<Integer, List<Motion>> words = new TreeMap<>();
-    banks.forEach(bank -> words.put(bank, stances.motionsOf(bank)));
+    for (int bank : banks) {
+      boolean gone = left.test(members.nameOf(bank));
+      words.put(
+          bank, stances.motionsOf(bank).stream().filter(m -> !gone || m.number() == bank).toList());
+    }
     return new Ballot(members, words);
   }
 

@@ -1,6 +1,7 @@
 package org.crosscut.protocol.control;
 
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** What the hub's leader has heard from the banks. */
 final class Banks {
   private final Circle circle;
+  private final Echoes echoes;
   private final Hearing hearing;
   private final IntToLongFunction millisSinceData;
   private final TreeMap<Integer, Report> newest = new TreeMap<>();
@@ -28,11 +30,15 @@ final class Banks {
   private long firstHeardMillis = Long.MAX_VALUE;
   private long lastHeardMillis;
 
+  /** The banks whose leaders have reported since they heard this one. */
+  private final BitSet answered = new BitSet();
+
   /** From this round on, some bank has been seen without the labels that a publication needs. */
   private long unpreparedFrom = Long.MAX_VALUE;
 
-  Banks(Circle circle, IntToLongFunction millisSinceData, long nowMillis) {
+  Banks(Circle circle, Echoes echoes, IntToLongFunction millisSinceData, long nowMillis) {
     this.circle = circle;
+    this.echoes = echoes;
     this.millisSinceData = millisSinceData;
     this.hearing = new Hearing(nowMillis);
   }
@@ -51,6 +57,8 @@ final class Banks {
     Report known = newest.get(bank);
     if (!report.unrivalled() && (known == null || known.tenure() != report.tenure())) return;
     hearing.heard(bank, report.deafMillis(), nowMillis);
+    if (known != null && known.tenure() != report.tenure()) answered.clear(bank);
+    if (report.unrivalled() && echoes.isFresh(report.echo(), nowMillis)) answered.set(bank);
     if (known == null
         || known.tenure() != report.tenure()
         || known.sequence() < report.sequence()) {
@@ -224,9 +232,13 @@ final class Banks {
         .anyMatch(fact);
   }
 
-  /** Whether no later hub can ever give a round this number: see {@link Fence}. */
+  /**
+   * Whether no later hub can ever give a round this number: see {@link Fence}. Nor may an earlier
+   * one have, which a report that was meant for that hub cannot tell.
+   */
   boolean reserve(long round) {
-    return newest.values().stream().allMatch(report -> report.fence().taken() >= round - 1);
+    return circle.banks().stream().allMatch(answered::get)
+        && newest.values().stream().allMatch(report -> report.fence().taken() >= round - 1);
   }
 
   /** Whether they know more than the hub's log does. */

@@ -54,6 +54,11 @@ public final class Coordinator implements Decider<HubState> {
      * hub's disks from a backup that was made in mid-round.
      */
     boolean followed(long round);
+
+    /** Whether the hub's keys, which outlast its log, list the bank as one that has left. */
+    default boolean hasLeft(String bank) {
+      return false;
+    }
   }
 
   private final Effects<HubEvent, Result> effects;
@@ -77,18 +82,19 @@ public final class Coordinator implements Decider<HubState> {
       Errands errands,
       Adoption adoption,
       Registrar registrar,
+      Echoes echoes,
       InstantSource clock,
       long nowMillis) {
     Circle circle = new Circle(charter.configured());
     circle.follow(state);
     this.effects = effects;
     this.errands = errands;
-    this.banks = new Banks(circle, effects::millisSinceData, nowMillis);
+    this.banks = new Banks(circle, echoes, effects::millisSinceData, nowMillis);
     this.budget = new Budget(circle, effects.tally());
     this.recovery = new Recovery(charter, circle, banks, adoption, errands, clock, new Spell());
     this.treasury = new Treasury(charter, tenure, banks, budget, effects, clock);
     this.steering = new Steering(charter, tenure, banks, budget, treasury, effects, errands, clock);
-    this.directives = new Directives(circle, banks, registrar, effects);
+    this.directives = new Directives(circle, banks, registrar, echoes, effects);
   }
 
   @Override

@@ -10,6 +10,9 @@ import java.util.function.IntToLongFunction;
 public interface Decider<S extends SiteState> {
   void hear(int site, Signal message, long nowMillis);
 
+  /** The site has called in vain, since it or this one is no member any more. */
+  default void knocked(int site) {}
+
   /** Acts on the committed state and all that was heard. Call it on any change, and often. */
   void step(S state, long nowMillis);
 

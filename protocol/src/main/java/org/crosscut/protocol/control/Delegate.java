@@ -71,6 +71,8 @@ final class Delegate {
       Membership theirs = letter.members();
       boolean fits =
           charter.configured().agreesWith(theirs) && charter.site() < theirs.banks().size();
+      // A hub that lacks a departure may have counted the word of the bank that left.
+      fits &= theirs.has(charter.site()) || theirs.hasDeparturesOf(own);
       if (fits && unlogged == null && !own.merged(theirs).equals(own)) unlogged = letter;
       if (!theirs.merged(own).equals(theirs))
         effects.signal(hub, new Signal.Members(own, null, fence.taken()));
@@ -111,7 +113,11 @@ final class Delegate {
     return circle.edition().equals(hubsEdition);
   }
 
-  /** Whether a hub that directs it has not for longer than a change takes. */
+  boolean lacksAChange() {
+    return hubsEdition != null && hubsEdition.changes() > circle.edition().changes();
+  }
+
+  /** Whether a hub that directs it has listed others for longer than a change takes. */
   boolean disagrees(boolean directed, long nowMillis) {
     return discord.lasted(directed && !agrees(), Timing.DISCORD_MILLIS, nowMillis);
   }

@@ -20,6 +20,7 @@ final class Directives {
   private final Circle circle;
   private final Banks banks;
   private final Registrar registrar;
+  private final Echoes echoes;
   private final Effects<HubEvent, ?> effects;
   private final Map<Integer, Line> lines = new HashMap<>();
 
@@ -30,10 +31,16 @@ final class Directives {
     int echoed;
   }
 
-  Directives(Circle circle, Banks banks, Registrar registrar, Effects<HubEvent, ?> effects) {
+  Directives(
+      Circle circle,
+      Banks banks,
+      Registrar registrar,
+      Echoes echoes,
+      Effects<HubEvent, ?> effects) {
     this.circle = circle;
     this.banks = banks;
     this.registrar = registrar;
+    this.echoes = echoes;
     this.effects = effects;
   }
 
@@ -105,7 +112,7 @@ final class Directives {
                 silent.isEmpty() ? null : silent,
                 pace,
                 echo,
-                Echoes.stamp(nowMillis)));
+                echoes.stamp(nowMillis)));
       }
     }
   }

@@ -18,9 +18,27 @@ final class Echoes {
       (Timing.MARKED_MILLIS - Timing.HEARTBEAT_MILLIS / 2) / TICK_MILLIS;
 
   private final Map<Integer, Long> byBank = new HashMap<>();
+  private final long first;
+  private final long beganMillis;
 
-  static long stamp(long nowMillis) {
-    return nowMillis / TICK_MILLIS;
+  /** Each tenure's stamps begin at a number of its own, of six digits. */
+  Echoes(long tenure, long nowMillis) {
+    first = 100_000L + Math.floorMod(tenure * 7919, 800_000);
+    beganMillis = nowMillis;
+  }
+
+  long stamp(long nowMillis) {
+    return first + Math.max(0, nowMillis - beganMillis) / TICK_MILLIS;
+  }
+
+  /** Whether two stamps that a bank hears in turn seem to be of different tenures. */
+  static boolean areApart(long stamp, long other) {
+    return Math.abs(stamp - other) > FRESH_TICKS;
+  }
+
+  /** Whether the bank had heard this tenure, and lately. One of release 0.5 cannot show that. */
+  boolean isFresh(@Nullable Long echo, long nowMillis) {
+    return echo == null || age(echo, nowMillis) < FRESH_TICKS;
   }
 
   /** A bank of release 0.5 has no echo. */
@@ -34,13 +52,11 @@ final class Echoes {
   }
 
   boolean areFresh(List<Integer> banks, long nowMillis) {
-    return banks.stream()
-        .map(byBank::get)
-        .allMatch(echo -> echo == null || age(echo, nowMillis) < FRESH_TICKS);
+    return banks.stream().map(byBank::get).allMatch(echo -> isFresh(echo, nowMillis));
   }
 
-  /** One from the future is by another leader's clock. */
-  private static long age(long echo, long nowMillis) {
-    return echo > stamp(nowMillis) ? Long.MAX_VALUE : stamp(nowMillis) - echo;
+  /** Another tenure's tells nothing. */
+  private long age(long echo, long nowMillis) {
+    return echo < first || echo > stamp(nowMillis) ? Long.MAX_VALUE : stamp(nowMillis) - echo;
   }
 }

@@ -16,6 +16,9 @@ public interface Effects<E, R> {
   /** Sends a message that may be lost. */
   void signal(int site, Signal message);
 
+  /** The same, in a call of its own, to a site with which there is to be no session. */
+  default void leaveNote(int site, Signal.Members letter) {}
+
   /**
    * Begins the computation, calling off any other.
    *

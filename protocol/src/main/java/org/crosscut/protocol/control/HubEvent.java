@@ -105,8 +105,10 @@ public sealed interface HubEvent {
    * @param joined the newest round that a bank has joined
    * @param skipped the number after the last that a bank has taken, which counts as refused
    * @param doubted a round that only a bank which has left may have served, or 0
+   * @param witnessed the first round whose ending the present banks can tell, from level 3 on
    */
-  record TookOver(long epoch, long joined, long skipped, long doubted) implements HubEvent {}
+  record TookOver(long epoch, long joined, long skipped, long doubted, @Nullable Long witnessed)
+      implements HubEvent {}
 
   /** This clustering was served only by a bank that has left, and a member has freed its labels. */
   record Dropped(long round) implements HubEvent {}
@@ -114,8 +116,12 @@ public sealed interface HubEvent {
   /** Takes a clustering that a bank serves, or its times and bytes. */
   record Adopted(Clustering clustering, Attempts by, int kept) implements HubEvent {}
 
-  /** Takes the members that banks have logged. */
-  record Seated(Membership members) implements HubEvent {}
+  /**
+   * Takes the members that banks have logged.
+   *
+   * @param taken as in their {@link Fence}s by then, from level 3 on
+   */
+  record Seated(Membership members, @Nullable Long taken) implements HubEvent {}
 
   /** Takes a muster of the present epoch and members, or its heir. From level 3 on. */
   record Mustered(Muster muster) implements HubEvent {}

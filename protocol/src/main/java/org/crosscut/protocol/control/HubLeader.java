@@ -25,7 +25,8 @@ public final class HubLeader implements Decider<HubState> {
   private final Adoption adoption;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Pacer keyings = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
-  private final Echoes echoes = new Echoes();
+  private final Echoes echoes;
+  private final Farewells farewells;
   private final Map<Long, String> keys = new TreeMap<>();
   private Office office;
   private Decider<HubState> acting;
@@ -47,6 +48,8 @@ public final class HubLeader implements Decider<HubState> {
     this.errands = errands;
     this.book = book;
     this.clock = clock;
+    this.echoes = new Echoes(tenure, nowMillis);
+    this.farewells = new Farewells(effects);
     this.registrar = new Registrar(charter, tenure, effects, errands, clock);
     registrar.follow(state);
     this.umpire = new CurrencyUmpire(registrar.circle(), nowMillis);
@@ -58,8 +61,8 @@ public final class HubLeader implements Decider<HubState> {
   private Decider<HubState> deciderFor(HubState state, long nowMillis) {
     return state.office().publishes()
         ? new Coordinator(
-            charter, tenure, state, effects, errands, adoption, registrar, clock, nowMillis)
-        : new Understudy(charter, state, effects, adoption, registrar, clock, nowMillis);
+            charter, tenure, state, effects, errands, adoption, registrar, echoes, clock, nowMillis)
+        : new Understudy(charter, state, effects, adoption, registrar, echoes, clock, nowMillis);
   }
 
   private Decider<HubState> in(HubState state, long nowMillis) {
@@ -77,7 +80,7 @@ public final class HubLeader implements Decider<HubState> {
   public void hear(int bank, Signal message, long nowMillis) {
     if (!registrar.circle().has(bank)) return;
     switch (message) {
-      case Signal.Members logged -> registrar.learn(logged.members());
+      case Signal.Members logged -> registrar.learn(logged);
       case Signal.Mark mark ->
           book.answer(bank, mark).ifPresent(kept -> effects.signal(bank, kept));
       case Signal.Claim claim -> {
@@ -116,6 +119,11 @@ public final class HubLeader implements Decider<HubState> {
     }
   }
 
+  @Override
+  public void knocked(int site) {
+    if (registrar.circle().members().hasLeft(site)) farewells.knocked(site);
+  }
+
   private void note(
       int bank, @Nullable Long echo, @Nullable Map<Long, String> logged, long nowMillis) {
     echoes.hear(bank, echo, nowMillis);
@@ -130,7 +138,10 @@ public final class HubLeader implements Decider<HubState> {
 
   @Override
   public void step(HubState state, long nowMillis) {
-    if (banksEpoch > state.epoch() && proposals.due(banksEpoch, nowMillis)) {
+    // A deposed leader would take each claim of its successor for one that was lost.
+    if (banksEpoch > state.epoch()
+        && effects.isUnrivalled()
+        && proposals.due(banksEpoch, nowMillis)) {
       // An epoch of its own that its log lacks was lost with its data, and so was what it did then.
       boolean own = HubSite.of(banksEpoch) == charter.hub();
       boolean followed = errands.followed(state.attempt().round());
@@ -145,6 +156,10 @@ public final class HubLeader implements Decider<HubState> {
     Decider<HubState> decider = in(state, nowMillis);
     registrar.step(state, nowMillis);
     decider.step(state, nowMillis);
+    // A round has no bytes for this, and a hub that stands by cannot tell whether one runs.
+    if (state.current() == null && state.office().duty() != Office.Duty.STANDING_BY) {
+      farewells.answer(registrar.letter(), nowMillis);
+    }
   }
 
   @Override

@@ -250,7 +250,8 @@ public record HubState(
     Current round = current;
     return switch (event) {
       case HubEvent.Heard e -> heard(e.round());
-      case HubEvent.Mustered(Muster muster) -> isNews(muster) ? in(office.with(muster)) : this;
+      case HubEvent.Mustered(Muster muster) ->
+          isNews(muster) ? in(office.with(muster.after(office.muster()))) : this;
       case HubEvent.GivenUp e -> in(office.givingUp(e.banks()));
       case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
       case HubEvent.NewEpoch e -> e.epoch() > epoch() ? newEpoch(e) : this;
@@ -284,7 +285,7 @@ public record HubState(
       case HubEvent.Dropped e when e.round() == latestAttempt().round() -> dropped();
       case HubEvent.TookOver e when e.epoch() == epoch() && office.duty() == Duty.TAKING_OVER ->
           tookOver(e).heard(e.skipped());
-      case HubEvent.Seated(Membership next)
+      case HubEvent.Seated(Membership next, var taken)
           when members == null || next.changes() > members.changes() ->
           new HubState(
               version + 1,
@@ -295,7 +296,7 @@ public record HubState(
               clusterings,
               publishedBy,
               reserved,
-              office,
+              office.taking(taken),
               next,
               unheardFrom);
       default -> this;
@@ -429,8 +430,8 @@ public record HubState(
   private HubState tookOver(HubEvent.TookOver e) {
     long published = latestAttempt().round();
 
-    List<Ended> known =
-        Endings.told(ended, round -> round > published && round != e.doubted(), false);
+    long first = Math.max(published + 1, Objects.requireNonNullElse(e.witnessed(), 0L));
+    List<Ended> known = Endings.told(ended, round -> round >= first && round != e.doubted(), false);
     if (e.joined() > published) {
       String ending = e.joined() == e.doubted() ? Ended.FORGOTTEN : Ended.TAKEN_OVER;
       known = Endings.withUnknown(known, Ended.heardOf(e.joined(), ending));

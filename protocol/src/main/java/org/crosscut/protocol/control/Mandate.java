@@ -110,8 +110,8 @@ final class Mandate {
     List<Integer> rest = change.next().numbers();
     // The clerk of an admission and its newcomer would outnumber the other bank of two.
     if (rest.size() > 1 && !(change.admits() && circle.size() == 2)) return true;
-    Muster due = present(state).withHeir(rest.getFirst());
-    heirs.put(due.changes(), rest.getFirst());
+    Muster due = present(state).withHeir(rest.getFirst()).after(muster(state));
+    heirs.merge(due.changes(), rest.getFirst(), Muster::either);
     if (due.equals(muster(state)) || !(due.isLike(muster(state)) || due.isLike(remembered))) {
       return true;
     }

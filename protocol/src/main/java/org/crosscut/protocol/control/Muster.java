@@ -9,9 +9,22 @@ import org.jspecify.annotations.Nullable;
  * @param changes how many those members had been through
  * @param overrule the log's latest by then, if it has had any
  * @param heir a bank that may since have been told of a change with which it can go on without the
- *     other of two
+ *     other of two, or {@link #EITHER}
  */
 public record Muster(long epoch, int changes, @Nullable String overrule, @Nullable Integer heir) {
+  /** Each of two banks may have been told so, and neither is known to be the only one. */
+  static final int EITHER = -1;
+
+  static int either(int heir, int other) {
+    return heir == other ? heir : EITHER;
+  }
+
+  /** With the heir of an earlier one of the same members too, who may yet act on its letter. */
+  Muster after(@Nullable Muster earlier) {
+    if (earlier == null || earlier.heir == null || !isLike(earlier)) return this;
+    return withHeir(heir == null ? earlier.heir : either(heir, earlier.heir));
+  }
+
   Muster withHeir(@Nullable Integer bank) {
     return new Muster(epoch, changes, overrule, bank);
   }

@@ -58,6 +58,7 @@ public final class Participant implements Decider<BankState> {
   private final Reports reports;
   private final Purse<BankEvent> purse;
   private final Pings pings;
+  private final Farewells farewells;
   private final Pacer claims = new Pacer(CurrencyUmpire.CLAIM_MILLIS);
   private final Download download = new Download();
   private @Nullable Directive directive;
@@ -67,6 +68,7 @@ public final class Participant implements Decider<BankState> {
   private @Nullable Witness witness;
   private long loggedMillis;
   private long obeyedEpoch;
+  private Fence calledFor = Fence.NONE;
 
   /** {@code accountsAtCut} gives the number of accounts known at an open round's cut. */
   public Participant(
@@ -91,6 +93,7 @@ public final class Participant implements Decider<BankState> {
     this.hearing = new Hearing(nowMillis);
     this.pings = new Pings(bank, circle, effects, hearing);
     this.reports = new Reports(bank, circle, pings, tenure, effects, hubs, hearing, accountsAtCut);
+    this.farewells = new Farewells(effects);
     this.purse = new Purse<>(bank, circle, effects, BankEvent.Spending::new);
   }
 
@@ -125,12 +128,18 @@ public final class Participant implements Decider<BankState> {
     if (site == hubs.publisher()) hearPublisher(message, nowMillis);
   }
 
+  @Override
+  public void knocked(int site) {
+    if (HubSite.isHub(site) && !circle.has(bank)) farewells.knocked(site);
+  }
+
   private void hearPublisher(Signal message, long nowMillis) {
 
     if (message instanceof Signal.Call call) {
       if (call.epoch() == hubs.epoch() && directive == null) {
         hearing.heard(HUB, 0, nowMillis);
         delegate.obey(call.members(), call.agenda());
+        if (call.taken() != null) calledFor = new Fence(call.epoch(), call.taken());
       }
     } else if (message instanceof Signal.Claim answer) {
       if (currency != null && answer.kept() != null) {
@@ -200,7 +209,11 @@ public final class Participant implements Decider<BankState> {
       }
     } else {
       // A takeover may be waiting for this bank's word.
-      reckoning(state).filter(event -> proposals.due(event, nowMillis)).ifPresent(effects::propose);
+      Optional<BankEvent> next =
+          state.isRaisedBy(calledFor)
+              ? Optional.of(new BankEvent.Fenced(calledFor))
+              : reckoning(state);
+      next.filter(event -> proposals.due(event, nowMillis)).ifPresent(effects::propose);
     }
     if (witness != null) {
       witness.step(
@@ -234,9 +247,10 @@ public final class Participant implements Decider<BankState> {
     }
   }
 
-  /** A bank that has left frees its cut, and says no more. */
+  /** A bank that has left frees its cut, and says no more than that it has left. */
   private void withdraw(BankState state, long nowMillis) {
     effects.stop();
+    farewells.answer(new Signal.Members(circle.members(), null, state.fence().taken()), nowMillis);
     BankEvent closed = new BankEvent.Closed(state.attempt().round(), AttemptId.NONE);
     if (state.open() && proposals.due(closed, nowMillis)) effects.propose(closed);
   }
@@ -249,7 +263,8 @@ public final class Participant implements Decider<BankState> {
   public boolean admitsBanks(BankState state) {
     boolean mayBeCommitted =
         state.publishing() || (state.prepared() != null && state.tenure() != tenure);
-    return !mayBeCommitted || (directive != null && directive.count() == null);
+    // One that has left opens no session, and must still hear a hub that does not know it.
+    return !mayBeCommitted || !circle.has(bank) || (directive != null && directive.count() == null);
   }
 
   @Override
@@ -376,6 +391,8 @@ public final class Participant implements Decider<BankState> {
     long round = state.attempt().round();
     long newest = wanted.attempt().round();
     if (state.open() && (newest > round || (newest == round && wanted.running() == null))) {
+      // The log must first note its doubt of the round: a bank that has left may serve it.
+      if (state.prepared() != null && delegate.lacksAChange()) return Optional.empty();
       return Optional.of(new BankEvent.Closed(round, wanted.published()));
     }
     if (wanted.running() == null && state.isRaisedBy(wanted.fence())) {

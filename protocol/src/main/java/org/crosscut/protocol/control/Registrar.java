@@ -4,6 +4,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.Levels;
@@ -44,6 +45,8 @@ final class Registrar {
   private final Stances stances;
   private final Mandate mandate;
   private final Effects<HubEvent, ?> effects;
+  private final Coordinator.Errands errands;
+  private final InstantSource clock;
   private final Map<Integer, Pacer> letters = new HashMap<>();
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Spell discord = new Spell();
@@ -69,6 +72,8 @@ final class Registrar {
     this.stances = new Stances(circle);
     this.mandate = new Mandate(charter, circle, stances, effects, errands, clock);
     this.effects = effects;
+    this.errands = errands;
+    this.clock = clock;
     this.known = charter.configured();
     this.lastPoll = tenure * 1_000_003;
   }
@@ -76,6 +81,7 @@ final class Registrar {
   void follow(HubState state) {
     Membership.Edition before = circle.edition();
     circle.follow(state);
+    taken = Math.max(taken, Objects.requireNonNullElse(state.office().taken(), 0L));
     if (!before.equals(circle.edition())) {
       entrusted.clear();
       poll = null;
@@ -93,8 +99,14 @@ final class Registrar {
   }
 
   /** Takes what a bank has logged. */
-  void learn(Membership logged) {
-    known = circle.members().merged(known).merged(logged);
+  void learn(Signal.Members logged) {
+    known = circle.members().merged(known).merged(logged.members());
+    taken = Math.max(taken, logged.taken());
+  }
+
+  /** The members, as it tells them to a bank. */
+  Signal.Members letter() {
+    return new Signal.Members(circle.members(), null, taken);
   }
 
   Agenda agenda() {
@@ -125,7 +137,13 @@ final class Registrar {
     if (!all.equals(own) && (!shrinks || waited)) {
       if (state.current() == null && proposals.due(all, nowMillis)) {
         circle.where(bank -> !all.has(bank)).forEach(leaver -> tell(leaver, all));
-        effects.propose(new HubEvent.Seated(all));
+        effects.propose(new HubEvent.Seated(all, effects.level() >= Levels.GUARDS ? taken : null));
+      } else if (state.offered().isPresent()
+          && circle.where(all::has).isEmpty()
+          && proposals.due(state.version(), nowMillis)) {
+        // No bank is left to take the offer up, or to tell what became of it.
+        effects.propose(
+            new HubEvent.CaughtUp(state.version(), 0, state.attempt(), clock.instant(), null));
       }
       return;
     }
@@ -182,6 +200,8 @@ final class Registrar {
     List<Integer> present =
         stances.where(heard -> open.isAnswered(heard) && mandate.follows(heard, state));
     present.forEach(entrusted::remove);
+    // A clerk that is heard and has not answered may be logging the last change.
+    if (stances.inReach(nowMillis, _ -> true).stream().anyMatch(entrusted::containsKey)) return;
     if (isBehind(state, nowMillis)) return;
     for (Change change : permitted(ballot(answered), state, present)) {
       Optional<Integer> clerk = clerk(change, present, state);
@@ -197,7 +217,7 @@ final class Registrar {
   }
 
   private Ballot ballot(List<Integer> banks) {
-    return Ballot.among(banks, circle.members(), stances);
+    return Ballot.among(banks, circle.members(), stances, errands::hasLeft);
   }
 
   private List<Change> permitted(Ballot ballot, HubState state, List<Integer> present) {

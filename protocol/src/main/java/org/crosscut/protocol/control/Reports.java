@@ -27,6 +27,8 @@ final class Reports {
   private final Pacer polls = new Pacer(Timing.HEARTBEAT_MILLIS / 2);
   private @Nullable Long answeredPoll;
   private long sequence;
+  private long lastStamp;
+  private int hubLeaders;
   private long toldAllowance;
   private List<Long> reportedStep = List.of();
 
@@ -84,10 +86,16 @@ final class Reports {
     if (!Objects.equals(stance.confirms(), answeredPoll) && polls.due("any", nowMillis)) {
       answeredPoll = stance.confirms();
     }
+    // A new leader of the hub opens no round until it has its echo.
+    if (heard != null) {
+      if (heard.count() == null && Echoes.areApart(heard.stamp(), lastStamp)) hubLeaders++;
+      lastStamp = heard.stamp();
+    }
     Object gist =
         List.of(
             Optional.ofNullable(standby),
             heard == null && hubs.epoch() > 0,
+            hubLeaders,
             state.version(),
             shared.version(),
             standing.gist(),

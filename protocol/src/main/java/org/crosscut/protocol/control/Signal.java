@@ -90,6 +90,7 @@ public sealed interface Signal
    * @param latest the round of the clustering that it holds
    * @param members absent from a hub of release 0.5
    * @param whole whether its log is known to have lost no change of them, and none is under way
+   * @param taken as in {@link Fence}, while it is taking over and waits for banks to log that
    * @param stamp for its {@link Echoes}
    */
   record Call(
@@ -99,12 +100,13 @@ public sealed interface Signal
       Membership.@Nullable Edition members,
       boolean whole,
       @Nullable Agenda agenda,
+      @Nullable Long taken,
       long stamp)
       implements Signal {
-    static final Call NONE = new Call(0, 0, 0, null, false, null, 0);
+    static final Call NONE = new Call(0, 0, 0, null, false, null, null, 0);
 
-    Call at(long nowMillis) {
-      return new Call(epoch, latest, level, members, whole, agenda, Echoes.stamp(nowMillis));
+    Call stamped(long now) {
+      return new Call(epoch, latest, level, members, whole, agenda, taken, now);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import org.crosscut.base.Levels;
 import org.crosscut.protocol.members.Agenda;
 
 /**
@@ -23,6 +24,7 @@ final class Understudy implements Decider<HubState> {
   private final Effects<HubEvent, ?> effects;
   private final Adoption adoption;
   private final Registrar registrar;
+  private final Echoes echoes;
   private final InstantSource clock;
   private final Circle circle;
   private final Hearing hearing;
@@ -40,12 +42,14 @@ final class Understudy implements Decider<HubState> {
       Effects<HubEvent, ?> effects,
       Adoption adoption,
       Registrar registrar,
+      Echoes echoes,
       InstantSource clock,
       long nowMillis) {
     this.charter = charter;
     this.effects = effects;
     this.adoption = adoption;
     this.registrar = registrar;
+    this.echoes = echoes;
     this.clock = clock;
     this.circle = new Circle(charter.configured());
     circle.follow(state);
@@ -91,9 +95,10 @@ final class Understudy implements Decider<HubState> {
             circle.edition(),
             registrar.vouches(state),
             registrar.agenda().unlessEmpty(),
+            state.office().duty() == Office.Duty.TAKING_OVER && !allHaveTaken() ? taken() : null,
             0);
     if (calls.due(call, nowMillis)) {
-      circle.banks().forEach(bank -> effects.signal(bank, call.at(nowMillis)));
+      circle.banks().forEach(bank -> effects.signal(bank, call.stamped(echoes.stamp(nowMillis))));
     }
   }
 
@@ -134,17 +139,43 @@ final class Understudy implements Decider<HubState> {
     boolean aside =
         allFenced.lasted(fenced, Timing.MARKED_MILLIS, nowMillis)
             || all.stream().anyMatch(Signal.Answer::otherAside);
-    if (!fenced || !aside || isBehind(state)) return Optional.empty();
+    if (!fenced || !aside || isBehind(state) || !allHaveTaken()) return Optional.empty();
     long newest = state.latestAttempt().round();
     if (isOrphaned(newest)) return Optional.of(new HubEvent.Dropped(newest));
     long joined = all.stream().mapToLong(Signal.Answer::joined).max().orElseThrow();
-    long taken = all.stream().mapToLong(answer -> answer.fence().taken()).max().orElseThrow();
     long doubted = all.stream().mapToLong(Signal.Answer::doubted).max().orElseThrow();
     if (answers.entrySet().stream()
         .noneMatch(bank -> circle.isWitness(bank.getKey(), bank.getValue().joined()))) {
       doubted = state.attempt().round();
     }
-    return Optional.of(new HubEvent.TookOver(state.epoch(), joined, taken + 1, doubted));
+    Long witnessed =
+        effects.level() >= Levels.GUARDS ? Math.max(doubted + 1, firstWitnessed()) : null;
+    return Optional.of(
+        new HubEvent.TookOver(state.epoch(), joined, taken() + 1, doubted, witnessed));
+  }
+
+  private long taken() {
+    return answers.values().stream().mapToLong(answer -> answer.fence().taken()).max().orElse(0);
+  }
+
+  /**
+   * A number that is skipped counts as refused, so it is reserved as a round's is: see {@link
+   * Fence}. A bank of release 0.5 takes no number from a call.
+   */
+  private boolean allHaveTaken() {
+    long taken = taken();
+    return answers.values().stream()
+        .allMatch(each -> each.fence().taken() == taken || each.stance().level() < Levels.GUARDS);
+  }
+
+  /** The first round from which on some bank is known to have been a member. */
+  private long firstWitnessed() {
+    if (circle.banks().stream().anyMatch(bank -> circle.isWitness(bank, 0))) return 1;
+    return answers.values().stream()
+        .mapToLong(answer -> answer.held().round() > 0 ? answer.held().round() : answer.joined())
+        .filter(round -> round > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Whether no member serves it, and one has freed its labels on the other hub's word. */

@@ -57,6 +57,15 @@ public record Membership(List<Bank> banks) {
     return site >= 0 && site < banks.size() && !banks.get(site).left;
   }
 
+  public boolean hasLeft(int site) {
+    return site >= 0 && site < banks.size() && banks.get(site).left;
+  }
+
+  /** Whether it has every departure that the other has. */
+  public boolean hasDeparturesOf(Membership other) {
+    return IntStream.range(0, other.banks.size()).filter(other::hasLeft).allMatch(this::hasLeft);
+  }
+
   /** The present members', ascending. */
   public List<Integer> numbers() {
     return IntStream.range(0, banks.size()).filter(this::has).boxed().toList();

@@ -149,7 +149,7 @@ final class Admins {
     seen.add(told);
   }
 
-  /** As the runbook says, a hub whose banks cannot tell it of the members is made again. */
+  /** As the runbook says, a hub that a removed bank has misled for good is made again. */
   boolean remakeStrandedHubs() {
     boolean remade = false;
     List<SimulatedHub> able =
@@ -171,7 +171,8 @@ final class Admins {
   }
 
   private boolean isStranded(Membership listed) {
-    return listed.numbers().stream().anyMatch(this::hasLeft)
+    return !all().hasDeparturesOf(listed)
+        && listed.numbers().stream().anyMatch(this::hasLeft)
         && listed.numbers().stream()
             .allMatch(bank ->
                 hasLeft(bank)

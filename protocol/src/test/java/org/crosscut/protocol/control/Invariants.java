@@ -138,6 +138,7 @@ final class Invariants {
         publishing
             && hub.current() != null
             && hub.current().spec().placeOf(world.onLinks(site)) >= 0
+            && !world.site(site).state.membersOr(world.charter(site, 1).configured()).hasLeft(site)
             && admitsBanks,
         "NoHandshakesWithBanksAfterTheCommit");
   }

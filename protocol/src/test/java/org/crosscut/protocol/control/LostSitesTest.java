@@ -9,7 +9,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.base.Levels;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +43,28 @@ class LostSitesTest {
     scene.pass(30);
 
     scene.assertImpasse(0, "--without bank1");
+  }
+
+  @Test
+  void norDoesOneThatWasAboutToLeaveEitherAlone() {
+    Scene scene = new Scene(2, 1);
+    for (int heir : List.of(0, 1))
+      scene.hub.commit(new HubEvent.Mustered(new Muster(0, 0, null, heir)));
+    scene.cut(0);
+    scene.expel(0, 1);
+    scene.pass(30);
+    scene.assertImpasse(1, "--without bank0");
+  }
+
+  @Test
+  void aNumberIsSkippedOnlyOnceAllBanksHaveTakenTheOneBefore() {
+    Scene scene = new Scene(3, 2);
+    scene.part(scene.hub.site, 0, 1);
+    scene.hub.request();
+    scene.until(() -> scene.bank(2).state.open());
+    assertTrue(scene.standby.promote());
+    scene.until(() -> scene.standby.state.office().publishes());
+    assertEquals(2, scene.bank(0).state.fence().taken());
   }
 
   @Test
@@ -222,6 +243,24 @@ class LostSitesTest {
     assertTrue(paused.health(sleeper.state, now).stale());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anEmptiedHubOpensNoRoundOnReportsThatWereMeantForItsForerunner(int hubs) {
+    Simulation world = new Simulation(1, hubs > 1, Long.MAX_VALUE);
+    world.paused = world.hub.site;
+    world.runCalmly();
+    world.paused = -1;
+    world.hub.request();
+    world.time.runFor(1000);
+    assertEquals(1, world.banks.getFirst().state.fence().taken());
+    world.cut(world.hub.site, 5000);
+    world.time.runFor(500);
+    world.hub.wipe();
+    Decider<HubState> emptied = world.hub.leaders.getFirst().decider();
+    world.inSocket.forEach(late -> emptied.hear(late.from(), late.message(), world.time.now()));
+    assertEquals(0, world.hub.health().nextRound());
+  }
+
   @Test
   void anotherBanksOutageDoesNotLetAPartedStandbyDeposeTheHub() {
     Scene scene = new Scene(3, 2);
@@ -281,7 +320,6 @@ class LostSitesTest {
   }
 
   @Test
-  @KnownBug("a bank that was removed while it was cut off is told nothing, since no site trusts it")
   void aBankThatWasRemovedWhileCutOffLearnsOfIt() {
     Scene scene = new Scene(3, 1);
     scene.cut(2);

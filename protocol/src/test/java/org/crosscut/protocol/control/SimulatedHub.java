@@ -3,9 +3,11 @@ package org.crosscut.protocol.control;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
@@ -36,6 +38,9 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   /** Also on disks that it has lost. */
   Membership everLogged = Membership.configured(List.of());
+
+  /** The banks that its keys list as having left. */
+  final Set<String> left = new HashSet<>();
 
   private long restartedAfter;
   private long givenUp;
@@ -186,6 +191,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     public Custody custody(AttemptId attempt, Stored files) {
       losesNextResult &= retries.isEmpty();
       return losesNextResult ? Custody.ABSENT : Custody.STORED;
+    }
+
+    @Override
+    public boolean hasLeft(String bank) {
+      return left.contains(bank);
     }
 
     @Override

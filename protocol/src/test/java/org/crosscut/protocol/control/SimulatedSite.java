@@ -40,6 +40,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   final Set<String> lost = new HashSet<>();
 
   int piecesSupplied;
+  private int restores;
 
   SimulatedSite(Simulation world, int site, S empty) {
     this.world = world;
@@ -81,6 +82,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   /** Every node stops, and the site comes back with this state. */
   void restore(S backup) {
     leaders.clear();
+    restores++;
     world.invariants.restored(site);
     state = backup;
     standby = new Tally(_ -> Traffic.NONE);
@@ -281,11 +283,13 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     @Override
     public void propose(E event) {
+      int log = restores;
       for (int copies = world.copies(); copies > 0; copies--) {
         time.after(
             world.delayMillis(10),
             () -> {
-              commit(event);
+              // No entry outlasts all of its site's processes and disks.
+              if (log == restores) commit(event);
               tick();
             });
       }
@@ -294,6 +298,11 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     @Override
     public void signal(int to, Signal message) {
       world.signal(site, world.siteOf(to), message);
+    }
+
+    @Override
+    public void leaveNote(int to, Signal.Members letter) {
+      signal(to, letter);
     }
 
     @Override

@@ -270,6 +270,8 @@ final class Simulation {
           delayMillis(125),
           () -> {
             for (SimulatedSite<?, ?, ?>.Leader leader : List.copyOf(site(to).leaders)) {
+              // Deciders pass over a knock unless one of the two sites has left.
+              if (!(message instanceof Signal.Members)) leader.decider().knocked(onLinks(from));
               leader.decider().hear(onLinks(from), message, time.now());
               leader.step();
             }

@@ -84,25 +84,21 @@ public final class Consortium {
     Map<Integer, List<InetSocketAddress>> sites = new TreeMap<>();
     if (config.hub().isEmpty() && !now.has(config.siteNumber())) return sites;
     for (int bank : now.numbers()) {
-      Contact contact = now.banks().get(bank).contact();
-      sites.put(
-          bank,
-          addressesOf(
-              bank,
-              contact == null || config.gateways().containsKey(now.nameOf(bank))
-                  ? configuredFor(now.nameOf(bank))
-                  : contact.gateways()));
+      sites.put(bank, gatewaysOf(bank));
     }
-    sites.put(HubSite.HUB.site(), addressesOf(HubSite.HUB.site(), configuredFor(NodeConfig.HUB)));
+    sites.put(HubSite.HUB.site(), gatewaysOf(HubSite.HUB.site()));
     if (config.knowsStandby())
-      sites.put(
-          HubSite.STANDBY.site(),
-          addressesOf(HubSite.STANDBY.site(), configuredFor(NodeConfig.STANDBY)));
+      sites.put(HubSite.STANDBY.site(), gatewaysOf(HubSite.STANDBY.site()));
     return sites;
   }
 
-  /** Each call looks its host up afresh. */
-  private List<InetSocketAddress> addressesOf(int site, List<Contact.Address> listed) {
+  /** Also of a bank that has left. Each call looks its host up afresh. */
+  List<InetSocketAddress> gatewaysOf(int site) {
+    Contact contact = HubSite.isHub(site) ? null : members.banks().get(site).contact();
+    List<Contact.Address> listed =
+        contact == null || config.gateways().containsKey(nameOf(site))
+            ? configuredFor(nameOf(site))
+            : contact.gateways();
     return whereabouts.of(site, listed).stream()
         .map(at -> InetSocketAddress.createUnresolved(at.host(), at.port()))
         .toList();

@@ -2,8 +2,10 @@ package org.crosscut.site.node;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.protocol.Json;
@@ -31,11 +33,13 @@ final class Helm<S extends SiteState, E, R> {
   private final Revocations revocations;
   private final StandDown standDown;
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
+  private final Set<Integer> knocks = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Leading<S, E, R> leading;
 
   Helm(Voter<S, E, R> voter, Node node, Gateway gateway) {
     this.voter = voter;
     this.gateway = gateway;
+    gateway.onKnock(knocks::add);
     revocations = node.keys().revocations();
     standDown =
         new StandDown(site ->
@@ -58,6 +62,10 @@ final class Helm<S extends SiteState, E, R> {
   /** Begins or ends a tenure as the log says, and hands on what was heard. */
   void listen(long nowMillis) {
     Leading<S, E, R> leader = updateLeadership(nowMillis);
+    for (Integer site : List.copyOf(knocks)) {
+      knocks.remove(site);
+      if (leader != null) leader.decider.knocked(site);
+    }
     for (Heard next = heard.poll(); next != null; next = heard.poll()) {
       if (leader != null) {
         leader.decider.hear(next.site, next.signal, next.atMillis);

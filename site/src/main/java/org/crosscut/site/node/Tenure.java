@@ -164,6 +164,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
+  public void leaveNote(int site, Signal.Members letter) {
+    voter.gateway().leaveNote(site, voter.node().consortium().gatewaysOf(site), Json.write(letter));
+  }
+
+  @Override
   public void start(RoundSpec spec, AttemptId attempt, int since, long accounts) {
     if (job != null) {
       job.callOff("a newer attempt has begun");

@@ -1,0 +1,14 @@
+# A newcomer needed the certificate of a bank that had left (OA10)
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** With every present site's certificate, a newcomer or a new standby could not start.
+
+**Cause.** `consortium.pem` numbers the sites by their places, and a bank that has left keeps its place.
+
+**Fix.** `trust --left BANK` fills the place with an authority whose key is thrown away, and `trust` names that option when a certificate is missing.
+The list does not say who has left. Filling every gap unasked would turn a forgotten file into refused handshakes on the day of the admission.
+
+**Cost.** None.
+
+**Test.** `ChangingMembersTest.aRemovedBankLearnsOfItAndTellsARebuiltHub`.
