@@ -12,6 +12,6 @@
 
 **A wrong guess** was a second repair. Seed 1777 has none.
 
-**Fix.** The test now runs the seeds from 1600. It bounds the median and the 98th percentile more tightly than it bounded anything before, and the largest at 1,119. No cost.
+**Fix.** The test keeps its seeds and bounds, and also runs the 400 seeds from 1600, of which one may reach 1,039. A tester who reviewed my first replacement found it less strict than the old test. No cost.
 
 **Test.** `SparsifierTest.aCliqueOfEqualWeights…`.
