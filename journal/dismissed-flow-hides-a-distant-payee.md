@@ -6,6 +6,6 @@
 
 **Fix.** An answer carries a keyed hash of each pair, which is the same in every round. A lasting pseudonym for the account would have been simpler, but lets the watcher link it wherever it appears.
 
-**Cost.** About four bytes a step. The watcher can tell that an unnamed pair is last night's. An account that is reached by another pair counts as one that left and one that joined, as all of a bank's do after it changes its secret.
+**Cost.** About four bytes a step. The watcher can tell that an unnamed pair is last night's. An account that is [reached only by other pairs](second-way-changes-a-flow.md) counts as one that left and one that joined, as all of a bank's do after it changes its secret.
 
 **Test.** `FlowsTest.aWatchedFlowChangesWhenAMulesPayeeIsReplacedAndOnlyThen`.

@@ -4,7 +4,7 @@
 
 **Cause.** The earner was dropped as a bystander, and the other four kept enough of their money to qualify. An existing test had shown this, and I wrongly changed it to fit. It is as it was again.
 
-**Fix.** What is left of a group counts only if its members pay each other three times all that enters or leaves it. A ring passes the same money on, and a family spends what the earner pays in.
+**Fix.** What is left of a group counts only if its members pay each other three times [what they exchange with the others](small-payment-unlists-a-ring.md). A ring passes the same money on, and a family spends what the earner pays in.
 
 **Cost.** A ring is still not listed if a member with mostly outside money brings over a third of what circulates. In the sums, that is a family.
 

@@ -113,7 +113,11 @@ public final class FlowSearch implements AutoCloseable {
         Dealings dealings = new Dealings(scan, directory, brief.newestDay());
         WatchedAccounts watched = new WatchedAccounts(spec, dealings, brief.watched());
         peers = Peers.meet(courier, spec.hub(), watched.withPeers(wanted, quotas));
-        found = watched.follow(new Tracing(banks, dealings, peers, quotas, brief), quotas);
+        found =
+            watched.follow(
+                new Tracing(banks, dealings, peers, quotas, brief),
+                quotas,
+                WatchedFlows.decode(brief.watchedBefore()));
         // A peer that only a watch has brought in must not change the lists.
         if (banks - 1 > Quotas.FEWEST_PEERS) peers = peers.narrowed(wanted);
       }

@@ -18,12 +18,19 @@ final class Sequels {
   /** Added to each joint, since near a watched account less is reason enough. */
   private static final int LENT_POINTS = Scoring.points(1);
 
+  private static final int COARSE_STEP = Sizes.STEPS_A_DOUBLING / 4;
+
   private record Claim(Dealing link, int points) {}
 
   private record Kind(boolean isIncoming, int date, int size) {}
 
-  /** Of the links in one direction near a day: all of them, and those of about one size. */
-  private record Crowd(int near, int alike) {}
+  /**
+   * The links in one direction near a day.
+   *
+   * @param alike those of roughly one size that could pass on, or have brought, that day's money
+   * @param equal those of them whose sizes are close
+   */
+  private record Crowd(int near, int alike, int equal) {}
 
   private final Dealing from;
   private final int most;
@@ -74,7 +81,7 @@ final class Sequels {
   }
 
   private static int coarse(int size) {
-    return size - size % (Sizes.STEPS_A_DOUBLING / 2);
+    return size - size % COARSE_STEP;
   }
 
   private synchronized void judge(Dealing link) {
@@ -104,7 +111,7 @@ final class Sequels {
       // The money may have been split among them, or gathered from them.
       apart =
           Math.min(
-              apart, Math.min(apart(start, next, crowd.near), apart(start, next, crowd.alike)));
+              apart, Math.min(apart(start, next, crowd.equal), apart(start, next, crowd.alike)));
     }
     if (!Scoring.areRoughlyAlike(apart)) return 0;
     int points =
@@ -121,13 +128,17 @@ final class Sequels {
   private Crowd crowd(Kind around) {
     int near = 0;
     int alike = 0;
+    int equal = 0;
     for (Map.Entry<Kind, Integer> count : counts.entrySet()) {
       Kind kind = count.getKey();
       if (kind.isIncoming != around.isIncoming
           || Math.abs(kind.date - around.date) > Scoring.MOST_DAYS_APART) continue;
       near += count.getValue();
-      if (Scoring.areRoughlyAlike(Math.abs(kind.size - around.size))) alike += count.getValue();
+      if (kind.isIncoming ? kind.date > around.date : kind.date < around.date) continue;
+      int apart = Math.abs(kind.size - around.size);
+      if (Scoring.areRoughlyAlike(apart)) alike += count.getValue();
+      if (apart <= COARSE_STEP) equal += count.getValue();
     }
-    return new Crowd(near, alike);
+    return new Crowd(near, Math.max(1, alike), Math.max(1, equal));
   }
 }

@@ -15,6 +15,10 @@ final class Sizes {
 
   private Sizes() {}
 
+  static double ratio(int size, int other) {
+    return StrictMath.pow(2, (double) (size - other) / STEPS_A_DOUBLING);
+  }
+
   /** Of a positive amount. */
   static int of(double amount) {
     int bits = Float.floatToRawIntBits((float) amount);

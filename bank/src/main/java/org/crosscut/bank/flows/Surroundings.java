@@ -1,5 +1,6 @@
 package org.crosscut.bank.flows;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,8 +44,8 @@ final class Surroundings {
   /** For an account that this bank knows by its tag, the key by which the tracing reached it. */
   private final Map<Key, Key> reached = new HashMap<>();
 
-  /** The least {@link Tracing.Step#pair} of each account that the tracing reached. */
-  private final Map<Key, Integer> ways = new HashMap<>();
+  /** Every {@link Tracing.Step#pair} of each account that the tracing reached. */
+  private final Map<Key, List<Integer>> ways = new HashMap<>();
 
   private boolean isCutShort;
 
@@ -108,7 +109,7 @@ final class Surroundings {
 
   private void goOn(Tracing.Step step, Queue<Tracing.Step> open) {
     isCutShort |= step.isCutShort();
-    ways.merge(keyOf(step), step.pair(), Math::min);
+    ways.computeIfAbsent(keyOf(step), _ -> new ArrayList<>()).add(step.pair());
     Tracing.Visit here = tracing.visit(step);
     for (int i = 0; i < step.onward().size(); i++) {
       Tracing.Branch branch = step.onward().get(i);
@@ -155,13 +156,24 @@ final class Surroundings {
     return nodes.keySet().stream().map(Key::bank).toList();
   }
 
-  /** A lasting hash for each account. One with no tag here goes by the pair that leads to it. */
-  long[] members() {
+  /**
+   * A lasting hash for each account. One with no tag here goes by a pair that leads to it: that
+   * which it went by before, if it can.
+   */
+  long[] members(LongSet before) {
     return nodes.keySet().stream()
         .mapToLong(key -> {
+          int bank = spec.numberOf(key.bank);
           Integer tag = tags.get(key);
-          int name = tag == null ? Objects.requireNonNull(ways.get(key)) : tag;
-          return Hashing.mix(spec.numberOf(key.bank), tag == null ? 0 : 1, name);
+          if (tag != null) return Hashing.mix(bank, 1, tag);
+          List<Long> names =
+              Objects.requireNonNull(ways.get(key)).stream()
+                  .map(way -> Hashing.mix(bank, 0, way))
+                  .toList();
+          return names.stream()
+              .filter(name -> before.contains((long) name))
+              .findFirst()
+              .orElse(names.getFirst());
         })
         .toArray();
   }

@@ -1,6 +1,7 @@
 package org.crosscut.bank.flows;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -283,12 +284,20 @@ final class Tracing {
     return granted;
   }
 
-  /** The links that continue one share what is left of its allowance. */
+  /** The links that continue one share what is left of its allowance, by their money. */
   private static List<Lead> onward(Lead arrival, List<Dealing> best, boolean goesOn) {
     int rest = goesOn ? arrival.allowance - best.size() : 0;
-    return IntStream.range(0, best.size())
-        .mapToObj(i -> new Lead(best.get(i), Math.ceilDiv(rest - i, best.size()), arrival.asker))
-        .toList();
+    double[] money =
+        best.stream()
+            .mapToDouble(link -> Sizes.ratio(link.size(), best.getFirst().size()))
+            .toArray();
+    List<Lead> leads = new ArrayList<>();
+    for (int i = 0; i < money.length; i++) {
+      int share = (int) Math.round(rest * money[i] / Arrays.stream(money, i, money.length).sum());
+      leads.add(new Lead(best.get(i), share, arrival.asker));
+      rest -= share;
+    }
+    return leads;
   }
 
   private static void write(SymbolWriter out, Step step) {

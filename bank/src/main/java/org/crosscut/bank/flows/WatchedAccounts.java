@@ -62,7 +62,7 @@ final class WatchedAccounts {
     return all;
   }
 
-  List<WatchedFlows.Found> follow(Tracing tracing, Quotas quotas) {
+  List<WatchedFlows.Found> follow(Tracing tracing, Quotas quotas, WatchedFlows past) {
     List<Dealing> asked = inTurn().filter(tracing::canAsk).limit(quotas.watched()).toList();
     Map<Dealing, Tracing.Step> steps = tracing.follow(asked);
     List<Surroundings> around =
@@ -89,11 +89,12 @@ final class WatchedAccounts {
               overQuota,
               one.shown.size() - followed - overQuota,
               flow.isCutShort());
+      long account = RingMemory.hash(one.id);
       found.add(
           new WatchedFlows.Found(
               flow.asFlow(),
               flow.asCase(ids, days),
-              new WatchedFlows.Entry(RingMemory.hash(one.id), flow.members(), omitted)));
+              new WatchedFlows.Entry(account, flow.members(past.membersAround(account)), omitted)));
     }
     return found;
   }

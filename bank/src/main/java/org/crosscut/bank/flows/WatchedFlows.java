@@ -1,6 +1,7 @@
 package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,13 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
         0,
         new FlowTable(List.of(), List.of(), List.of(), listings),
         entries.subList(0, listings.size()));
+  }
+
+  LongSet membersAround(long account) {
+    return LongOpenHashSet.toSet(
+        entries.stream()
+            .filter(one -> one.account == account)
+            .flatMapToLong(one -> Arrays.stream(one.members)));
   }
 
   /** What follows from those that were {@link #remembered} after the round {@code since}. */

@@ -90,7 +90,8 @@ public final class HubRound {
     ClusterTotals sent = post.send(courier);
     progress.stage("refine at banks");
     Shortlist found =
-        new Screening(merged, courier).run(solved.fresh().survey(), solution.label(), limit);
+        new Screening(merged, courier, spec.level())
+            .run(solved.fresh().survey(), solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
     int[] refined = post.receiveChanges(courier);
     RingPost rings = proposing.finish();

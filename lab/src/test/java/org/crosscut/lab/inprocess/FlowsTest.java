@@ -349,7 +349,8 @@ class FlowsTest extends Rounds {
             new Scene(1, 2e10, 6, 5, 3e8, -12),
             new Scene(1, 1e10, 3, 5, 3e8, -12),
             new Scene(1, 2e10, 1, 70, 2e11, -12),
-            new Scene(4, 5e9, 1, 70, 2e11, 1));
+            new Scene(4, 5e9, 1, 70, 2e11, 1),
+            new Scene(4, 5e9, 1, 12, 3e9, -8));
     int day = LAST_DAY - 7;
     int payees = 0;
     for (int n = 0; n < scenes.size(); n++) {
@@ -366,6 +367,39 @@ class FlowsTest extends Rounds {
     assertEquals(
         scenes.stream().map(scene -> (long) scene.parts).toList(),
         watched.stream().map(account -> paidByLargestPayee(around(account, atHub))).toList());
+  }
+
+  @Test
+  void norDoTheyMakeASmallOneItsShareOrUseUpItsAllowance() {
+    int day = LAST_DAY - 7;
+    IntStream.range(0, 2).forEach(n -> weeks.pay(at(0, n), at(1, n), 2e10, day));
+    weeks.pay(at(1, 0), at(2, 0), 8e8, day + 1);
+    IntStream.range(0, 12).forEach(n -> weeks.pay(at(1, 0), at(3, n), 3e11, day - 6));
+    weeks.pay(at(1, 1), at(2, 1), 2e10, day + 1);
+    IntStream.range(20, 40).forEach(n -> weeks.pay(at(1, 1), at(3, n), 5e8, day + 2));
+    IntStream.range(10, 14).forEach(n -> weeks.pay(at(2, 1), at(0, n), 5e9, day + 2));
+    watchlists = _ -> ids(List.of(at(0, 0), at(0, 1)));
+    FlowTable atHub = round();
+    assertEquals(0, paidByLargestPayee(around(at(0, 0), atHub)));
+    assertEquals(
+        4,
+        around(at(0, 1), atHub).arrows().stream()
+            .flatMap(arrow -> arrow.payments().stream())
+            .filter(paid -> paid.amount().doubleValue() == 5e9)
+            .count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSecondWayToADistantAccountChangesNoMember(int first) {
+    weeks.pay(at(0, 0), at(1, 0), 2e10, LAST_DAY - 11);
+    IntStream.range(0, 2).forEach(n -> weeks.pay(at(1, 0), at(2, n), 1e10, LAST_DAY - 6));
+    weeks.pay(at(2, first), at(2, 2), 1e10, LAST_DAY - 1);
+    watchlists = _ -> ids(List.of(at(0, 0)));
+    round();
+    weeks.pay(at(2, 1 - first), at(2, 2), 1e10, LAST_DAY - 1);
+    round();
+    assertEquals(0, file(0).watchedFlows().trails().getFirst().joined());
   }
 
   private static long paidByLargestPayee(FlowCase flow) {

@@ -121,6 +121,8 @@ class HouseholdsTest {
     cycle(RING, 10_000);
     pay(RING + 9, RING, 10_000);
     receiveFromOutside(RING + 9, 5_000_000);
+    receiveFromOutside(RING + 1, 25_000);
+    payOutside(RING + 4, 25_000);
     Outcome outcome = round();
     assertTrue(IntStream.range(RING, RING + 6).allMatch(member -> isListed(outcome, member)));
     assertFalse(isListed(outcome, RING + 9));
@@ -135,6 +137,12 @@ class HouseholdsTest {
     }
     cycle(RING, 2000);
     assertTrue(isListed(round(), RING));
+    int bytes =
+        links.messages().stream()
+            .filter(m -> m.topic().equals(Watchlist.SCREEN_TOPIC))
+            .mapToInt(m -> m.body().length)
+            .sum();
+    assertTrue(bytes < 3 * 14_000, bytes + " bytes");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 
@@ -10,6 +12,7 @@ import org.crosscut.base.codec.Envelope;
  *
  * <pre>
  * Watchlist = Envelope("watchlist", 1, Symbols(groups:set tallies seats:set tally{seats}))
+ *           | Envelope("watchlist", 2, Symbols(seats:set))    no groups, and a tally for each seat
  * Touched   = Envelope("ring-probe", 1, Symbols(tallies:set))
  * HasAny    = Envelope("non-members", 1, hasAny:u8)
  * </pre>
@@ -59,6 +62,20 @@ public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
     return out.seal(TOPIC, 1);
   }
 
+  /** A list with no groups, in which each seat is a tally. */
+  public static Watchlist ofEach(int[] seats) {
+    return new Watchlist(
+        new int[0], seats.length, seats, IntStream.range(0, seats.length).toArray());
+  }
+
+  /** Such a list, for a round at that level. */
+  public static byte[] encodeEach(int[] seats, int allSeats, int level) {
+    if (level < Levels.GUARDS) return ofEach(seats).encode(allSeats);
+    SymbolWriter out = new SymbolWriter();
+    out.putSet(SEATS, seats, allSeats);
+    return out.seal(TOPIC, 2);
+  }
+
   /** The answer to a probe: tallies, ascending. */
   public static byte[] encodeTouched(int[] tallies) {
     SymbolWriter out = new SymbolWriter();
@@ -82,13 +99,19 @@ public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
   }
 
   public static Watchlist decode(byte[] bytes, int allSeats) {
-    SymbolReader in = SymbolReader.open(TOPIC, 1, bytes);
+    int version = Envelope.version(TOPIC, 1, 2, bytes);
+    SymbolReader in = SymbolReader.open(TOPIC, version, bytes);
+    Watchlist list = version == 1 ? read(in, allSeats) : ofEach(in.getSet(SEATS, allSeats));
+    in.expectEnd();
+    return list;
+  }
+
+  private static Watchlist read(SymbolReader in, int allSeats) {
     int[] groups = in.getSet(0, MOST_GROUPS);
     int tallies = in.getBelow(TALLIES, allSeats + 1L);
     int[] seats = in.getSet(SEATS, allSeats);
     int[] tally = new int[seats.length];
     Arrays.setAll(tally, _ -> in.getBelow(TALLY, tallies));
-    in.expectEnd();
     return new Watchlist(groups, tallies, seats, tally);
   }
 }

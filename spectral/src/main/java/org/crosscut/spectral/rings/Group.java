@@ -54,11 +54,6 @@ public record Group(
     return qualifies(inside, 2 * (volume - 2 * inside), acrossBanks, links());
   }
 
-  /** Whether its members pay each other several times all that enters or leaves it. */
-  boolean circulates() {
-    return inside >= FEWEST_ACCOUNTS * (volume - 2 * inside);
-  }
-
   static boolean isComponent(double volume, double inside) {
     return volume - 2 * inside <= NO_LEAK * volume;
   }

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.rings;
 
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -154,23 +153,6 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
           }
         });
     return edges;
-  }
-
-  /**
-   * Those between these accounts, which have so much more weight, if both ends still have most of
-   * theirs in the graph.
-   */
-  HeavyEdges among(Int2DoubleMap leak) {
-    double[] whole = new double[ids.length];
-    Arrays.setAll(whole, v -> degree[v] + leak.get(ids[v]));
-    IntPredicate stays = v -> leak.containsKey(ids[v]) && whole[v] <= 2 * degree[v];
-    EdgeList kept = new EdgeList();
-    for (int e = 0; e < edges.size(); e++) {
-      if (stays.test(edges.from()[e]) && stays.test(edges.to()[e])) {
-        kept.add(edges.from()[e], edges.to()[e], edges.weight()[e]);
-      }
-    }
-    return new HeavyEdges(ids, whole, kept);
   }
 
   /** The edges' places in the list, from the heaviest edge to the lightest. */

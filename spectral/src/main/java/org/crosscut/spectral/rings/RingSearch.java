@@ -57,24 +57,8 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
     int[] members =
         found.stream().flatMapToInt(one -> Arrays.stream(one.members())).sorted().toArray();
     Int2DoubleMap leak = new Int2DoubleOpenHashMap(members, leaks.of(members));
-    List<Group> kept = new ArrayList<>();
-    Int2DoubleMap rest = new Int2DoubleOpenHashMap();
-    for (Group group : found) {
-      Group leaking = group.leaking(Arrays.stream(group.members()).mapToDouble(leak).sum());
-      if (leaking.qualifies()) {
-        kept.add(leaking);
-      } else {
-        Arrays.stream(group.members()).forEach(member -> rest.put(member, leak.get(member)));
-      }
-    }
-    // The leak may be a bystander's. But the rest of a family lives on what its earner pays in.
-    if (!rest.isEmpty()) {
-      Dendrogram.groups(heavy.among(rest), banks, mostAccounts).stream()
-          .filter(Group::circulates)
-          .forEach(kept::add);
-    }
-    kept.sort(Comparator.comparingDouble(score).reversed());
-    return kept;
+    return new Bystanders(heavy, leak, edges -> Dendrogram.groups(edges, banks, mostAccounts))
+        .qualifying(found).stream().sorted(Comparator.comparingDouble(score).reversed()).toList();
   }
 
   /**

@@ -110,7 +110,8 @@ class SparsifierTest {
     Banks banks = new Banks(80, clique(new EdgeList(), 0, 80, 1), v -> 0);
     int repairs = 0;
     int large = 0;
-    for (int seed : IntStream.concat(IntStream.range(0, 400), IntStream.range(1600, 2000)).toArray()) {
+    for (int seed :
+        IntStream.concat(IntStream.range(0, 400), IntStream.range(1600, 2000)).toArray()) {
       Banks.Merged merged = banks.sparsify(0.5, seed, 1);
       repairs += merged.repairs();
       long edges = merged.graph().entries() / 2;
