@@ -3,11 +3,15 @@ package org.crosscut.site.audit;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
 import org.crosscut.base.files.Original;
 import org.crosscut.protocol.Json;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,27 +24,56 @@ import org.slf4j.LoggerFactory;
  * TRAIL.floor   Envelope("crosscut.audit-floor", 1, Saved as JSON), an {@link Original}
  * </pre>
  */
-public final class AuditFloor {
+public final class AuditFloor implements LongSupplier {
   private static final Logger LOG = LoggerFactory.getLogger(AuditFloor.class);
   private static final String FORMAT = "crosscut.audit-floor";
 
   /** More than any trail takes for long, and few enough for JSON's readers to count exactly. */
   private static final long LINES_A_MILLISECOND = 100;
 
-  private record Saved(String place, long floor) {}
+  /** {@code overrule} is the id of the last one that the floor allows for. */
+  private record Saved(String place, long floor, @Nullable String overrule) {
+    static final Saved NONE = new Saved("", 0, null);
 
-  private AuditFloor() {}
+    Saved raised() {
+      return raisedFor(overrule);
+    }
 
-  /** For the trail in that folder, as its voter starts. */
-  public static long of(Path trail) throws IOException {
-    long floor = find(trail);
+    Saved raisedFor(@Nullable String id) {
+      return new Saved(
+          place, Math.max(floor, System.currentTimeMillis() * LINES_A_MILLISECOND), id);
+    }
+  }
+
+  private final Path trail;
+  private final Supplier<Optional<String>> lastOverrule;
+  private Saved saved;
+
+  /** For the trail in that folder, as its voter starts. The site may be overruled at any time. */
+  public AuditFloor(Path trail, Supplier<Optional<String>> lastOverrule) throws IOException {
+    this.trail = trail;
+    this.lastOverrule = lastOverrule;
+    saved = find(trail);
+    tryToSave(saved);
+  }
+
+  @Override
+  public synchronized long getAsLong() {
+    Optional<String> news = lastOverrule.get().filter(id -> !id.equals(saved.overrule));
+    if (news.isPresent()) {
+      saved = saved.raisedFor(news.get());
+      tryToSave(saved);
+    }
+    return saved.floor;
+  }
+
+  /** A voter with a full disk must still run. Its next start then raises the floor again. */
+  private void tryToSave(Saved now) {
     try {
-      save(trail, floor);
+      save(trail, now);
     } catch (IOException e) {
-      // A voter with a full disk must still start.
       LOG.warn("cannot save {}: {}", fileOf(trail), e.toString());
     }
-    return floor;
   }
 
   /** Refuses a newer release's floors, before the voter has changed anything. */
@@ -51,32 +84,29 @@ public final class AuditFloor {
   /** Says that the trails of this data folder may have lost their newest lines. */
   public static void raise(Path data) throws IOException {
     for (String trail : AuditTrail.FOLDERS) {
-      save(data.resolve(trail), Math.max(find(data.resolve(trail)), byTheClock()));
+      save(data.resolve(trail), find(data.resolve(trail)).raised());
     }
   }
 
-  private static long find(Path trail) throws IOException {
+  private static Saved find(Path trail) throws IOException {
     Path file = fileOf(trail);
     try {
-      Saved saved = Json.readStored(file, FORMAT, 1, Saved.class);
-      return Math.max(saved.floor, saved.place.equals(Original.placeOf(file)) ? 0 : byTheClock());
+      Saved found = Json.readStored(file, FORMAT, 1, Saved.class);
+      return found.place.equals(Original.placeOf(file)) ? found : found.raised();
     } catch (NoSuchFileException _) {
       // Releases up to 0.5 kept none.
-      return AuditTrail.filesIn(trail).isEmpty() ? byTheClock() : 0;
+      return AuditTrail.filesIn(trail).isEmpty() ? Saved.NONE.raised() : Saved.NONE;
     } catch (IOException | FormatException e) {
       LOG.warn("going on without {}: {}", file, e.getMessage());
-      return byTheClock();
+      return Saved.NONE.raised();
     }
   }
 
-  private static long byTheClock() {
-    return System.currentTimeMillis() * LINES_A_MILLISECOND;
-  }
-
-  private static void save(Path trail, long floor) throws IOException {
+  private static void save(Path trail, Saved now) throws IOException {
     Disk.createFolder(Disk.parent(trail));
     Original.write(
-        fileOf(trail), place -> Envelope.seal(FORMAT, 1, Json.write(new Saved(place, floor))));
+        fileOf(trail),
+        place -> Envelope.seal(FORMAT, 1, Json.write(new Saved(place, now.floor, now.overrule))));
   }
 
   private static Path fileOf(Path trail) {

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.crosscut.base.Room;
 import org.crosscut.base.files.Disk;
@@ -65,7 +66,7 @@ public final class AuditTrail implements AutoCloseable {
    */
   public record Excerpt(List<AuditLine> lines, long last, int damaged) {}
 
-  private record Unsynced(String line, long writtenNanos) {}
+  private record Unsynced(long number, String line, long writtenNanos) {}
 
   /** Stands for the disk. */
   interface Syncer {
@@ -73,7 +74,7 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   private final Path folder;
-  private final long floor;
+  private final LongSupplier floor;
   private final long fileBytes;
   private final int filesKept;
   private final Duration leastAge;
@@ -86,6 +87,7 @@ public final class AuditTrail implements AutoCloseable {
   private volatile boolean closed;
   private volatile long last;
   private volatile long lastSynced;
+  private volatile long knownFloor;
 
   /** Guards the fields below. The monitor is for syncs, so that appends do not wait for them. */
   private final DiskTurn writing = new DiskTurn(PATIENCE);
@@ -108,13 +110,19 @@ public final class AuditTrail implements AutoCloseable {
    * Keeps {@code filesKept} files and all that are younger than {@code leastAge}, and begins a new
    * one when the newest has {@code fileBytes}. New lines are numbered above the {@link AuditFloor}.
    */
-  public AuditTrail(Path folder, long floor, long fileBytes, int filesKept, Duration leastAge)
+  public AuditTrail(
+      Path folder, LongSupplier floor, long fileBytes, int filesKept, Duration leastAge)
       throws IOException {
     this(folder, floor, fileBytes, filesKept, leastAge, file -> file.getFD().sync());
   }
 
   AuditTrail(
-      Path folder, long floor, long fileBytes, int filesKept, Duration leastAge, Syncer syncer)
+      Path folder,
+      LongSupplier floor,
+      long fileBytes,
+      int filesKept,
+      Duration leastAge,
+      Syncer syncer)
       throws IOException {
     this.syncer = syncer;
     this.leastAge = leastAge;
@@ -125,11 +133,12 @@ public final class AuditTrail implements AutoCloseable {
     List<Path> files = filesIn(folder);
     if (!files.isEmpty()) last = highestIn(files.getLast());
     lastSynced = last;
+    knownFloor = floor.getAsLong();
   }
 
   /** No line that was ever served here has a higher number. */
   public long highestNumber() {
-    return Math.max(last, floor);
+    return Math.max(last, knownFloor);
   }
 
   /** Damage at the file's end may hide lines that a reader has had. Their numbers are skipped. */
@@ -156,12 +165,13 @@ public final class AuditTrail implements AutoCloseable {
           && System.nanoTime() - unsynced.getFirst().writtenNanos > PATIENCE.toNanos()) {
         throw hanging();
       }
+      knownFloor = floor.getAsLong();
       long number = highestNumber() + 1;
       String text = AuditLine.of(number, entry).encode(level) + "\n";
       byte[] line = text.getBytes(UTF_8);
       write(line);
       last = number;
-      unsynced.add(new Unsynced(text, System.nanoTime()));
+      unsynced.add(new Unsynced(number, text, System.nanoTime()));
       return line.length;
     } finally {
       writing.end();
@@ -351,7 +361,7 @@ public final class AuditTrail implements AutoCloseable {
     take(writing);
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     unsynced.forEach(each -> lines.writeBytes(each.line.getBytes(UTF_8)));
-    long first = highestNumber() + 1 - unsynced.size();
+    long first = unsynced.isEmpty() ? highestNumber() + 1 : unsynced.getFirst().number;
     out = null;
     writing.end();
     // No line is taken meanwhile.

@@ -66,8 +66,8 @@ public final class Auditor {
     Node node = voter.node();
     level = voter.level();
     nodeName = node.config().name();
-    main = open(node, MAIN, MAIN_FILES, LEAST_AGE);
-    anonymous = open(node, ANONYMOUS, ANONYMOUS_FILES, Duration.ZERO);
+    main = open(voter, MAIN, MAIN_FILES, LEAST_AGE);
+    anonymous = open(voter, ANONYMOUS, ANONYMOUS_FILES, Duration.ZERO);
     for (String trail : AuditTrail.FOLDERS) {
       voter.log().watch(node.path(trail), FolderUse.SYNCED, FolderUse.REMADE, FolderUse.OPTIONAL);
     }
@@ -75,10 +75,11 @@ public final class Auditor {
     failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
   }
 
-  private static AuditTrail open(Node node, String name, int files, Duration leastAge)
+  private static AuditTrail open(Voter<?, ?, ?> voter, String name, int files, Duration leastAge)
       throws IOException {
-    Path folder = node.path("audit/" + name);
-    return node.own(new AuditTrail(folder, AuditFloor.of(folder), FILE_BYTES, files, leastAge));
+    Path folder = voter.node().path("audit/" + name);
+    AuditFloor floor = new AuditFloor(folder, voter.log()::lastOverrule);
+    return voter.node().own(new AuditTrail(folder, floor, FILE_BYTES, files, leastAge));
   }
 
   /** The trail of rounds, and of callers with a valid token. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.files.Disk;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -21,6 +22,7 @@ class AuditFloorTest {
 
   @TempDir Path data;
   @TempDir Path otherDisk;
+  private Optional<String> overrule = Optional.empty();
 
   @Test
   void aRestartLeavesNoGapAndNorDoesAnUpgrade() throws IOException {
@@ -44,7 +46,7 @@ class AuditFloorTest {
         Files.copy(each, otherDisk.resolve(data.relativize(each)));
     }
     long place = runOn(data);
-    AuditFloor.of(otherDisk.resolve(MAIN));
+    open(otherDisk).close();
     assertTrue(runOn(otherDisk) > place + 1);
   }
 
@@ -53,6 +55,18 @@ class AuditFloorTest {
     long place = loseALineInPlace();
     AuditFloor.raise(data);
     assertTrue(runOn(data) > place + 1);
+  }
+
+  @Test
+  void norOneThatIsOverruledWhileItRunsWhichLeavesOneGap() throws IOException {
+    long place = loseALineInPlace();
+    long next;
+    try (AuditTrail trail = open(data)) {
+      overrule = Optional.of("an order");
+      next = appendTo(trail);
+    }
+    assertTrue(next > place + 1);
+    assertEquals(next + 1, runOn(data));
   }
 
   @Test
@@ -71,19 +85,25 @@ class AuditFloorTest {
     return lost;
   }
 
-  /**
-   * One life of a voter, which outlasts a tick of the clock. Returns the number of its one line.
-   */
-  private static long runOn(Path disk) throws IOException {
-    Path folder = disk.resolve(MAIN);
-    try (AuditTrail trail = new AuditTrail(folder, AuditFloor.of(folder), 9000, 4, Duration.ZERO)) {
-      long startMillis = System.currentTimeMillis();
-      trail.append(
-          new AuditEntry(
-              Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, "a", null, null, null),
-          3);
-      while (System.currentTimeMillis() <= startMillis) Thread.onSpinWait();
-      return trail.read(0, 9).lines().getLast().number();
+  private long runOn(Path disk) throws IOException {
+    try (AuditTrail trail = open(disk)) {
+      return appendTo(trail);
     }
+  }
+
+  private AuditTrail open(Path disk) throws IOException {
+    Path folder = disk.resolve(MAIN);
+    return new AuditTrail(folder, new AuditFloor(folder, () -> overrule), 9000, 4, Duration.ZERO);
+  }
+
+  /** Returns the new line's number, once the clock has ticked. */
+  private static long appendTo(AuditTrail trail) throws IOException {
+    trail.append(
+        new AuditEntry(
+            Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, "a", null, null, null),
+        3);
+    long startMillis = System.currentTimeMillis();
+    while (System.currentTimeMillis() <= startMillis) Thread.onSpinWait();
+    return trail.read(0, 9).lines().getLast().number();
   }
 }

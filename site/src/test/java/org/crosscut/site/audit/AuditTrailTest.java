@@ -48,7 +48,7 @@ class AuditTrailTest {
   }
 
   private AuditTrail open() throws IOException {
-    return new AuditTrail(folder, 0, FILE_BYTES, FILES, Duration.ZERO);
+    return new AuditTrail(folder, () -> 0, FILE_BYTES, FILES, Duration.ZERO);
   }
 
   @Test
@@ -73,7 +73,8 @@ class AuditTrailTest {
 
   @Test
   void noFloodPushesOutALineThatIsYoung() throws IOException {
-    try (AuditTrail trail = new AuditTrail(folder, 0, FILE_BYTES, FILES, Duration.ofDays(30))) {
+    try (AuditTrail trail =
+        new AuditTrail(folder, () -> 0, FILE_BYTES, FILES, Duration.ofDays(30))) {
       trail.append(lookUp("first"), LEVEL);
       for (int i = 0; i < 100; i++) trail.append(lookUp("flood"), LEVEL);
       assertEquals(List.of("first"), accounts(trail.read(0, 1)));
@@ -110,7 +111,8 @@ class AuditTrailTest {
         _ -> {
           if (failsOnce.getAndSet(false)) throw new IOException("EIO");
         };
-    try (AuditTrail trail = new AuditTrail(folder, 0, FILE_BYTES, FILES, Duration.ZERO, disk)) {
+    try (AuditTrail trail =
+        new AuditTrail(folder, () -> 0, FILE_BYTES, FILES, Duration.ZERO, disk)) {
       trail.append(lookUp("a"), LEVEL);
       trail.awaitSynced();
       byte[] onTheDisk = Files.readAllBytes(file);
@@ -137,7 +139,8 @@ class AuditTrailTest {
   void aLineThatAPowerCutCouldLoseIsNotServed() throws IOException {
     AtomicLong syncs = new AtomicLong();
     try (AuditTrail trail =
-        new AuditTrail(folder, 0, FILE_BYTES, FILES, Duration.ZERO, _ -> syncs.incrementAndGet())) {
+        new AuditTrail(
+            folder, () -> 0, FILE_BYTES, FILES, Duration.ZERO, _ -> syncs.incrementAndGet())) {
       trail.append(lookUp("a"), LEVEL);
       assertEquals(List.of("a"), accounts(trail.read(0, 9)));
       assertTrue(syncs.get() > 0);
@@ -219,7 +222,7 @@ class AuditTrailTest {
 
   @Test
   void linesFromManyThreadsAreNumberedWithoutGaps() throws IOException {
-    try (AuditTrail trail = new AuditTrail(folder, 0, 20_000, 100, Duration.ZERO)) {
+    try (AuditTrail trail = new AuditTrail(folder, () -> 0, 20_000, 100, Duration.ZERO)) {
       IntStream.range(0, 2000)
           .parallel()
           .forEach(i -> {
