@@ -132,23 +132,32 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A bank whose engine could not start was healthy (T13)](an-engine-that-cannot-start.md)
 - [A bank with only standing orders lost them (B1)](standing-orders-at-one-bank.md)
 - [A bank's own pairs vouched for their payees (E1)](own-pairs-counted-twice.md)
+- [A batch of debits was skipped as deletes](debits-skipped-as-deletes.md)
+- [A bystander or a crowd of households took a ring off the list (J15)](bystander-takes-a-ring-off-the-list.md)
+- [A bystander still unlisted a ring that cashes out (VD3)](bystander-unlists-a-ring-that-cashes-out.md)
+- [A bystander's payment of 100 unlisted a ring (VD7)](small-payment-unlists-a-ring.md)
 - [A change of members falsified a ring's past (V5, V14, C3)](past-shrinks-with-the-members.md)
 - [A changeover on a half-loaded day saved that half again (P9)](changeover-within-an-old-file.md)
 - [A checkpoint was published without its files (J4)](a-checkpoint-without-its-files.md)
 - [A compressed backlog filled the heap (G16)](compressed-backlog-fills-the-heap.md)
+- [A cooperative bank was taken for a member's branch (IB3)](cooperative-bank-taken-for-a-branch.md)
 - [A corrected full reversal had nothing to reverse (B25)](corrected-full-reversal.md)
 - [A corrected payee left its old mirror (B24)](corrected-payee-left-its-mirror.md)
 - [A correction restarted an undated row's window (CA14)](correction-restarted-the-window.md)
 - [A credit that arrived alone was saved as a payment (G9)](lone-credit-in-a-topic.md)
+- [A cut part loaded beside checksums that showed it (I3)](cut-part-beside-its-checksums.md)
 - [A delete with only its key was dropped (I6)](a-delete-with-only-its-key.md)
 - [A deleted topic of dead letters held up the feed (G14)](deleted-topic-of-letters.md)
 - [A dismissal erased that of another clustering (V3, V4, H4)](one-dismissal-for-each-id.md)
 - [A dismissed watched flow hid a new member (VB4)](dismissed-watched-flow-hides-a-member.md)
+- [A dismissed watched flow hid a new payee at a third bank (RC2)](dismissed-flow-hides-a-distant-payee.md)
 - [A download that broke off logged a stack trace (J26)](a-broken-download-logs-a-stack-trace.md)
 - [A failed sync of the audit log was forgotten (Y4)](a-failed-audit-sync-was-forgotten.md)
 - [A failing disk and a restart stopped the site (H1)](a-failing-disk-and-a-restart.md)
+- [A family was listed as a ring without its earner (VD1)](family-listed-without-its-earner.md)
 - [A fan-in lacked the payers at its own bank (V11)](fan-lacks-its-inner-payers.md)
 - [A feed stopped a load halfway (J11, B18)](feed-during-a-load.md)
+- [A feed's update of the sign or the payer left the old row (J10)](updates-that-rename-a-payment.md)
 - [A file could not come again after corrections (OA9)](file-again-after-corrections.md)
 - [A file dropped receipts from non-members that shared an id (B4, I34)](ids-of-non-members-in-a-file.md)
 - [A file ignored the default source's profile (B22)](default-profile-for-files.md)
@@ -168,9 +177,11 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A later payment cut a watched chain (VB3)](later-payment-cuts-a-watched-chain.md)
 - [A lead listed strangers as having left it (V6, V15, C5)](strangers-listed-as-left.md)
 - [A leader with a slow disk kept the lead (H12)](a-slow-leader-kept-the-lead.md)
+- [A learner whose site was restored was never promoted (J31)](learner-of-a-restored-site.md)
 - [A live and a staging cluster each saved half of a topic (CA10)](two-clusters-share-a-group.md)
 - [A live row's far date in `deleted_at` deleted it (IB1)](far-dates-are-no-deletions.md)
 - [A load with ids killed a voter of 96 MiB (B17)](ids-killed-a-small-voter.md)
+- [A load's summary did not add up in money](summary-had-no-money.md)
 - [A long profile ended `consume` with 431 (G29)](long-profile-gets-431.md)
 - [A look-up got 304 after a new clustering (VB2)](not-modified-after-a-new-clustering.md)
 - [A loss to retention was passed if the topic had been empty (G13)](retention-after-an-empty-run.md)
@@ -179,7 +190,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A masked or mistyped IBAN became the bank's own account (I25)](masked-ibans-as-own.md)
 - [A member's name in other case was a non-member's (CA22)](a-member-in-other-case.md)
 - [A merged ring's id lost a successor that dropped out (V7)](merged-id-loses-its-successor.md)
-- [A mirror that is slightly off passes as exact income (CA13)](mirror-that-is-slightly-off.md)
+- [A mirror that was slightly off passed as exact income (CA13)](mirror-that-is-slightly-off.md)
 - [A moved voter was not announced (H13)](a-moved-voter-is-not-announced.md)
 - [A name was declared for a bank that is no member (I26)](a-name-for-no-member.md)
 - [A named load counted twice after a join (M10)](named-load-after-a-join.md)
@@ -189,13 +200,20 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A new decimal mark scaled JSON numbers (G12)](new-decimal-mark-scales-amounts.md)
 - [A new source doubled the rows of release 0.4 (P6)](new-source-over-release-0-4.md)
 - [A new source stopped all others during a loss (RB2)](new-source-stopped-ingest-during-a-loss.md)
+- [A new standby ignored the hub's edited settings (OC4)](standby-ignores-the-hubs-edits.md)
+- [A new voter was given another's data folder (OC3)](new-voter-gets-anothers-folder.md)
+- [A newcomer needed the certificate of a bank that had left (OA10)](certificate-of-a-bank-that-left.md)
+- [A newcomer was admitted under another number than its own](newcomer-under-another-number.md)
+- [A non-member's receipt counted twice after another bank left](equal-receipts-after-a-departure.md)
 - [A pacs.008 and a statement counted one payment twice (I14)](one-payment-two-references.md)
 - [A page that stood open deleted a colleague's case (V2)](old-tab-deletes-a-case.md)
 - [A part that was cut to no bytes was passed over (I22)](emptied-parts.md)
 - [A partition that was given as INPUT lost its column (I5)](partition-given-by-itself.md)
 - [A payee that moved to another bank left its mirror (CA16)](mirror-of-a-moved-payee.md)
+- [A payee's other payments hid an onward one (RC1)](other-payments-hide-an-onward-one.md)
 - [A payment that was booked and settled on different days was refused (I33)](settled-and-booked-on-two-days.md)
 - [A payment that was booked, reversed and booked again counted 0 (I1)](booked-reversed-and-booked-again.md)
+- [A payment to a newcomer took back an equal one to a non-member (KC11)](a-newcomer-takes-a-non-members-payment.md)
 - [A payment to a non-member was skipped under a known id (B5)](non-member-conflict-skipped.md)
 - [A pending row took back the payment that it had become (I16, B10)](pending-rows-loaded-again.md)
 - [A rebuilt hub had a bank free published labels (M2)](rebuilt-hub-frees-labels.md)
@@ -203,14 +221,15 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A receipt that was corrected after a join stayed in the total (CA17)](receipt-corrected-after-a-join.md)
 - [A removed bank took a rebuilt hub (M13)](removed-bank-takes-a-rebuilt-hub.md)
 - [A replay after a restore counted rows twice (RB1)](replay-after-a-restore-counted-twice.md)
-- [A replay after a restore undoes a newer update (OA1)](a-replay-undoes-a-newer-update.md)
+- [A replay after a restore undid a newer update (OA1)](a-replay-undoes-a-newer-update.md)
 - [A replayed cut of 0.2 erased rows in silence (P21, J2)](rows-that-0-2-erased.md)
 - [A restart made a voter forget a worker that was down (T4, OA4)](added-worker-is-forgotten.md)
 - [A restart while a dead voter was being replaced stopped the site (RA2)](restart-while-replacing-a-voter.md)
 - [A restore as root locked the node out (P12)](restore-as-root.md)
 - [A restore revived a withdrawn word (P1, P2, M7)](restore-revives-a-word.md)
-- [A restored audit log gave its numbers again (P13)](a-restore-gives-audit-numbers-again.md)
+- [A restored audit log gave its numbers again (P13, RB3, VD2)](a-restore-gives-audit-numbers-again.md)
 - [A restored bank gave positions twice (RA3)](positions-after-a-restore.md)
+- [A restored bank read a batch without its source's first profile (OC2)](a-first-profile-is-lost.md)
 - [A restored bank read batches by the backup's profile (OA2)](restore-reads-by-an-old-profile.md)
 - [A restored bank's records were read by the backup's profile (G11)](restore-rereads-by-an-old-profile.md)
 - [A return that named no party was left out like a fee (I30)](returns-with-no-parties.md)
@@ -220,11 +239,15 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A rolling export was refused after a join (CB2)](rolling-export-after-a-join.md)
 - [A rollout could stop a site (Y3)](a-rollout-could-stop-a-site.md)
 - [A rotated token ended a running feed (G28)](rotated-token-ends-the-feed.md)
+- [A round had two results after banks left](rounds-that-left-with-a-bank.md)
 - [A round's key was forgotten at a takeover (M11)](round-key-lost-at-a-takeover.md)
+- [A round's messages could fill a voter's disk for good (J25)](messages-fill-the-disk.md)
 - [A round's number left with the only bank that knew it (J13)](number-leaves-with-a-bank.md)
 - [A second analyst's note erased the first (V1)](second-note-erases-the-first.md)
+- [A second way to an account changed a watched flow (VD6)](second-way-changes-a-flow.md)
 - [A single payment was a chain (V13)](single-payment-is-a-chain.md)
 - [A site at level 1 was cut off by its neighbours' upgrade (OA6)](upgrade-cuts-off-level-one.md)
+- [A skipped batch and its second sending both counted after a restore (RB1)](a-second-sending-after-a-restore.md)
 - [A standby that had been cut off skipped a clustering for good (RA9)](standby-skips-a-clustering.md)
 - [A start on empty disks erased the count of lost rows (OA3)](empty-start-forgot-the-lost-rows.md)
 - [A statement that was headed by a domestic number split its account (I35)](a-statement-headed-by-a-number.md)
@@ -238,6 +261,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A topic with no id that was made again was read on (G2)](remade-topic-without-id.md)
 - [A truncated partition was read on once it had grown (G4)](truncated-partition-read-on.md)
 - [A value that was declared for one column changed the others (I7)](one-value-for-every-column.md)
+- [A virtual IBAN on a payment renamed its account (IB5)](virtual-iban-on-a-payment.md)
 - [A voter that could not audit still made changes (V19, H6)](changed-without-a-record.md)
 - [A voter that lagged denied a pinned case (H3, J12)](lagging-voter-denies-a-case.md)
 - [A watched flow counted a payment twice (VB1)](watched-flow-counts-a-payment-twice.md)
@@ -246,8 +270,11 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A wrong rate could not be corrected (CA5)](wrong-rate-could-not-be-corrected.md)
 - [A zeroed refund replaced its payment (B28)](zeroed-refund.md)
 - [Accounts that a spreadsheet had grouped in thousands were new accounts](accounts-grouped-in-thousands.md)
+- [Accounts that a spreadsheet had grouped loaded beside whole amounts](grouped-accounts-beside-whole-amounts.md)
 - [Accounts were shown while the audit log could not be synced (H5)](accounts-shown-while-syncs-fail.md)
+- [After a restore, today's profile read the batches from before it (OC6)](a-late-profile-reads-early-batches.md)
 - [An answered draft did not load its file (I27)](drafts-that-did-not-load.md)
+- [An emptied hub gave a round's number again](report-meant-for-another-hub.md)
 - [An erased batch could not be sent again (P22)](keys-of-erased-batches.md)
 - [An export replaced the user's own files (CA1)](export-destroys-the-input.md)
 - [An id outlived its last transfer (B26)](ids-booked-ahead.md)
@@ -268,16 +295,19 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Applicants that were admitted out of order waited in silence (M8, M14, M15)](applicants-out-of-order.md)
 - [Audit lines did not say which lead was meant (V20)](audit-lines-name-no-lead.md)
 - [Audit lines named no bank or voter (P11)](audit-lines-name-no-bank.md)
+- [Below level 3, declaring a source again never ended a restored bank's 503 (OC1)](a-declaration-never-ends-the-wait.md)
 - [Changes in parts were applied in the order of their names (CA8)](parts-in-the-order-of-text.md)
 - [Correcting a non-member's account left both receipts (J10)](corrected-non-member-account.md)
 - [Corrections before a changeover were skipped (CA6)](corrections-before-a-changeover.md)
 - [Damaged Parquet could load (Y5)](parquet-without-checksums.md)
+- [Damaged Parquet loaded, even with checksums (Y5)](parquet-footer-has-no-checksum.md)
 - [Debits and credits were read as deletes and creates (CA12)](debits-read-as-deletes.md)
 - [Deletes overtook their inserts after partitions were added (G25)](deletes-overtake-inserts.md)
 - [Deletes passed on a day that had no ids (CA3)](deletes-on-a-day-without-ids.md)
 - [Deletes under other names were read as payments (I23)](deletes-under-other-names.md)
 - [Delta's change feed was applied in the order of its rows (I17)](changes-in-the-order-of-rows.md)
 - [Different dead letters shared an origin (G27)](origins-repeat-in-a-new-topic.md)
+- [Earlier payments counted as shares of an amount (VD5)](earlier-payments-share-an-amount.md)
 - [Erased rows were called already saved (B27)](erased-rows-passed-for-saved.md)
 - [Every site saw who watches, and the hub the order of payments (T6, J33)](every-site-sees-a-watch.md)
 - [Forgotten mirrors got owned rows refused (B13)](mirrors-moved-the-horizon.md)
@@ -295,6 +325,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Offsets that started again hid new ids (CA26)](offsets-hid-new-ids.md)
 - [On Kubernetes, a changed secret revoked no token (Y1)](a-changed-secret-revokes-nothing.md)
 - [On Kubernetes, a round could kill its voter (Y2)](a-round-could-kill-its-pod.md)
+- [One bank's watches shortened another's flow](watches-share-a-quota.md)
 - [One file counted twice under two sources (B23)](ids-by-source-never-in-doubt.md)
 - [One flipped bit at a voter banned another (H2)](one-bit-bans-a-voter.md)
 - [One flipped bit kept a voter from starting (H8)](one-bit-in-whereabouts.md)
@@ -303,6 +334,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [One record in dollars made dead letters of 300 in euros (G21)](good-records-blamed-for-a-currency.md)
 - [One round without the search renamed every flow (V22)](round-without-flows-renames-them.md)
 - [One row that was booked ahead closed today (CA2)](horizon-closed-today.md)
+- [One source's lost profile stopped those that never had one (OC5)](one-lost-profile-stops-all-sources.md)
 - [Ordinary folders of parts were refused (I28)](ordinary-parts-refused.md)
 - [Other banks' IBANs became the file's own accounts (I10)](other-banks-ibans-as-own.md)
 - [Padded ids in Parquet counted twice (CA21)](padded-ids-in-parquet.md)
@@ -314,16 +346,23 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Readers of cases killed a voter (V18)](readers-of-cases-kill-a-voter.md)
 - [Receipts replaced each other under ids by account (CB1)](receipts-replaced-under-account-scope.md)
 - [Receipts with no id were dropped as mirrors (CA4)](nameless-receipts-in-batches.md)
+- [Receipts with no id were skipped after their bank left (CA4)](receipts-without-ids-from-a-leaver.md)
 - [Refused tokens left no address (T7)](refused-tokens-leave-no-address.md)
+- [Removed banks could take a rebuilt hub](removed-banks-take-a-rebuilt-hub.md)
+- [Removed voters that returned together acted as their site (J14)](former-voters-act-as-the-site.md)
 - [Removing the voter that computes hung the round (H14, E4)](removed-voter-hangs-the-round.md)
 - [Resent dead letters counted twice after a restore (G10)](restore-counts-resent-letters-twice.md)
 - [Resuming a named load left out its rest (B19)](resuming-a-named-load.md)
 - [Saved offsets counted twice under other ids (CB3)](saved-offsets-under-new-ids.md)
+- [Screening each member took a round past its bound (VD4)](screen-passes-the-traffic-bound.md)
 - [Skipping legs dropped a payment with its own id (B2)](legs-that-share-an-id.md)
 - [Standing orders were lost after a join (CB4)](standing-orders-after-a-join.md)
 - [Standing orders with non-members were saved only once (B6)](non-member-standing-orders.md)
 - [Stricter readers refused or misread ordinary files (IB5)](ordinary-files-after-stricter-readers.md)
+- [Ten of twenty public statements are refused for their totals, rightly (I21)](public-statements-contradict-their-totals.md)
+- [The advice for a wrong list of banks stopped a step short](advice-for-a-wrong-list-stops-short.md)
 - [The advice to add `--header` turned payments round (G7)](second-header-in-a-topic.md)
+- [The clique's sample was too large at one seed in 4,000 (J29)](clique-keeps-too-many-edges.md)
 - [The console misled after changes (C1, C2, C4, C6, C7, C8, C9, C10)](console-from-night-to-night.md)
 - [The fee for a return was read as a reversal (IB4)](fee-taken-for-a-return.md)
 - [The hub was healthy while a bank refused every round (T10)](a-healthy-hub-with-no-rounds.md)
@@ -339,6 +378,8 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Tombstones were dropped in silence (G19)](tombstones-dropped.md)
 - [Topics with no ids shared one position (G1)](topics-without-ids-share-offsets.md)
 - [Two accounts' entry numbers collided (B11)](entry-numbers-of-two-accounts.md)
+- [Two bank codes may be one bank or two (IB5)](two-bank-codes-or-two-banks.md)
+- [Two banks logged each other's removal](two-clerks-at-once.md)
 - [Two banks' errors at the same accounts added up to more than ε (E2)](banks-errors-add-up.md)
 - [Two changing calls were never audited (P10, H7, V21)](puts-were-not-audited.md)
 - [Two equal entries under one reference counted once (I32)](equal-entries-under-one-reference.md)
@@ -351,7 +392,6 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Undated ids doubled if they were booked after they came (B16)](undated-ids-booked-later.md)
 - [Under a German locale a dead voter was not known to be dead (H9)](locale-hides-a-dead-voter.md)
 - [Unreadable batches were not counted (T8)](bad-batches-were-not-counted.md)
-- [Watched accounts lost their flows, and took others' (E5, E6, V8, V9, V10, V16)](watches-share-a-quota.md)
 - [Watches showed unlike pairs of other banks, without limit (VB5)](watch-shows-unlike-pairs.md)
 - [Yen were saved as euros (G22)](yen-saved-as-euros.md)
 - [`--accept-loss` passed gaps that no stop had named (G26)](accept-loss-passes-unnamed-gaps.md)
