@@ -31,6 +31,7 @@ final class Saver {
   /** The bank names one bad row in each reply, so batches are small where there are some. */
   private static final int ROWS_NEAR_BAD = 256;
 
+  private static final int ROWS_AFTER_A_WAIT = 128;
   private static final int MOST_NOTED_FIELDS = 20;
 
   /** How far a partition's records were saved. */
@@ -57,6 +58,7 @@ final class Saver {
   private final Reporter reporter;
   private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Integer> mostRows = new ConcurrentHashMap<>();
+  private final Set<Integer> hasWaited = ConcurrentHashMap.newKeySet();
   private volatile int badInAll;
 
   Saver(
@@ -102,10 +104,13 @@ final class Saver {
   private Outcome save(
       int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
     RecordReader reader = new RecordReader(rules.profile(), settings.reading(), bank.name());
-    Future<List<Item>> ahead = readAside(reader, records, 0);
-    for (int to = MOST_ROWS; to < records.size(); to += MOST_ROWS) {
+    // After a wait, little is read at first, since all that follows the next wait is read again.
+    int size = hasWaited.remove(partition) ? ROWS_AFTER_A_WAIT : MOST_ROWS;
+    Future<List<Item>> ahead = readAside(reader, records, 0, size);
+    for (int to = size; to < records.size(); to += size) {
+      size = Math.min(MOST_ROWS, 2 * size);
       List<Item> items = Tasks.result(ahead);
-      ahead = readAside(reader, records, to);
+      ahead = readAside(reader, records, to, size);
       Outcome outcome = saveAllowed(partition, items, records.get(to).offset(), rules);
       if (!(outcome instanceof Saved)) return outcome;
     }
@@ -114,8 +119,8 @@ final class Saver {
 
   /** The next batch's records are split while the bank saves this one. */
   private static Future<List<Item>> readAside(
-      RecordReader reader, List<ConsumerRecord<byte[], byte[]>> records, int from) {
-    var some = records.subList(from, Math.min(records.size(), from + MOST_ROWS));
+      RecordReader reader, List<ConsumerRecord<byte[], byte[]>> records, int from, int size) {
+    var some = records.subList(from, Math.min(records.size(), from + size));
     return CompletableFuture.supplyAsync(
         () -> some.stream().map(reader::read).toList(), Thread::startVirtualThread);
   }
@@ -132,8 +137,9 @@ final class Saver {
         boolean waits = !order.allows(item);
         if (waits || item.question != null) {
           if (!saveItems(partition, items.subList(0, at), offset, rules)) return new OutOfStep();
-          if (waits) return new Waits(item);
-          throw new Failure(String.valueOf(item.question));
+          if (!waits) throw new Failure(String.valueOf(item.question));
+          hasWaited.add(partition);
+          return new Waits(item);
         }
         images.pair(item, items.subList(0, at), rules);
         item.passedOver.forEach(this::notePassedOver);

@@ -28,7 +28,7 @@ public final class NestedFields {
   private static final int MOST_REMEMBERED = 1024;
 
   /**
-   * @param mayBeOwn false if the record shows that the field is of something else
+   * @param mayBeOwn false if the field is plainly of something else, or its value changes nothing
    */
   public record Likeness(Column column, boolean mayBeOwn) {}
 
@@ -63,12 +63,13 @@ public final class NestedFields {
 
   /**
    * @param currency the one that the record's other fields name, or ""
-   * @return null if reading the field would change nothing
+   * @return null if the field has no known name, is empty, or repeats the currency
    */
   public @Nullable Likeness of(String path, String value, String currency) {
     if (suspects.size() == MOST_REMEMBERED) suspects.clear();
     Suspect suspect = suspects.computeIfAbsent(path, this::suspect).orElse(null);
-    if (suspect == null || value.isBlank() || !suspect.matters.test(value)) return null;
+    if (suspect == null || value.isBlank()) return null;
+    if (!suspect.matters.test(value)) return new Likeness(suspect.likeness.column, false);
     if (suspect.likeness.column != Column.CURRENCY || currency.isEmpty()) return suspect.likeness;
     return currency.equals(Currencies.canonical(value.strip()))
         ? null
@@ -110,7 +111,13 @@ public final class NestedFields {
                     new Likeness(column, asOnly.mayBeOwn && path.startsWith(home)), _ -> true);
           });
     }
-    return Optional.empty();
+    boolean mayBeItsId =
+        ofPayment
+            && !layout.has(Column.TRANSACTION_ID)
+            && !layout.profile().rulesOut(Column.TRANSACTION_ID)
+            && Meaning.MAY_BE_AN_ID.test(Row.simplify(parts.getLast()));
+    return Optional.of(new Suspect(new Likeness(Column.TRANSACTION_ID, false), _ -> true))
+        .filter(_ -> mayBeItsId);
   }
 
   private @Nullable Column columnOfLast(Layout wider, String name) {
