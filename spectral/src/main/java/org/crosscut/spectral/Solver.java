@@ -7,12 +7,16 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.multilevel.Multilevel;
+import org.crosscut.spectral.multilevel.Runs;
 import org.crosscut.spectral.pass.Survey;
-import org.crosscut.spectral.tuning.Effort;
-import org.crosscut.spectral.tuning.Tuning;
 
 /** Clusters a whole graph: the hub's merged sparsifier, or the centralized run's raw graph. */
 public final class Solver {
+
+  /** The default method, for a whole graph or a sample. */
+  private interface Clustering {
+    Solution of(Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress);
+  }
 
   private Solver() {}
 
@@ -29,12 +33,26 @@ public final class Solver {
    */
   public static Solution solve(Graph graph, int k, Method method, long seed, Progress progress) {
     progress.stage("components");
-    return solve(graph, Survey.begin(graph), k, method, seed, progress);
+    return solve(graph, Survey.begin(graph), k, method, Multilevel::cluster, seed, progress);
   }
 
-  /** The same, for a caller that has {@linkplain Survey#begin begun} the survey, and that stage. */
-  public static Solution solve(
+  /**
+   * The same for a sparsifier, whose clusters must come near those of its graph. The caller has
+   * {@linkplain Survey#begin begun} the survey, and that stage.
+   */
+  public static Solution solveSample(
       Graph graph, Survey survey, int k, Method method, long seed, Progress progress) {
+    return solve(graph, survey, k, method, Runs::cluster, seed, progress);
+  }
+
+  private static Solution solve(
+      Graph graph,
+      Survey survey,
+      int k,
+      Method method,
+      Clustering multilevel,
+      long seed,
+      Progress progress) {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, got " + k);
     }
@@ -56,9 +74,7 @@ public final class Solver {
               islands.apart(graph, rest -> SpectralClustering.textbook(rest, k, seed)),
               islands.count());
     } else {
-      solution =
-          Multilevel.cluster(
-              graph, survey, islands, k, seed, Tuning.DEFAULT, Effort.DEFAULT, progress);
+      solution = multilevel.of(graph, survey, islands, k, seed, progress);
     }
     islands.labelInPlace(graph, solution.label(), k);
 

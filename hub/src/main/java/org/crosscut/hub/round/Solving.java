@@ -100,7 +100,7 @@ final class Solving {
     progress.stage("components");
     Survey survey = Survey.begin(graph);
     return new Fresh(
-        Solver.solve(graph, survey, spec.k(), spec.method(), spec.seed(), progress), survey);
+        Solver.solveSample(graph, survey, spec.k(), spec.method(), spec.seed(), progress), survey);
   }
 
   private List<Upload> admit(Courier courier, Layout layout) {

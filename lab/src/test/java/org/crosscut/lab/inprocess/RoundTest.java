@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -21,6 +21,7 @@ import org.crosscut.base.Weighting;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.generate.Payments;
+import org.crosscut.lab.verify.Heirs;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.ledger.store.BlockFile;
@@ -34,7 +35,6 @@ import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The data path of a round, held against the transfers themselves. */
@@ -190,19 +190,31 @@ class RoundTest extends Rounds {
 
   /** In so large a team, rank 0 owns no vertex. */
   @ParameterizedTest
-  @CsvSource({"MULTILEVEL, 1, 0.9", "TEXTBOOK, 6, 0.75"})
-  void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method, int seeds, double least) {
-    List<Snapshot> snapshots = snapshots(PAYMENTS, true);
-    // The textbook method only matches ids, and each round draws another sample. So what one seed
-    // keeps lies anywhere from two thirds to all.
-    DoubleSummaryStatistics kept =
-        IntStream.rangeClosed(1, seeds)
-            .mapToDouble(seed -> keptBySeventeenRanks(snapshots, method, seed))
-            .summaryStatistics();
-    assertTrue(kept.getAverage() > least && kept.getMin() > 0.6, "kept their cluster: " + kept);
+  @EnumSource
+  void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method) {
+    double kept = keptIds(snapshots(PAYMENTS, true), method, 1, 17);
+    assertTrue(method == Method.TEXTBOOK || kept > 0.9, "kept their cluster: " + kept);
   }
 
-  private double keptBySeventeenRanks(List<Snapshot> snapshots, Method method, int seed) {
+  /**
+   * That method only matches ids, and each round draws another sample. So what a later round keeps
+   * lies anywhere from two thirds to all, and about one in 24 keeps under 70%.
+   */
+  @Test
+  void mostAccountsKeepTheirIdUnderTheTextbookMethod() {
+    List<Snapshot> snapshots = snapshots(PAYMENTS, true);
+    double[] kept =
+        IntStream.rangeClosed(1, 24)
+            .mapToDouble(seed -> keptIds(snapshots, Method.TEXTBOOK, seed, 1))
+            .sorted()
+            .toArray();
+    assertTrue(
+        kept[0] > 0.6 && kept[2] > 0.7 && Arrays.stream(kept).average().orElseThrow() > 0.75,
+        "kept their cluster: " + Arrays.toString(kept));
+  }
+
+  /** The share of the accounts that have one id in two rounds. */
+  private double keptIds(List<Snapshot> snapshots, Method method, int seed, int hubRanks) {
     List<Result> results = new ArrayList<>();
     for (int number = 1; number <= 2; number++) {
       RoundSpec spec =
@@ -210,11 +222,12 @@ class RoundTest extends Rounds {
               number, K, 0.5, seed, method, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
       InProcessRound round = new InProcessRound(spec, snapshots, _ -> Progress.NONE);
       results.forEach(round::after);
-      results.add(round.attempt(new Switchboard(), site -> site == HUB ? 17 : 1));
+      results.add(round.attempt(new Switchboard(), site -> site == HUB ? hubRanks : 1));
       assertTableIsTrue(PAYMENTS, results.getLast());
     }
     int[] first = labels(PAYMENTS, results.getFirst());
     int[] later = labels(PAYMENTS, results.getLast());
+    Heirs.assertHaveTheIds(first, later, K);
     long kept = IntStream.range(0, first.length).filter(i -> first[i] == later[i]).count();
     return (double) kept / first.length;
   }

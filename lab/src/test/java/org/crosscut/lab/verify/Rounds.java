@@ -36,8 +36,12 @@ final class Rounds implements AutoCloseable {
 
   /** A round's clusters and the centralized run's, both on the whole graph. */
   record Comparison(ClusterScores ours, ClusterScores central) {
+    double worstRatio(int k) {
+      return Quality.worstRatio(ours.sortedConductances(k), central.sortedConductances(k));
+    }
+
     void assertWithinTwice(int k) {
-      double ratio = Quality.worstRatio(ours.sortedConductances(k), central.sortedConductances(k));
+      double ratio = worstRatio(k);
       assertTrue(ratio <= 2, "the worst rank is " + ratio + " times the centralized run's");
     }
   }

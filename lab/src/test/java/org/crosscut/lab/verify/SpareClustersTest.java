@@ -5,14 +5,18 @@ import static org.crosscut.lab.generate.HardGraph.EQUAL_AMOUNTS;
 import static org.crosscut.lab.generate.HardGraph.LEAVES;
 import static org.crosscut.lab.generate.HardGraph.MANY_RINGS;
 import static org.crosscut.lab.generate.HardGraph.PROCESSORS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.node.inprocess.InProcessRound.Result;
 import org.crosscut.node.inprocess.Switchboard;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -50,7 +54,7 @@ class SpareClustersTest {
     return Rounds.seeds()
         .boxed()
         .flatMap(seed ->
-            Stream.of(CHAINS, PROCESSORS, MANY_RINGS, EQUAL_AMOUNTS, LEAVES)
+            Stream.of(CHAINS, PROCESSORS, MANY_RINGS, EQUAL_AMOUNTS)
                 .flatMap(
                     graph -> Stream.of(arguments(graph, 30, seed), arguments(graph, 16, seed))));
   }
@@ -70,13 +74,32 @@ class SpareClustersTest {
     "EQUAL_AMOUNTS, 16, 1001"
   })
   void soIsARoundOnThreeThousandAccounts(HardGraph graph, int k, long seed) {
-    try (Rounds rounds = new Rounds(graph.build(3000, seed), folder)) {
+    compare(graph, k, seed).assertWithinTwice(k);
+  }
+
+  /**
+   * On this graph it is a close choice whether spare labels go to pairs or to pieces, and a sample
+   * tips it. Only some seeds show that, so this takes them all.
+   */
+  @Test
+  void soAreFortyRoundsInARowAmongManyLeaves() {
+    assertEquals(
+        List.of(),
+        IntStream.rangeClosed(1, 40)
+            .filter(seed -> compare(LEAVES, 30, seed).worstRatio(30) > Quality.FACTOR)
+            .boxed()
+            .toList(),
+        "the seeds that break the bound");
+  }
+
+  private Rounds.Comparison compare(HardGraph graph, int k, long seed) {
+    try (Rounds rounds = new Rounds(graph.build(3000, seed), folder.resolve("seed" + seed))) {
       int hubRanks = 1 + (int) (seed % 3);
       Result result =
           rounds
               .round(rounds.load(false), seed, k, Method.MULTILEVEL)
               .attempt(new Switchboard(), site -> site == 9 ? hubRanks : 1);
-      rounds.compare(result, k, Method.MULTILEVEL, seed).assertWithinTwice(k);
+      return rounds.compare(result, k, Method.MULTILEVEL, seed);
     }
   }
 }

@@ -13,7 +13,10 @@ import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.pass.Marks;
+import org.crosscut.spectral.pass.Neighbours;
+import org.crosscut.spectral.pass.Tally;
 import org.crosscut.spectral.pass.Vertices;
+import org.crosscut.spectral.refine.Pins;
 import org.crosscut.spectral.tuning.Tuning;
 
 /**
@@ -23,6 +26,12 @@ import org.crosscut.spectral.tuning.Tuning;
  * on islands.
  */
 record ChainLabels(Chains chains, Votes votes, int k, Tuning tuning) {
+  /** Another cluster is a close choice if it has this share of the votes of an account's own. */
+  private static final double CLOSE_SHARE = 0.5;
+
+  /** A cluster with less than this share of the mean size is no community, and draws no chain. */
+  private static final double LEAST_SIZE = 0.25;
+
   /** A run of links with one label, to be cut in so many pieces. */
   private record Stretch(int head, int length, int pieces) {}
 
@@ -31,6 +40,63 @@ record ChainLabels(Chains chains, Votes votes, int k, Tuning tuning) {
    * nearer end. A chain that passes through a cluster of chains stays as it is.
    */
   void halve(int[] label) {
+    followEnds(label);
+    if (tuning.evenness() > 0) {
+      evenOut(label);
+      followEnds(label);
+    }
+  }
+
+  /**
+   * Half a chain follows the account at its end, however narrowly that chose its cluster. So a
+   * close choice goes to the smaller cluster, where all those accounts have more grain.
+   */
+  private void evenOut(int[] label) {
+    Graph graph = chains.graph();
+    double[] size = Vertices.sizes(graph, label, k);
+    double fewest = LEAST_SIZE * Arrays.stream(size).sum() / k;
+    long[] inChain = graph.withHalo(votes.inChain());
+    long[] open = Marks.filter(graph.longerThan(2), v -> label[v] >= 0);
+    Arrays.stream(Pins.of(graph, label, k, _ -> true)).forEach(v -> Marks.clear(open, v));
+    Tally.Pool tallies = new Tally.Pool(k);
+    int[] chosen = Arrays.copyOf(label, graph.owned());
+    Neighbours.forEach(
+        votes.graph(),
+        open,
+        rows -> {
+          for (int i = 0; i < rows.count(); i++) {
+            int from = rows.start()[i];
+            int to = rows.start()[i + 1];
+            if (Arrays.stream(rows.target(), from, to).anyMatch(u -> Marks.has(inChain, u))) {
+              try (Tally tally = tallies.take()) {
+                IntStream.range(from, to)
+                    .filter(
+                        e -> !Marks.has(inChain, rows.target()[e]) && label[rows.target()[e]] >= 0)
+                    .forEach(e -> tally.add(label[rows.target()[e]], rows.weight()[e]));
+                int v = rows.vertices()[i];
+                chosen[v] = smallerRival(tally, label[v], size, fewest);
+              }
+            }
+          }
+        });
+    System.arraycopy(chosen, 0, label, 0, chosen.length);
+    graph.refresh(label);
+  }
+
+  private int smallerRival(Tally tally, int own, double[] size, double fewest) {
+    int best = own;
+    for (int place = 0; place < tally.size(); place++) {
+      int other = tally.label(place);
+      boolean isRival = tally.sum(other) >= CLOSE_SHARE * tally.sum(own);
+      double smaller = StrictMath.pow(size[best] / size[other], tuning.evenness());
+      if (isRival && size[other] >= fewest && smaller * tally.sum(other) > tally.sum(best)) {
+        best = other;
+      }
+    }
+    return best;
+  }
+
+  private void followEnds(int[] label) {
     int[] links = chains.links();
     int[] neighbour = chains.neighbour();
     IntPredicate ofChains = clustersOfChains(label);

@@ -53,6 +53,9 @@ public final class Multilevel {
    */
   private record Entry(Drafts drafts, Draft draft, boolean whole) {}
 
+  /** A solution, and whether its first draft was in doubt. */
+  record Outcome(Solution solution, boolean wasInDoubt) {}
+
   private Multilevel(
       Graph graph,
       Survey survey,
@@ -82,16 +85,21 @@ public final class Multilevel {
    * @param islands leave at least k vertices, in at most k components
    */
   public static Solution cluster(
+      Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress) {
+    return run(graph, survey, islands, k, seed, Tuning.DEFAULT, progress).solution();
+  }
+
+  static Outcome run(
       Graph graph,
       Survey survey,
       Islands islands,
       int k,
       long seed,
       Tuning tuning,
-      Effort effort,
       Progress progress) {
     progress.stage("trees and rings");
-    Multilevel method = new Multilevel(graph, survey, islands, k, seed, tuning, effort, progress);
+    Multilevel method =
+        new Multilevel(graph, survey, islands, k, seed, tuning, Effort.DEFAULT, progress);
     try {
       return method.cluster();
     } finally {
@@ -99,11 +107,12 @@ public final class Multilevel {
     }
   }
 
-  private Solution cluster() {
+  private Outcome cluster() {
     Entry seeded = new Entry(plain, plain.fromSeeds(seed), false);
     if (!isInDoubt(seeded)) {
       int weak = seeded.draft().verdict().weak();
-      return new Solution(finished(seeded), islands.count(), weak, false, false);
+      return new Outcome(
+          new Solution(finished(seeded), islands.count(), weak, false, false), false);
     }
 
     Drafts drafts = plain.with(groups.withPaths(plain.core(), plain.votes()));
@@ -117,7 +126,8 @@ public final class Multilevel {
     }
     int[] label = finished(best);
     Merit merit = plain.meritOfVotes(label);
-    return new Solution(label, islands.count(), merit.weak(), merit.mostlyWeak(), sketched);
+    return new Outcome(
+        new Solution(label, islands.count(), merit.weak(), merit.mostlyWeak(), sketched), true);
   }
 
   private boolean isInDoubt(Entry entry) {

@@ -47,6 +47,8 @@ package org.crosscut.spectral.tuning;
  *     votes
  * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
  * @param cellsACluster made from the sketch
+ * @param evenness the power of a cluster's size by which an account at a chain's end divides its
+ *     votes for it, where those are close
  * @param pieceRetention the share of a community's inner weight that each of many pieces is
  *     expected to keep
  * @param pieceRetentionByTop plus this times the share of an account's money on its heaviest edge
@@ -95,57 +97,72 @@ public record Tuning(
     double welcomeShare,
     double blurredShare,
     int cellsACluster,
+    double evenness,
     double pieceRetention,
     double pieceRetentionByTop,
     double grainSlack,
     double pairFloor,
     double loosePair,
     double pairOverHalf) {
-  public static final Tuning DEFAULT =
-      new Tuning(
-          /* dampedShare= */ 0.25f,
-          /* mostDamping= */ 32,
-          /* processorInMeanDegrees= */ 8,
-          /* chainShare= */ 1f / 64,
-          /* fewestInRing= */ 5,
-          /* mostInRing= */ 128,
-          /* fewestRingEdges= */ 3,
-          /* mostRingConductance= */ 0.3,
-          /* mostRingCut= */ 0.075,
-          /* ringsACluster= */ 3,
-          /* ringGap= */ 5,
-          /* pathShare= */ 0.35f,
-          /* seedsACluster= */ 24,
-          /* fewestSeeds= */ 10_000,
-          /* mostVerticesASeed= */ 4096,
-          /* firmShare= */ 0.6,
-          /* growingSweeps= */ 8,
-          /* calmGrowing= */ 0.1,
-          /* calmMovesACluster= */ 1000,
-          /* purifyingSweeps= */ 10,
-          /* calmPurifying= */ 0.01,
-          /* nodesACluster= */ 3,
-          /* spareNodes= */ 96,
-          /* recutClusters= */ 340,
-          /* scrapCharge= */ 3,
-          /* mostUnevenness= */ 3,
-          /* patience= */ 0.5,
-          /* moneyShare= */ 0.3,
-          /* usualOverNoise= */ 1.5,
-          /* chanceCharge= */ 0.6,
-          /* ringWorth= */ 0.5,
-          /* scarceLabels= */ 10,
-          /* tightWorth= */ 0.25,
-          /* tightSlack= */ 0.02,
-          /* fewestAccounts= */ 10,
-          /* leastPrice= */ 0.1,
-          /* welcomeShare= */ 0.25,
-          /* blurredShare= */ 0.33,
-          /* cellsACluster= */ 8,
-          /* pieceRetention= */ 0.33,
-          /* pieceRetentionByTop= */ 0.5,
-          /* grainSlack= */ 0.08,
-          /* pairFloor= */ 0.33,
-          /* loosePair= */ 0.6,
-          /* pairOverHalf= */ 1.6);
+  public static final Tuning DEFAULT = leaning(0, 0);
+
+  /**
+   * With the method's choices tipped in two ways, each from 0 to 1.
+   *
+   * @param toSmall small clusters before large ones, and tight sets before pieces. A sample tips
+   *     this the other way: its edges are fewer and heavier than its graph's, which flatters pieces
+   *     of a community.
+   * @param toMoney what a cluster keeps of its money before what it keeps of its votes
+   */
+  public static Tuning leaning(double toSmall, double toMoney) {
+    double worth = 1 + toSmall / 2;
+    double looseness = 1 + toSmall / 4;
+    return new Tuning(
+        /* dampedShare= */ 0.25f,
+        /* mostDamping= */ 32,
+        /* processorInMeanDegrees= */ 8,
+        /* chainShare= */ 1f / 64,
+        /* fewestInRing= */ 5,
+        /* mostInRing= */ 128,
+        /* fewestRingEdges= */ 3,
+        /* mostRingConductance= */ 0.3,
+        /* mostRingCut= */ 0.075,
+        /* ringsACluster= */ 3,
+        /* ringGap= */ 5,
+        /* pathShare= */ 0.35f,
+        /* seedsACluster= */ 24,
+        /* fewestSeeds= */ 10_000,
+        /* mostVerticesASeed= */ 4096,
+        /* firmShare= */ 0.6,
+        /* growingSweeps= */ 8,
+        /* calmGrowing= */ 0.1,
+        /* calmMovesACluster= */ 1000,
+        /* purifyingSweeps= */ 10,
+        /* calmPurifying= */ 0.01,
+        /* nodesACluster= */ 3,
+        /* spareNodes= */ 96,
+        /* recutClusters= */ 340,
+        /* scrapCharge= */ 3,
+        /* mostUnevenness= */ 3,
+        /* patience= */ 0.5,
+        /* moneyShare= */ 0.3 + 0.6 * toMoney,
+        /* usualOverNoise= */ 1.5,
+        /* chanceCharge= */ 0.6,
+        /* ringWorth= */ 0.5 * worth,
+        /* scarceLabels= */ 10,
+        /* tightWorth= */ 0.25 * worth,
+        /* tightSlack= */ 0.02,
+        /* fewestAccounts= */ 10,
+        /* leastPrice= */ 0.1,
+        /* welcomeShare= */ 0.25,
+        /* blurredShare= */ 0.33,
+        /* cellsACluster= */ 8,
+        /* evenness= */ toSmall,
+        /* pieceRetention= */ 0.33,
+        /* pieceRetentionByTop= */ 0.5,
+        /* grainSlack= */ 0.08,
+        /* pairFloor= */ 0.33,
+        /* loosePair= */ 0.6 * looseness,
+        /* pairOverHalf= */ 1.6 * looseness);
+  }
 }

@@ -1,0 +1,122 @@
+package org.crosscut.spectral.multilevel;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Shelf;
+import org.crosscut.spectral.Solution;
+import org.crosscut.spectral.components.Islands;
+import org.crosscut.spectral.pass.Survey;
+import org.crosscut.spectral.refine.Bar;
+import org.crosscut.spectral.refine.Standing;
+import org.crosscut.spectral.tuning.Tuning;
+
+/**
+ * The default method on a sample of a graph.
+ *
+ * <p>The method has choices that a small change tips, and sampling moves what they rest on. So the
+ * centralized run may have taken the other side of one, and have far lower conductances at some
+ * rank. The hub cannot tell which side that is. If its first run was in doubt, it runs again with
+ * other seeds and with its choices {@linkplain Tuning#leaning tipped}, and takes the run that is
+ * nearest to the {@link Bar} of them all.
+ */
+public final class Runs implements AutoCloseable {
+  /** The runs that lean in neither way, in each, and in both. */
+  private static final int CORNERS = 4;
+
+  private static final int MOST_RUNS = 2 * CORNERS;
+
+  /** After the second, runs end once they have clustered so many accounts together. */
+  private static final long MOST_ACCOUNTS = 4_000_000;
+
+  /** Or after the corners, once none uses more than this share of the promise's allowance. */
+  private static final double AGREED_STRAIN = 0.1;
+
+  /** Up to this share the first run stays, since its choices are the method's own. */
+  private static final double EASY_STRAIN = 0.25;
+
+  private final Graph graph;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** The labels lie on the shelf, since the next run needs the heap. */
+  private record Run(Solution unlabelled, Shelf labels, Standing standing) {}
+
+  private Runs(Graph graph) {
+    this.graph = graph;
+  }
+
+  /** As {@link Multilevel#cluster}. Collective. */
+  public static Solution cluster(
+      Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress) {
+    int most = Math.clamp(MOST_ACCOUNTS / graph.partition().total(), 2, MOST_RUNS);
+    try (Runs all = new Runs(graph)) {
+      for (int run = 0; run < most && (run < CORNERS || !all.agree()); run++) {
+        long own = run == 0 ? seed : Hashing.mix(seed, ~run);
+        Multilevel.Outcome outcome =
+            Multilevel.run(graph, survey, islands, k, own, tuning(run), progress);
+        if (run == 0 && !outcome.wasInDoubt()) {
+          return outcome.solution();
+        }
+        all.add(outcome.solution(), k);
+      }
+      return all.solution(all.safest());
+    }
+  }
+
+  /** The corners show whether a choice is close, and later runs may find a way between. */
+  private static Tuning tuning(int run) {
+    double lean = run < CORNERS ? 1 : 0.5;
+    return Tuning.leaning(lean * (run & 1), lean * (run >> 1 & 1));
+  }
+
+  private void add(Solution solution, int k) {
+    int[] label = solution.label();
+    Standing standing = Standing.measure(graph, label, k);
+    Shelf shelf = new Shelf(Math.ceilDiv(graph.owned(), Graph.PAGE_ROWS), graph.owned());
+    runs.add(new Run(solution.relabelled(new int[0]), shelf, standing));
+    Parallel.forRange(
+        graph.owned(),
+        Graph.PAGE_ROWS,
+        (from, to) -> shelf.put(from / Graph.PAGE_ROWS, new Column.Coder().write(label, from, to)));
+    var _ = shelf.seal();
+  }
+
+  private Solution solution(Run run) {
+    int[] label = new int[graph.slots()];
+    Parallel.forRange(
+        graph.owned(),
+        Graph.PAGE_ROWS,
+        (from, to) ->
+            run.labels.read(from / Graph.PAGE_ROWS, new Column.Coder(), 0, to - from, label, from));
+    graph.refresh(label);
+    return run.unlabelled.relabelled(label);
+  }
+
+  private Bar bar() {
+    return Bar.of(runs.stream().map(Run::standing).toList());
+  }
+
+  private boolean agree() {
+    Bar bar = bar();
+    return runs.stream().allMatch(run -> bar.strain(run.standing) <= AGREED_STRAIN);
+  }
+
+  private Run safest() {
+    Bar bar = bar();
+    if (bar.strain(runs.getFirst().standing) <= EASY_STRAIN) {
+      return runs.getFirst();
+    }
+    return Collections.min(runs, Comparator.comparingDouble(run -> bar.strain(run.standing)));
+  }
+
+  @Override
+  public void close() {
+    runs.forEach(run -> run.labels.close());
+  }
+}
