@@ -19,4 +19,4 @@ Its test drew only histories that began with an insert, and replayed them once.
 **Cost.** A replay that is in order, and changes one id twice with no version or offsets, needs the header too. A voter that has just started catches up before it takes a batch.
 The marks are in the log, so they wait for level 3. An insert leaves no mark, so a lost update from before its own row's insert can still undo that.
 
-**Tests.** `RecoveryTest` has every history of three changes, with the backup and the loss at each place, and follows the advice twice; `AfterALossTest`.
+**Tests.** `RecoveryTest` has the histories of three changes, with the backup and the loss at each place, and follows the advice twice; `AfterALossTest`.

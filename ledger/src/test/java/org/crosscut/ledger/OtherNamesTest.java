@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,14 @@ class OtherNamesTest extends OneBank {
         1,
         bank.post(changes(updated + ",@0,2,2,update"), "Outsiders", "true", "Unchecked", "add")
             .changes());
+  }
+
+  @Test
+  @KnownBug("with another payer and amount, an update looks like another bank's payment")
+  void anUpdateOfThePayerAndTheAmountReplacesItsRow() {
+    bank.post(changes("a,x,a,y,5,@0,1,1,insert"));
+    bank.post(changes("b,z,a,y,7,@0,1,2,update"));
+    assertEquals(Map.of(), bank.graph());
   }
 
   @Test

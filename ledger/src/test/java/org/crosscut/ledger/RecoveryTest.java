@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.Recovery.Turn;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -102,6 +103,14 @@ class RecoveryTest extends OneBank {
                     .repeated()
                 > 0)
         .sum();
+  }
+
+  @Test
+  @KnownBug("an insert leaves no mark, since any replay would then be refused at its first update")
+  void aLostUpdateFromBeforeAnInsertLeavesIt() {
+    List<String> kinds = List.of("1,pending,insert", "1,pending,update", "1,booked,insert");
+    var _ = isRefused(0, kinds, 0, 2);
+    assertEquals(1, amount(0));
   }
 
   @Test
