@@ -70,7 +70,7 @@ public final class LoneRows {
    * @param currency the one that the row names anywhere, or ""
    * @param facts null if the bank will leave it out or refuse it
    * @param name of an update's image: all that may name its row beside the id
-   * @param isOfCommit whether the rows of its version come in any order
+   * @param isInAnyOrder whether the rows of one commit come in any order
    */
   public record Judged(
       Form form,
@@ -79,7 +79,7 @@ public final class LoneRows {
       String currency,
       @Nullable Facts facts,
       List<String> name,
-      boolean isOfCommit) {
+      boolean isInAnyOrder) {
     public String valueOf(String role) {
       int at = form.roles.indexOf(role);
       return at < 0 ? "" : values.get(at);
@@ -264,7 +264,7 @@ public final class LoneRows {
         currency,
         facts,
         facts != null && (isOld || facts.change() == Change.UPDATE) ? name(row, facts) : List.of(),
-        isNet && facts != null && facts.version() != Facts.NO_VERSION);
+        isNet);
   }
 
   private boolean mayShareFlags(Row row) {

@@ -1,0 +1,128 @@
+package org.crosscut.kafka;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.crosscut.ledger.rows.Column;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.LoneRows.Judged;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest images of one partition's updates. An id may have several rows, such as a payment and
+ * its refund, and their images may come in any order. So a row is deleted only while its name has
+ * had more old images than new: then it is gone, or the image that brings it back is still to come.
+ */
+final class Updates {
+  static final int MOST_OFFSETS_APART = 10_000;
+
+  private record Key(String id, long version) {}
+
+  /** What the images of one name have shown. */
+  private static final class Name {
+    /** New images less old ones. */
+    int balance;
+
+    /** Whether it seems to have begun with a new image, in place of another name. */
+    boolean tookOver;
+
+    /** Whether its latest image is a new one that no old one accounts for. */
+    boolean unpaired;
+
+    long offset;
+    @Nullable List<String> content;
+    @Nullable Item delete;
+
+    void seeNew(Judged image) {
+      unpaired = delete == null;
+      // After a whole update, it is a row like any other.
+      balance = unpaired ? balance + 1 : 0;
+      tookOver &= unpaired;
+      delete = null;
+      content = contentOf(image);
+    }
+
+    void seeOld(Judged image, ConsumerRecord<?, ?> record) {
+      boolean isLate = content != null && !content.equals(contentOf(image));
+      balance = Math.max(balance - 1, isLate ? 0 : -1);
+      tookOver &= balance > 0 || !isLate;
+      unpaired = false;
+      if (balance < (tookOver ? 1 : 0)) {
+        // Without the record's bytes, since it may be kept.
+        delete =
+            new Item(
+                new ConsumerRecord<>(
+                    record.topic(), record.partition(), record.offset(), new byte[0], new byte[0]));
+        delete.row = image;
+      }
+    }
+
+    private static List<String> contentOf(Judged image) {
+      return EnumSet.range(Column.FROM_BANK, Column.BOOKING_DATE).stream()
+          .map(column -> image.valueOf(column.name()))
+          .toList();
+    }
+  }
+
+  /** Both are in the order of their latest images. */
+  private final SequencedMap<Key, SequencedMap<List<String>, Name>> open = new LinkedHashMap<>();
+
+  /** See {@link Images#pair}. */
+  void see(Item item, List<Item> unsaved) {
+    Judged image = item.oldImage == null ? item.row : item.oldImage;
+    if (image == null || image.facts() == null) return;
+    long oldest = item.record.offset() - MOST_OFFSETS_APART;
+    while (!open.isEmpty() && open.firstEntry().getValue().lastEntry().getValue().offset < oldest) {
+      open.pollFirstEntry();
+    }
+    Key key = new Key(image.facts().id(), image.facts().version());
+    SequencedMap<List<String>, Name> names = open.getOrDefault(key, new LinkedHashMap<>(2));
+    open.putLast(key, names);
+    names.values().removeIf(each -> each.offset < oldest);
+    Name name = names.getOrDefault(image.name(), new Name());
+    names.putLast(image.name(), name);
+    name.offset = item.record.offset();
+    if (item.oldImage == null) {
+      name.seeNew(image);
+    } else {
+      name.seeOld(image, item.record);
+    }
+    List<Name> gone = names.values().stream().filter(each -> each.delete != null).toList();
+    List<Name> heirs = names.values().stream().filter(each -> each.unpaired).toList();
+    if (gone.isEmpty() || heirs.isEmpty()) return;
+    Name heir = heirs.getLast();
+    List<Item> deletes = new ArrayList<>();
+    for (Name each : gone) {
+      if (each.delete != null) deletes.add(each.delete);
+      each.delete = null;
+    }
+    // One commit changes no row twice.
+    boolean isOneCommit = image.isInAnyOrder() && key.version != Facts.NO_VERSION;
+    heir.unpaired = isOneCommit;
+    heir.tookOver = !isOneCommit && heir.balance > 0;
+    if (image.isInAnyOrder()
+        && heir.balance == 0
+        && gone.stream().anyMatch(each -> each.balance == 0)) {
+      open.remove(key);
+      item.refuse(
+          "its id's images may be of two rows, or of one whose sign or payer changed and changed"
+              + " back. Send each row that stands as an update, and any other as a delete");
+      return;
+    }
+    // A bank refuses the new name while the old one stands.
+    Item first =
+        item.oldImage == null
+            ? item
+            : unsaved.reversed().stream()
+                .filter(each -> each.facts().id().equals(key.id))
+                .limit(isOneCommit ? Long.MAX_VALUE : 1)
+                .filter(each -> each.record.offset() == heir.offset)
+                .findFirst()
+                .orElse(item);
+    deletes.addAll(first.renamed);
+    first.renamed = deletes;
+  }
+}
