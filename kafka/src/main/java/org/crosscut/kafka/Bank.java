@@ -158,9 +158,9 @@ final class Bank {
     return post(request(batch, onTop).withHeader("Load", offsets.toString())).as(Receipt.class);
   }
 
-  /** The same, for rows that have ids and no offsets. */
+  /** The same, for deletes with no offsets. None beats a row that its own commit has left. */
   void save(Batch batch, Profile onTop) {
-    post(request(batch, onTop));
+    post(request(batch, onTop).withHeader("Correct", "false"));
   }
 
   /** A batch says how its amounts are written, since the stored profile may change meanwhile. */

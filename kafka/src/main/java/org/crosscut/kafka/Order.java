@@ -5,13 +5,14 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.crosscut.base.Unavailable;
 import org.crosscut.kafka.Scanner.Stretch;
-import org.crosscut.ledger.rows.Profile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps records of several partitions in the order of their timestamps, where that matters. A
@@ -86,7 +87,7 @@ final class Order implements AutoCloseable {
   private final String bank;
   private final Scanner scanner;
   private final Map<Integer, Ahead> aheads = new HashMap<>();
-  private Profile profile = Profile.NONE;
+  private @Nullable Rules rules;
   private int partitions;
   private boolean current;
 
@@ -100,7 +101,7 @@ final class Order implements AutoCloseable {
 
   /** More records may have come, or have been saved. */
   synchronized void expire(Rules rules) {
-    profile = rules.profile();
+    this.rules = rules;
     current = false;
   }
 
@@ -137,7 +138,7 @@ final class Order implements AutoCloseable {
     ends.forEach((partition, end) -> ahead(partition).end = end);
     long reach = Math.max(LEAST_OFFSETS, MOST_RECORDS / partitions);
     long stride = Math.max(LEAST_OFFSETS, OFFSETS_A_SCAN / partitions);
-    RecordReader reader = new RecordReader(profile, settings.reading(), bank);
+    RecordReader reader = new RecordReader(Objects.requireNonNull(rules), settings.reading(), bank);
     for (LongAdder bytes = new LongAdder(); bytes.sum() < BYTES_A_STEP; ) {
       Map<TopicPartition, Stretch> unread = new HashMap<>();
       aheads.forEach((partition, ahead) -> {

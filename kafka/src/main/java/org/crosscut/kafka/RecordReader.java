@@ -66,6 +66,7 @@ final class RecordReader {
 
   private final Profile profile;
   private final String bank;
+  private final List<String> banks;
   private final boolean allCorrect;
   private final String amountPath;
   private final List<String> header;
@@ -83,9 +84,10 @@ final class RecordReader {
   private final BitSet compound = new BitSet();
   private final BitSet numbers = new BitSet();
 
-  RecordReader(Profile profile, FeedSettings.Reading reading, String bank) {
+  RecordReader(Rules rules, FeedSettings.Reading reading, String bank) {
     allCorrect = reading.correct();
-    this.profile = profile;
+    profile = rules.profile();
+    banks = rules.banks();
     this.bank = bank;
     header = CsvText.rows(Objects.requireNonNullElse(reading.header(), FIVE)).getFirst();
     profile.columns().values().forEach(name -> declare(path(name)));
@@ -324,7 +326,7 @@ final class RecordReader {
       if (Set.copyOf(names).size() < names.size()) throw new BadRecord("it has a field twice");
       if (shapes.size() == MOST_SHAPES) shapes.clear();
       Layout layout = new Layout(List.copyOf(names), 1, profile, Medium.BATCH, true);
-      LoneRows rows = new LoneRows(layout, bank, allCorrect);
+      LoneRows rows = new LoneRows(layout, bank, banks, allCorrect);
       BitSet used = new BitSet();
       rows.header().forEach(name -> used.set(names.indexOf(name)));
       if (layout.has(Column.CURRENCY)) used.set(layout.field(Column.CURRENCY));

@@ -103,7 +103,7 @@ final class Saver {
 
   private Outcome save(
       int partition, List<ConsumerRecord<byte[], byte[]>> records, long end, Rules rules) {
-    RecordReader reader = new RecordReader(rules.profile(), settings.reading(), bank.name());
+    RecordReader reader = new RecordReader(rules, settings.reading(), bank.name());
     // After a wait, little is read at first, since all that follows the next wait is read again.
     int size = hasWaited.remove(partition) ? ROWS_AFTER_A_WAIT : MOST_ROWS;
     Future<List<Item>> ahead = readAside(reader, records, 0, size);

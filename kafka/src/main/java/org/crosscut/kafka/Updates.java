@@ -33,6 +33,7 @@ final class Updates {
     boolean unpaired;
 
     long offset;
+    List<String> parts = List.of();
     @Nullable List<String> content;
     @Nullable Item delete;
 
@@ -43,6 +44,7 @@ final class Updates {
       tookOver &= unpaired;
       delete = null;
       content = contentOf(image);
+      parts = image.name();
     }
 
     void seeOld(Judged image, ConsumerRecord<?, ?> record) {
@@ -122,7 +124,16 @@ final class Updates {
                 .filter(each -> each.record.offset() == heir.offset)
                 .findFirst()
                 .orElse(item);
+    if (first.oldImage != null) {
+      // No update follows, so a row that may be the heir itself must stay.
+      deletes.removeIf(
+          each -> each.row != null && surePartsOf(each.row.name()).equals(surePartsOf(heir.parts)));
+    }
     deletes.addAll(first.renamed);
     first.renamed = deletes;
+  }
+
+  private static List<String> surePartsOf(List<String> name) {
+    return name.subList(0, name.size() - 1);
   }
 }

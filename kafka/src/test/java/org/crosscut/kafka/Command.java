@@ -30,6 +30,7 @@ final class Command {
   Unchecked unchecked = Unchecked.REFUSE;
   int stopAfter = 100;
   String newTopic = "";
+  boolean correct;
   boolean acceptLoss;
   boolean acceptProfile;
   String sameTopic = "";
@@ -43,7 +44,8 @@ final class Command {
 
   FeedSettings settings() {
     var reading =
-        new FeedSettings.Reading(source, Profile.parse(profile), header, ignored, false, unchecked);
+        new FeedSettings.Reading(
+            source, Profile.parse(profile), header, ignored, correct, unchecked);
     return new FeedSettings(
         client,
         topic,

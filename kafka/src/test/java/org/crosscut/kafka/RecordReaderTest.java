@@ -23,7 +23,7 @@ class RecordReaderTest {
         new FeedSettings.Reading("default", declared, null, List.of(), false, Unchecked.REFUSE);
     byte[] bytes = value.replace('\'', '"').getBytes(UTF_8);
     Item item =
-        new RecordReader(declared, reading, "a")
+        new RecordReader(Rules.of(Profile.NONE, reading, List.of("a", "b")), reading, "a")
             .read(new ConsumerRecord<>("t", 0, 0, new byte[0], bytes));
     assertNull(item.problem);
     return item;

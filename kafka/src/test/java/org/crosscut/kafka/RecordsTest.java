@@ -22,7 +22,6 @@ import org.apache.kafka.clients.producer.Producer;
 import org.crosscut.client.Tasks;
 import org.crosscut.kafka.Scene.Books;
 import org.crosscut.ledger.Load;
-import org.crosscut.ledger.rows.Profile;
 import org.junit.jupiter.api.Test;
 
 /** A record means the same in any batch, and each is accounted for. */
@@ -141,14 +140,14 @@ class RecordsTest extends OnABroker {
     command.source = "marks";
     scene.declare("marks", "{}");
     Bank bank = new Bank(scene.bank(), command.settings().reading());
-    Profile earlier = bank.rules().profile();
+    Rules earlier = bank.rules();
     var record =
         new ConsumerRecord<>("marks", 0, 0, new byte[0], json("'amount':1.250").getBytes(UTF_8));
     Batch batch =
         new Batch(
             List.of(new RecordReader(earlier, command.settings().reading(), "a").read(record)), 1);
     scene.declare("marks", "{'decimal':'comma'}");
-    bank.save(Load.Part.parse("marks 0 0"), batch, Bank.amountsAsIn(earlier));
+    bank.save(Load.Part.parse("marks 0 0"), batch, Bank.amountsAsIn(earlier.profile()));
     assertEquals(before.plus(1, 125), scene.books());
   }
 
@@ -330,6 +329,32 @@ class RecordsTest extends OnABroker {
     command.once();
     assertEquals(Map.of(), scene.deadLetters("images"));
     assertEquals(before.cents() + 600, scene.books().cents());
+  }
+
+  @Test
+  void aLateOldImageDeletesNoRowThatHasKeptItsName() {
+    Command command = new Command(scene, "late", 1);
+    command.profile = "{\"outsiders\": true, \"bank_names\": {\"BIC\": \"a\"}}";
+    command.correct = true;
+    command.header =
+        "from_bank,from_account,to_bank,to_account,amount,tx_id,METADATA$ACTION,METADATA$ISUPDATE";
+    command.send("BIC,x,b,y,1,late,INSERT,false", "a,z,b,y,1,late,INSERT,true");
+    command.once();
+    command.send("BIC,x,b,y,1,late,DELETE,true");
+    assertEquals("0 records saved, 0 repeated, 1 skipped, 0 dead letters", command.once());
+    assertEquals(before.plus(1, 100), scene.books());
+  }
+
+  @Test
+  void aDeleteOfAFailedPaymentIsNotTakenForADebit() {
+    Command command = new Command(scene, "purge", 1);
+    String row = "'amount':1,'tx_id':'purge-%s','status':'%1$s','Op':'%s'";
+    command.send(
+        json(row.formatted("failed", "I")),
+        json(row.formatted("failed", "D")),
+        json(row.formatted("booked", "D")));
+    command.once();
+    assertEquals(Set.of("purge-0@2"), scene.deadLetters("purge").keySet());
   }
 
   @Test

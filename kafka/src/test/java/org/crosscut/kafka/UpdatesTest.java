@@ -41,7 +41,8 @@ class UpdatesTest {
     saved.forEach(amount -> bySign.put(Integer.signum(amount), amount));
     var reading =
         new FeedSettings.Reading("default", Profile.NONE, null, List.of(), false, Unchecked.REFUSE);
-    RecordReader reader = new RecordReader(Profile.NONE, reading, "a");
+    RecordReader reader =
+        new RecordReader(Rules.of(Profile.NONE, reading, List.of("a")), reading, "a");
     Updates updates = new Updates();
     List<Item> items = new ArrayList<>();
     for (List<String> commit : commits) {

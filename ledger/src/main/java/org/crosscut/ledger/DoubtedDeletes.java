@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.crosscut.ledger.BatchParser.Parsed;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
@@ -15,6 +16,7 @@ import org.crosscut.ledger.rows.Row;
 final class DoubtedDeletes {
   private final Layout layout;
   private final int field;
+  private final Predicate<Row> isUnpaid;
   private final BitSet rows = new BitSet();
   private boolean hasOtherOperation;
 
@@ -24,14 +26,18 @@ final class DoubtedDeletes {
   DoubtedDeletes(Layout layout, int field) {
     this.layout = layout;
     this.field = field;
+    isUnpaid = field == Layout.ABSENT ? _ -> false : layout.saysUnpaid();
   }
 
-  /** A delete with a version may come before its row, and a mirror never refuses a batch. */
+  /**
+   * A delete with a version may come before its row, and a mirror never refuses a batch. A row that
+   * is no payment would not count as a debit either.
+   */
   void see(Row row, int index, Facts facts, Role role) {
     if (field == Layout.ABSENT) return;
     if (!row.bare(field).strip().equals("D") || facts.payment()) {
       hasOtherOperation = true;
-    } else if (facts.version() == Facts.NO_VERSION && role != Role.MIRROR) {
+    } else if (facts.version() == Facts.NO_VERSION && role != Role.MIRROR && !isUnpaid.test(row)) {
       rows.set(index);
     }
   }

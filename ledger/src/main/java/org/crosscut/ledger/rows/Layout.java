@@ -146,6 +146,14 @@ public final class Layout {
         .orElse(null);
   }
 
+  /** Tests whether a status or a flag says that a row is no payment, whatever its operation. */
+  public Predicate<Row> saysUnpaid() {
+    List<Standing> statuses =
+        Standing.of(this).stream().filter(each -> !each.isOperation()).toList();
+    return row ->
+        statuses.stream().anyMatch(each -> each.knows(row) && each.of(row) == Profile.Says.NONE);
+  }
+
   /** All fields with this meaning. There may be several statuses or operations. */
   public IntStream fieldsOf(Column column) {
     return column == Column.STATUS || column == Column.OPERATION

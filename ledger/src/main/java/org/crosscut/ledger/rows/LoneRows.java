@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Direction.Mark;
 import org.crosscut.ledger.rows.Misread.Doubt;
-import org.crosscut.ledger.rows.Profile.Scope;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,8 @@ public final class LoneRows {
    * @param kind rows of one kind may share a batch, with empty cells for each other's fields
    * @param currency the one that the row names anywhere, or ""
    * @param facts null if the bank will leave it out or refuse it
-   * @param name of an update's image: all that may name its row beside the id
+   * @param name of an update's image: what names its row beside the id. The last part is a
+   *     non-member's account, which a bank may do without.
    * @param isInAnyOrder whether the rows of one commit come in any order
    */
   public record Judged(
@@ -113,6 +113,7 @@ public final class LoneRows {
   private final String holder;
   private final boolean allCorrect;
   private final BankNames banks;
+  private final BankNames payers;
   private final Meaning meaning;
   private final int[] kept;
   private final int[] others;
@@ -140,10 +141,11 @@ public final class LoneRows {
 
   /**
    * @param holder the bank whose rows they are
+   * @param joined all banks that ever were members
    * @param allCorrect whether the sender has said that every row corrects
    * @throws Misread if no row of that layout can be read
    */
-  public LoneRows(Layout layout, String holder, boolean allCorrect) {
+  public LoneRows(Layout layout, String holder, List<String> joined, boolean allCorrect) {
     this.allCorrect = allCorrect;
     this.layout = layout;
     this.holder = holder;
@@ -155,6 +157,7 @@ public final class LoneRows {
             .distinct()
             .toList();
     banks = new BankNames(profile, members, Medium.BATCH);
+    payers = new BankNames(profile, joined, Medium.BATCH);
     meaning = newMeaning();
     List<String> names = layout.header();
     kept =
@@ -281,17 +284,28 @@ public final class LoneRows {
     return field == updateFlag ? "false" : value;
   }
 
-  /** Only the bank knows the members, so this has an account wherever that may count. */
   private List<String> name(Row row, Facts facts) {
-    boolean byAccount = profile.idScope().contains(Scope.ACCOUNT);
-    boolean byPayer = byAccount || profile.outsiders() || !profile.ibanBanks().isEmpty();
     boolean swapped = facts.swapped();
+    Column end = swapped ? Column.TO_BANK : Column.FROM_BANK;
+    String payer = row.bare(layout.field(swapped ? Column.TO_ACCOUNT : Column.FROM_ACCOUNT));
+    String payee = row.bare(layout.field(swapped ? Column.FROM_ACCOUNT : Column.TO_ACCOUNT));
+    String member =
+        payers
+            .of(row.bare(layout.field(end)).strip(), payer)
+            .map(bank -> bank.kind() == BankNames.Kind.MEMBER ? bank.name() : "")
+            .orElse(layout.has(end) ? "" : holder);
+    boolean payeesEntry =
+        swapped
+            || (facts.credit() && profile.credits() == Profile.Credits.PAYMENTS)
+            || !member.equals(holder);
+    NameParts parts = NameParts.of(profile.idScope(), false, payeesEntry);
     return List.of(
-        row.bare(layout.field(swapped ? Column.TO_BANK : Column.FROM_BANK)),
+        member,
         (facts.negated() ? -signOf(row) : signOf(row)) < 0 ? "-" : "",
-        profile.idScope().contains(Scope.DAY) ? String.valueOf(facts.day()) : "",
-        byPayer ? row.bare(layout.field(swapped ? Column.TO_ACCOUNT : Column.FROM_ACCOUNT)) : "",
-        byAccount ? row.bare(layout.field(swapped ? Column.FROM_ACCOUNT : Column.TO_ACCOUNT)) : "");
+        parts.day() ? String.valueOf(facts.day()) : "",
+        parts.payer() ? Ids.canonical(payer) : "",
+        parts.payee() ? Ids.canonical(payee) : "",
+        member.isEmpty() ? Ids.canonical(payer) : "");
   }
 
   private @Nullable Facts factsOf(Row row) {
