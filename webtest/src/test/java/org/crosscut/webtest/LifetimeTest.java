@@ -150,13 +150,16 @@ class LifetimeTest {
   @Test
   @Order(6)
   void noAccountIsShownWhileTheAuditLogCannotBeWritten() throws IOException {
-    Path blocker = Files.createFile(cluster.data(voters.getFirst()).resolve("audit"));
+    Path blocker = cluster.data(voters.getFirst()).resolve("audit");
+    Path aside = Files.move(blocker, blocker.resolveSibling("audit-aside"));
+    Files.createFile(blocker);
     bank.expect(503, LOOK_UP);
     bank.expect(503, LOOK_UP + "absent");
     bank.expect(503, Published.LATEST + "/labels");
     bank.expect(200, Published.LATEST);
     assertEquals(3, bank.metric("crosscut_audit_failures_total"));
     Files.delete(blocker);
+    Files.move(aside, blocker);
     bank.expect(200, LOOK_UP);
   }
 
