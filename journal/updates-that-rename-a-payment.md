@@ -9,7 +9,7 @@ Refusing every update of an unknown name would stop each feed that books pending
 
 **Cost.** A third name for a non-member's receipt, in change feeds and with ids by account.
 
-**What stays.** An update that changes the payer and the amount at once looks like another bank's payment with the same id. A mirror that is renamed stays, and `reconcile` shows it.
+**What stays.** With a status and no version, a change of sign [is not refused](a-pending-reversal-is-booked.md). An update that changes the payer and the amount at once looks like another bank's payment with the same id. A mirror that is renamed stays, and `reconcile` shows it.
 
 A receipt from before level 3 has only the name that its payer's account is hashed into. Finding it from another account takes 2³² lookups, or a scan of all names in the thread that applies the log. Neither was built.
 Refusing each correction of an unknown receipt on such a day would stop ordinary feeds at the upgrade.

@@ -379,6 +379,8 @@ final class BatchParser {
       names.nameById(transfer, facts.id(), payer, payee, received);
       return;
     }
+    boolean updates = !ofFile && facts.change() == Change.UPDATE;
+    transfer.mayBook = updates && facts.version() == Facts.NO_VERSION && meaning.hasStatus();
     transfer.again = facts.id().isEmpty();
     if (transfer.again) {
       names.nameWithoutId(transfer, payer, payee);
@@ -394,8 +396,7 @@ final class BatchParser {
             : "";
     names.nameById(transfer, facts.id(), payer, payee, payeesEntry);
     names.addAliases(transfer, facts.id(), payer, payee, payeesEntry, payeeIsHere, outsider);
-    if (!ofFile && facts.change() == Change.UPDATE)
-      names.addOtherSign(transfer, facts.id(), payer, payee, payeesEntry);
+    if (updates) names.addOtherSign(transfer, facts.id(), payer, payee, payeesEntry);
     // A file's own reader looks for the rows that its updates rename.
     names.addLeads(
         transfer, facts.id(), payeeIsHere ? payee : payer, ofFile ? Change.NONE : facts.change());

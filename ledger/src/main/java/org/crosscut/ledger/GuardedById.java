@@ -135,10 +135,14 @@ final class GuardedById extends ById {
     if (row.beforeChangeover && !wouldCorrect(known, row)) succession = Succession.OUTDATED;
     boolean differs =
         succession == Succession.CORRECTS
-            || (succession == Succession.CONFLICTS && batch.file() == null);
+            || (succession == Succession.CONFLICTS && !isCorrectedSinceItsLoad(known));
     if (differs && row.version <= known.version()) {
       if (row.role != Role.MIRROR) turns.requireOrder(savedMark(found.slot), row);
-      if (turns.rewinds(savedMark(found.slot))) succession = Succession.CORRECTS;
+      if (turns.rewinds(savedMark(found.slot))) {
+        // A file's insert is older than the update that came too soon, which may not come again.
+        boolean isOlder = succession == Succession.CONFLICTS && batch.file() != null;
+        succession = isOlder ? Succession.OUTDATED : Succession.CORRECTS;
+      }
     }
     switch (succession) {
       case REPEATED -> decideSame(found, row);

@@ -103,12 +103,17 @@ final class Renames {
     suspects.forEach((index, receipt) -> {
       Transfer row = decision.read(index, new Transfer());
       Content sent = decision.content(row);
-      Predicate<Content> hasAmount = old -> old.hasAmountOf(sent) && old.isOnDayOf(sent);
+      // A reversal or a return has its payment's id, and is often pending at first.
+      Predicate<Content> isLike =
+          old ->
+              old.hasAmountOf(sent)
+                  && old.isOnDayOf(sent)
+                  && (!row.mayBook || old.payee().is(sent.payee()));
       Predicate<Content> hasAccount =
           old -> old.payee().is(sent.payee()) || old.payer().is(sent.payee());
-      if (stands(withOtherSign(row), row, old -> old.amount().signum() != 0)
-          || stands(asPaidFromHere(row), row, hasAmount.and(hasAccount))
-          || stands(receipt == decision.slotOf[index] ? ById.NONE : receipt, row, hasAmount)) {
+      if ((!row.mayBook && stands(withOtherSign(row), row, old -> old.amount().signum() != 0))
+          || stands(asPaidFromHere(row), row, isLike.and(hasAccount))
+          || stands(receipt == decision.slotOf[index] ? ById.NONE : receipt, row, isLike)) {
         throw new Refused(
             Refusal.ofRow(
                 Refusal.RENAMED,

@@ -13,7 +13,8 @@ import org.crosscut.ledger.store.Decimal;
  * <pre>
  * Transfer = 255:u8                                        a row that only takes up an offset
  *          | flags:u8 [day:zigzag] [leftBank:u8] [Named] payer:Account payee:Account amount:Decimal
- * flags    = bits 0-1 the Role, bit 2 set if it has a day, 3 if it is Named, 4 if leftBank
+ * flags    = bits 0-1 the Role, bit 2 set if it has a day, 3 if it is Named, 4 if leftBank,
+ *            5 if it may book a pending row
  * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint] [Aliases]
  * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again, 6 Aliases,
  *            7 before the changeover
@@ -35,6 +36,7 @@ final class Transfer {
   private static final int DATED = 4;
   private static final int NAMED = 8;
   private static final int LEFT = 16;
+  private static final int MAY_BOOK = 32;
   private static final int VERSIONED = 1;
   private static final int CONVERTED = 2;
   private static final int COPIED = 4;
@@ -105,6 +107,9 @@ final class Transfer {
   boolean payment = true;
   boolean corrects;
 
+  /** Whether it is an update whose row may have been pending, which left no name. */
+  boolean mayBook;
+
   /** Whether it is from before its source's changeover, and so can only correct a saved row. */
   boolean beforeChangeover;
 
@@ -134,6 +139,7 @@ final class Transfer {
         role.code
             | (day == Bins.UNDATED ? 0 : DATED)
             | (named ? NAMED : 0)
+            | (mayBook ? MAY_BOOK : 0)
             | (leftBank == NO_BANK ? 0 : LEFT));
     if (day != Bins.UNDATED) out.writeSignedVarLong(day);
     if (leftBank != NO_BANK) out.writeByte(leftBank);
@@ -221,6 +227,7 @@ final class Transfer {
     if (role != Role.of(flags)) role = Role.of(flags);
     day = (flags & DATED) == 0 ? Bins.UNDATED : (int) in.readSignedVarLong();
     leftBank = (flags & LEFT) == 0 ? NO_BANK : in.readByte();
+    mayBook = (flags & MAY_BOOK) != 0;
     int marks = 0;
     if ((flags & NAMED) != 0) {
       marks = in.readByte();

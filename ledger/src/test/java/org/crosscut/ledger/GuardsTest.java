@@ -392,6 +392,14 @@ class GuardsTest extends OneBank {
   }
 
   @Test
+  void aDeleteOfARowThatIsNoPaymentIsInNoDoubtAndVouchesForNoOther() {
+    String columns = ",transaction_id,status,Op";
+    String failed = "a,x,a,y,5,T1,failed,D";
+    assertCounts("skipped 2", bank.post(csv(columns, failed, "a,x,a,y,5,T2,pending,D")));
+    assertThrows(BadBatch.class, () -> bank.post(csv(columns, failed, "a,x,a,y,5,T3,booked,D")));
+  }
+
+  @Test
   void deletesThatShowWhatTheyAreNeedNoDeclaration() {
     String op = ",booking_date,transaction_id,op";
     assertEquals(1, bank.post(csv(op, "a,x,b,y,5,@0,1,I", "a,x,b,y,5,@0,2,D")).skipped());

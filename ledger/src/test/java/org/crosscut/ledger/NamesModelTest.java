@@ -66,10 +66,11 @@ class NamesModelTest {
 
     boolean mayRename(Row old) {
       if (id != old.id || !old.weighs() || isOlderThan(old)) return false;
-      if (fromBank.equals("a")) return old.name().equals(name(amount > 0));
+      boolean mayBook = version == NONE;
+      if (fromBank.equals("a")) return !mayBook && old.name().equals(name(amount > 0));
       return old.fromBank.equals("a")
           && old.amount == amount
-          && (old.from == to || (old.toBank.equals("a") && old.to == to))
+          && ((!mayBook && old.from == to) || (old.toBank.equals("a") && old.to == to))
           && (day == old.day || day == NONE || old.day == NONE);
     }
 

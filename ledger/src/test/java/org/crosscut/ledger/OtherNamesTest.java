@@ -99,6 +99,55 @@ class OtherNamesTest extends OneBank {
             .changes());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'a,x,b,y,5', 'a,x,b,y,-5'",
+    "'a,x,ZZ,y,-5', 'a,x,ZZ,y,7'",
+    "'ZZ,x,a,y,5', 'ZZ,x,a,y,-5'",
+    "'a,x,b,y,5', 'b,y,a,x,5'",
+    "'a,x,ZZ,y,5', 'ZZ,y,a,x,5'",
+    "'ZZ,x,a,y,5', 'a,y,ZZ,x,5'"
+  })
+  void anUpdateThatBooksAPendingReversalOrReturnRenamesNothing(String first, String second) {
+    String columns = ",booking_date,transaction_id,status,op";
+    int id = 0;
+    for (boolean inOneBatch : List.of(false, true)) {
+      for (boolean pendingComesFirst : List.of(false, true)) {
+        id++;
+        List<String> rows = new ArrayList<>();
+        rows.add(first + ",@0," + id + ",booked,c");
+        rows.add(pendingComesFirst ? 0 : 1, second + ",," + id + ",pending,c");
+        if (!inOneBatch) {
+          for (String row : rows) bank.post(csv(columns, row), OUTSIDERS);
+          rows.clear();
+          bank.replay();
+        }
+        rows.add(second + ",@0," + id + ",booked,u");
+        Receipt receipt = bank.post(csv(columns, rows.toArray(String[]::new)), OUTSIDERS);
+        assertEquals(inOneBatch ? 2 : 1, receipt.changes());
+        assertEquals(0, receipt.corrected());
+      }
+    }
+  }
+
+  @Test
+  void aStatusExcusesNeitherAnotherPayerNorAnUpdateWithAVersion() {
+    String columns = ",transaction_id,version,status,op";
+    bank.post(csv(columns, "a,x,a,y,5,1,,booked,c", "a,x,a,y,5,2,1,booked,c"));
+    assertRefused("renamed", () -> bank.post(csv(columns, "b,z,a,y,5,1,,booked,u")));
+    assertRefused("renamed", () -> bank.post(csv(columns, "a,x,a,y,-5,2,2,booked,u")));
+    bank.post(csv(columns, "a,x,a,y,-5,2,2,pending,c"));
+    assertCounts("corrected 1", bank.post(csv(columns, "a,x,a,y,-5,2,3,booked,u")));
+  }
+
+  @Test
+  @KnownBug("a pending row with no version leaves no name, so this looks like its booking")
+  void anUpdateOfTheSignIsRefusedInAFeedWithAStatusAndNoVersions() {
+    String columns = ",transaction_id,status,op";
+    bank.post(csv(columns, "a,x,b,y,5,1,booked,c"));
+    assertRefused("renamed", () -> bank.post(csv(columns, "a,x,b,y,-5,1,booked,u")));
+  }
+
   @Test
   @KnownBug("with another payer and amount, an update looks like another bank's payment")
   void anUpdateOfThePayerAndTheAmountReplacesItsRow() {

@@ -129,6 +129,29 @@ class RecoveryTest extends OneBank {
     assertEquals(Map.of("v>a:y", 3f, "x1>a:y", 3f, "x2>a:y", 2f), bank.graph());
   }
 
+  private void load(Turn turn, String file, String csv, String... headers) {
+    Terms terms = bank.ofFile(file, headers).during(new Recovery(turn, false));
+    bank.intake.submit("key " + bank.position, csv.getBytes(UTF_8), terms);
+  }
+
+  @Test
+  void aLostFileWhoseInsertALaterOneHasUpdatedLoadsAsItsRefusalAdvises() throws IOException {
+    String monday = changes("a,x1,a,y,10,@0,T1,,insert", "a,x2,a,y,100,@0,T2,,insert");
+    String tuesday = change("update", 1, 20);
+    load(Turn.UNSURE, "tuesday", tuesday);
+    assertRefused("order", () -> load(Turn.UNSURE, "monday", monday));
+    for (int again = 0; again < 2; again++) {
+      load(Turn.IN_ORDER, "monday", monday, "Unchecked", "skip");
+      assertEquals(Map.of("x1>a:y", 20f, "x2>a:y", 100f), bank.graph());
+      load(Turn.IN_ORDER, "tuesday", tuesday, "Unchecked", "skip");
+      assertEquals(Map.of("x1>a:y", 20f, "x2>a:y", 100f), bank.graph());
+    }
+    assertRefused(
+        "conflict",
+        () -> load(Turn.IN_ORDER, "other", change("insert", 2, 7), "Unchecked", "skip"));
+    bank.replay();
+  }
+
   @Test
   void aBatchThatTheFormerProfileSavedIsNotSkipped() throws IOException {
     bank.post(csv("", "a,x,a,y,1"));

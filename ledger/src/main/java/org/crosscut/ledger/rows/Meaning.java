@@ -68,6 +68,7 @@ public final class Meaning {
   private final Times times;
   private final OtherColumns currencyColumns;
   private final List<Standing> standings;
+  private final boolean hasStatus;
   private final Feed feed;
   private final List<CreditWatch> creditWatches = new ArrayList<>();
   private final Map<String, Integer> days = new HashMap<>();
@@ -97,6 +98,7 @@ public final class Meaning {
         direction == Layout.ABSENT ? Direction.NEITHER : Direction.flaggedBy(name(direction));
     readsMarks = direction != Layout.ABSENT && profile.actsOnCredits();
     standings = Standing.of(layout);
+    hasStatus = standings.stream().anyMatch(Standing::maySayNone);
     feed = new Feed(layout, standings);
     watchForCredits();
     requireWhatIsDeclared();
@@ -161,6 +163,11 @@ public final class Meaning {
    */
   public String bank(Row row, Column end) {
     return banks.of(row, end);
+  }
+
+  /** Whether a column can say that a row is no payment, other than by deleting it. */
+  public boolean hasStatus() {
+    return hasStatus;
   }
 
   /** Ask first of each row, since an update or a delete must never be left out as incomplete. */

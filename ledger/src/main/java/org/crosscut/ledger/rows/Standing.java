@@ -242,6 +242,11 @@ final class Standing {
     return flagsPending || value.equals("pending") || value.equals("pdng");
   }
 
+  /** Whether any of its values means that a row is no payment. */
+  boolean maySayNone() {
+    return words.containsValue(Says.NONE);
+  }
+
   boolean knows(Row row) {
     return said(row) != null;
   }

@@ -1,0 +1,15 @@
+# A pending reversal was refused once it was booked (FD2)
+
+**Found by** a tester of feeds. In a change stream with no versions, a reversal under its payment's id was inserted as pending. The update that booked it got 409 `renamed`. Release 0.5 saves it.
+
+**Cause.** A pending row with no version leaves no name. So the [guard against renames](updates-that-rename-a-payment.md) saw an update of an unknown name, whose id stood with the other sign.
+
+**Fix.** Part of that guard is undone. An update with a status and no version is no longer refused for a saved row with the other sign, or with the money going the other way. The voter that parses it sets a bit in the row, at level 3 only.
+
+**What failed.** The first try kept a mark for each new name that came as no payment. It changed nothing for pending rows, since the readers drop those before they are named.
+Keeping them would have their dates and accounts checked, and could refuse feeds that load today. Rows that were pending before an upgrade would still be unknown.
+
+**Cost.** In such a feed, an update that truly changes the sign or the direction, with no old image, leaves the old row, as in 0.5.
+Booking a pending receipt is still refused if another payer's has the same id, payee and amount.
+
+**Tests.** `OtherNamesTest.anUpdateThatBooksAPendingReversalOrReturnRenamesNothing`, with the cost as a known bug beside it. `NamesModelTest` has the new rule.
