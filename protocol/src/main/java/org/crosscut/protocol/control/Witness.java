@@ -110,6 +110,9 @@ public final class Witness {
   /** The first testimony of a hub that publishes. */
   private @Nullable String publishers;
 
+  /** The log's last loss, as this tenure last saw it accepted. */
+  private BankState.@Nullable Loss accepted;
+
   private boolean settled;
   private boolean hasSealed;
 
@@ -142,6 +145,7 @@ public final class Witness {
 
   /** Compares what has been heard with the log. It comes first in each of the leader's steps. */
   void compare(BankState state, int publisher, long nowMillis) {
+    if (state.unacceptedLoss().isEmpty()) accepted = state.loss();
     lines.forEach((site, line) -> {
       String mark = line.testimony;
       line.awaited = mark != null || nowMillis - line.sinceMillis < PATIENCE_MILLIS;
@@ -232,6 +236,8 @@ public final class Witness {
 
   private Optional<Boolean> isAccountedFor(String mark, BankState state) {
     BankState.Loss last = state.loss();
+    // A mere doubt that this tenure has logged is younger than any testimony.
+    if (accepted != null && last != null && last.mark() == null) last = accepted;
     if (mark.isEmpty() || state.hasLost(mark) || (last != null && isCovered(mark, last))) {
       return Optional.of(true);
     }

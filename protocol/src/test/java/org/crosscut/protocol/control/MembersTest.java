@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.members.Contact;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** To replay one schedule, add {@code -Dsimulation.first=SEED -Dsimulation.count=1}. */
@@ -17,6 +18,12 @@ class MembersTest {
   private static final long FIRST = Long.getLong("simulation.first", 0);
   private static final long COUNT = Long.getLong("simulation.count", 300);
   private static final long NEVER = Long.MAX_VALUE;
+
+  @Test
+  @KnownBug("a departure that only a since-removed bank had logged can take effect later")
+  void noBankLeavesByTheLogOfOneThatWasRemoved() {
+    run(875_426);
+  }
 
   @Test
   void everyPromiseHoldsWhileBanksComeAndGo() {
