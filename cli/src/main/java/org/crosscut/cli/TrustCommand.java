@@ -21,10 +21,10 @@ final class TrustCommand extends FolderAction {
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "SITE.pem",
       description = "The certificate of a site's authority, named after the site.")
-  private List<Path> files;
+  private List<Path> files = List.of();
 
   @Option(
       names = "--left",
