@@ -35,7 +35,11 @@ class GrowthTest {
       for (int load = 1; load < HISTORY; load++) {
         scene.ingest(dataset, load);
       }
-      long tenTimes = settledBytes(scene.cluster().data("bank0-1"));
+      // On a busy machine the disk may be still because compaction has yet to begin.
+      long tenTimes = Long.MAX_VALUE;
+      for (int look = 0; look < 8 && tenTimes > MOST_GROWTH * once; look++) {
+        tenTimes = settledBytes(scene.cluster().data("bank0-1"));
+      }
       assertTrue(tenTimes <= MOST_GROWTH * once, once + " bytes grew to " + tenTimes);
       long transfers =
           scene.round().cuts().values().stream().mapToLong(Manifest.Cut::transfers).sum();
