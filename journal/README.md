@@ -146,6 +146,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A correction restarted an undated row's window (CA14)](correction-restarted-the-window.md)
 - [A credit that arrived alone was saved as a payment (G9)](lone-credit-in-a-topic.md)
 - [A cut part loaded beside checksums that showed it (I3)](cut-part-beside-its-checksums.md)
+- [A dead broker of the dead letters stopped a healthy feed (KC3)](letters-broker-stops-the-feed.md)
 - [A delete with only its key was dropped (I6)](a-delete-with-only-its-key.md)
 - [A deleted topic of dead letters held up the feed (G14)](deleted-topic-of-letters.md)
 - [A dismissal erased that of another clustering (V3, V4, H4)](one-dismissal-for-each-id.md)
@@ -172,8 +173,13 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A flag let an unknown source pass (CA7)](unknown-source-with-a-flag.md)
 - [A flag that was an object counted as paid (CA9)](nested-flag-counts-as-paid.md)
 - [A format with hh for HH read mornings as midnight (CA23)](hours-with-no-half-of-the-day.md)
+- [A header held up only its own partition (KC9)](header-holds-only-its-partition.md)
 - [A hub that woke from a pause served an old clustering unmarked (RA1)](paused-hub-drops-the-mark.md)
 - [A hung disk hung the metrics (T5)](a-hung-disk-hangs-the-metrics.md)
+- [A late old image deleted another payment (FD1)](late-old-image-deletes-a-payment.md)
+- [A late old image deleted its own updated row (FD4)](late-old-image-deletes-its-update.md)
+- [A late old image deleted the updated payment (FD6)](late-delete-removes-an-updated-row.md)
+- [A late witness turned a doubt into a loss](late-witness-recalls-an-accepted-loss.md)
 - [A later payment cut a watched chain (VB3)](later-payment-cuts-a-watched-chain.md)
 - [A lead listed strangers as having left it (V6, V15, C5)](strangers-listed-as-left.md)
 - [A leader with a slow disk kept the lead (H12)](a-slow-leader-kept-the-lead.md)
@@ -195,6 +201,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A name was declared for a bank that is no member (I26)](a-name-for-no-member.md)
 - [A named load counted twice after a join (M10)](named-load-after-a-join.md)
 - [A named load counted twice after it had been resumed (B7)](load-id-after-resume.md)
+- [A namesake erased a bank's trail (KC6)](namesake-erases-the-trail.md)
 - [A nested `transaction.id` became the transfer's id (G6)](nested-field-becomes-the-id.md)
 - [A nested field in Parquet was taken for the transfer's status (CA25)](a-nested-status-in-parquet.md)
 - [A new decimal mark scaled JSON numbers (G12)](new-decimal-mark-scales-amounts.md)
@@ -215,7 +222,9 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A payment that was booked, reversed and booked again counted 0 (I1)](booked-reversed-and-booked-again.md)
 - [A payment to a newcomer took back an equal one to a non-member (KC11)](a-newcomer-takes-a-non-members-payment.md)
 - [A payment to a non-member was skipped under a known id (B5)](non-member-conflict-skipped.md)
+- [A pending reversal was refused once it was booked (FD2)](a-pending-reversal-is-booked.md)
 - [A pending row took back the payment that it had become (I16, B10)](pending-rows-loaded-again.md)
+- [A purge of failed payments stopped the feed (FD3)](purge-of-failed-rows-stops-the-feed.md)
 - [A rebuilt hub had a bank free published labels (M2)](rebuilt-hub-frees-labels.md)
 - [A rebuilt hub said that nothing had been published (RA8)](rebuilt-hub-denies-clusterings.md)
 - [A receipt that was corrected after a join stayed in the total (CA17)](receipt-corrected-after-a-join.md)
@@ -225,6 +234,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A replayed cut of 0.2 erased rows in silence (P21, J2)](rows-that-0-2-erased.md)
 - [A restart made a voter forget a worker that was down (T4, OA4)](added-worker-is-forgotten.md)
 - [A restart while a dead voter was being replaced stopped the site (RA2)](restart-while-replacing-a-voter.md)
+- [A restore after a join counted resent records twice (KC5)](restore-after-a-join-counts-twice.md)
 - [A restore as root locked the node out (P12)](restore-as-root.md)
 - [A restore revived a withdrawn word (P1, P2, M7)](restore-revives-a-word.md)
 - [A restored audit log gave its numbers again (P13, RB3, VD2)](a-restore-gives-audit-numbers-again.md)
@@ -243,6 +253,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A round's key was forgotten at a takeover (M11)](round-key-lost-at-a-takeover.md)
 - [A round's messages could fill a voter's disk for good (J25)](messages-fill-the-disk.md)
 - [A round's number left with the only bank that knew it (J13)](number-leaves-with-a-bank.md)
+- [A sample tips the solver's close choices (J5, J6, J7, J8, J34)](a-sample-tips-close-choices.md)
 - [A second analyst's note erased the first (V1)](second-note-erases-the-first.md)
 - [A second way to an account changed a watched flow (VD6)](second-way-changes-a-flow.md)
 - [A single payment was a chain (V13)](single-payment-is-a-chain.md)
@@ -252,11 +263,15 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A start on empty disks erased the count of lost rows (OA3)](empty-start-forgot-the-lost-rows.md)
 - [A statement that was headed by a domestic number split its account (I35)](a-statement-headed-by-a-number.md)
 - [A statement with no references counted twice when it was fetched again (I15)](a-statement-fetched-again.md)
+- [A still disk was taken for a compacted one](still-disk-is-not-compacted.md)
 - [A stored profile did not say whose a statement is (I20)](stored-names-and-the-holder.md)
 - [A stream was forgotten before its rows (B12)](stream-forgotten-before-its-rows.md)
 - [A stream's rows never became edges after a join (M9)](stream-resent-after-a-join.md)
 - [A takeover gave an earlier refusal a false cause (RA4)](takeover-gives-a-false-cause.md)
+- [A test of lasting ids passed by its seeds (J30)](textbook-ids-by-seed.md)
+- [A tie at a chain's end costs a sixth of the grain (K5)](a-tie-at-a-chains-end.md)
 - [A time outranked every numbered version (CA24)](times-outranked-numbers.md)
+- [A topic dropped old images (KC8)](topic-drops-old-images.md)
 - [A topic that moved back caused no stop (G20)](topic-moves-back.md)
 - [A topic with no id that was made again was read on (G2)](remade-topic-without-id.md)
 - [A truncated partition was read on once it had grown (G4)](truncated-partition-read-on.md)
@@ -272,6 +287,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Accounts that a spreadsheet had grouped in thousands were new accounts](accounts-grouped-in-thousands.md)
 - [Accounts that a spreadsheet had grouped loaded beside whole amounts](grouped-accounts-beside-whole-amounts.md)
 - [Accounts were shown while the audit log could not be synced (H5)](accounts-shown-while-syncs-fail.md)
+- [After a restore, the advised `--resume` refused a lost file (FD5)](resume-refuses-a-lost-file.md)
 - [After a restore, today's profile read the batches from before it (OC6)](a-late-profile-reads-early-batches.md)
 - [An answered draft did not load its file (I27)](drafts-that-did-not-load.md)
 - [An emptied hub gave a round's number again](report-meant-for-another-hub.md)
@@ -281,6 +297,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [An insert after its delete was refused (I24)](an-insert-after-its-delete.md)
 - [An island of two accounts showed their payment to every site (T3)](island-shows-its-amount.md)
 - [An odd stream ended `consume` at every start (G18)](odd-stream-ends-consume.md)
+- [An old dead letter swallowed a new record (KC4)](old-letter-swallows-a-record.md)
 - [An old version came back once its correction was forgotten (CA15)](old-version-after-its-correction-left.md)
 - [An open transaction hid the backlog (CA11)](open-transaction-hides-the-backlog.md)
 - [An outage multiplied dead letters (CA19)](outage-multiplies-dead-letters.md)
@@ -299,6 +316,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Changes in parts were applied in the order of their names (CA8)](parts-in-the-order-of-text.md)
 - [Correcting a non-member's account left both receipts (J10)](corrected-non-member-account.md)
 - [Corrections before a changeover were skipped (CA6)](corrections-before-a-changeover.md)
+- [Credits passed by their field's name (KC10)](credits-pass-by-their-name.md)
 - [Damaged Parquet could load (Y5)](parquet-without-checksums.md)
 - [Damaged Parquet loaded, even with checksums (Y5)](parquet-footer-has-no-checksum.md)
 - [Debits and credits were read as deletes and creates (CA12)](debits-read-as-deletes.md)
@@ -316,10 +334,13 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Hubs never caught up once every founder had left (J28)](every-founder-leaves.md)
 - [In a file, a later version lost its booking day (B8)](day-of-a-merged-row.md)
 - [Like rows changed after a departure (M12)](like-rows-after-a-departure.md)
+- [Long chains still break the textbook's bound (K7)](chains-and-the-textbook.md)
 - [Many light payments between small communities pass the traffic bound (LA1)](small-communities-pass-the-bound.md)
 - [Messages could contradict their own totals (I21)](totals-of-messages.md)
 - [NULL or NOTPROVIDED passed for a non-member (I9)](placeholder-for-a-bank.md)
 - [Nested fields dropped payments and fixed the currency (G23)](nested-fields-drop-payments.md)
+- [Nested ids, statuses and currencies were dropped in silence (KC2)](nested-id-dropped-in-silence.md)
+- [New keys forgot the dead letters (KC7)](new-keys-forget-dead-letters.md)
 - [Next month's standing orders passed for a grown file (J3)](undated-files-that-grow.md)
 - [No Italian IBAN matched its bank's code (I8)](italian-bank-codes.md)
 - [Offsets that started again hid new ids (CA26)](offsets-hid-new-ids.md)
@@ -347,6 +368,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Receipts replaced each other under ids by account (CB1)](receipts-replaced-under-account-scope.md)
 - [Receipts with no id were dropped as mirrors (CA4)](nameless-receipts-in-batches.md)
 - [Receipts with no id were skipped after their bank left (CA4)](receipts-without-ids-from-a-leaver.md)
+- [Records of mixed shapes got a batch each (KC1)](mixed-shapes-crawl.md)
 - [Refused tokens left no address (T7)](refused-tokens-leave-no-address.md)
 - [Removed banks could take a rebuilt hub](removed-banks-take-a-rebuilt-hub.md)
 - [Removed voters that returned together acted as their site (J14)](former-voters-act-as-the-site.md)
@@ -360,6 +382,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Standing orders with non-members were saved only once (B6)](non-member-standing-orders.md)
 - [Stricter readers refused or misread ordinary files (IB5)](ordinary-files-after-stricter-readers.md)
 - [Ten of twenty public statements are refused for their totals, rightly (I21)](public-statements-contradict-their-totals.md)
+- [Testers' records of the fixes under load and faults](records-of-0-6.md)
 - [The advice for a wrong list of banks stopped a step short](advice-for-a-wrong-list-stops-short.md)
 - [The advice to add `--header` turned payments round (G7)](second-header-in-a-topic.md)
 - [The clique's sample was too large at one seed in 4,000 (J29)](clique-keeps-too-many-edges.md)
@@ -399,6 +422,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [`consume` took `--skip legs` and ignored it (G8)](skip-legs-on-a-topic.md)
 - [`hosts` took options and ignored them (T12)](hosts-ignores-its-options.md)
 - [`run` made two banks of one BIC (I31)](two-banks-of-one-bic.md)
+- [`trust` refused its own advice (HD1)](trust-refuses-its-own-advice.md)
 - [`up` shortened a window (T2)](up-shortens-a-window.md)
 - [`up` undid a bank's refusal to search for flows (T1)](up-undoes-a-no-to-flows.md)
 - [systemd restarted a removed voter for ever (Y6)](a-removed-voter-restarts-for-ever.md)

@@ -14,3 +14,20 @@
 
 The first round is 0.6 s slower, mostly before the uploads end, and traffic is 1.3% higher. The other differences are within 0.5's own range.
 These rows have no ids or dates, so the pages on [level 3](rules-of-level-3.md) and on single bugs have further costs.
+
+## With the later fixes
+
+The same, with 41a25ff8. The host was very short of CPU in the first two pairs, and quiet in the third.
+
+| | 0.5 | 0.6 |
+|---|---|---|
+| Load, s | 40.4, 33.1, 22.4 | 34.7, 33.1, 24.4 |
+| Its CPU s | 751, 690, 564 | 744, 718, 621 |
+| A night's load, CPU s | 9, 10, 7 | 15, 15, 13 |
+| First round, s | 11.79, 10.67, 7.25 | 12.55, 9.42, 7.84 |
+| Its CPU s | 150, 143, 121 | 159, 137, 133 |
+| Later round, s | 9.90, 8.43, 5.91 | 9.39, 8.46, 7.30 |
+| Its CPU s | 118, 111, 93 | 115, 112, 108 |
+| Its bytes an account | 15.08 | 15.32 |
+
+In the quiet pair the load and the first round are 8 to 9% slower, and the later round 24%. Only the night's load and the bytes are higher in every pair.

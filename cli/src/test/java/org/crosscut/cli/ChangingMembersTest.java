@@ -201,7 +201,9 @@ class ChangingMembersTest {
       assertContains(refusal.json().path("detail").asString(), "east would be bank number 2");
 
       type(sites, "hosts west/ hosts.txt --site west");
-      assertContains(type(sites, "trust west/ received/north.pem received/east.pem received/hub.pem"), "--left");
+      assertContains(
+          type(sites, "trust west/ received/north.pem received/east.pem received/hub.pem"),
+          "--left");
       assertContains(type(sites, "trust west/ --left south"), "are complete");
       sites.start("west-1", QUICK);
       awaitRefusal("has left", "status", sites.folder("south"), "--check");

@@ -17,7 +17,8 @@ class LateWitnessTest {
 
   @Test
   void oneFromDuringAnAcceptedLossShowsNoNewOne() {
-    assertEquals(Optional.empty(), heardLate(Optional.ofNullable(ACCEPTED.loss()).orElseThrow().id()));
+    assertEquals(
+        Optional.empty(), heardLate(Optional.ofNullable(ACCEPTED.loss()).orElseThrow().id()));
   }
 
   @Test
@@ -38,14 +39,43 @@ class LateWitnessTest {
 
   /** A watermark is the id of the loss that was open. */
   private static final class Fake implements Witness.Marks, Witness.Book {
-    @Override public String seal(BankState.@Nullable Loss last) { return "0"; }
-    @Override public Optional<Witness.Told> read(String sealed, BankState.Loss last) { return Optional.of(new Witness.Told(0, false)); }
-    @Override public Optional<Boolean> holds(String sealed, long knownLoss) { return Optional.of(Long.parseLong(sealed) == knownLoss); }
-    @Override public Optional<BankEvent.Doubted> doubt(String sealed) { return Optional.of(SECOND); }
-    @Override public void settle() {}
-    @Override public void keep(int bank, String sealed) {}
-    @Override public String kept(int bank) { return ""; }
-    @Override public void keepCurrency(String code) {}
-    @Override public String currency() { return ""; }
+    @Override
+    public String seal(BankState.@Nullable Loss last) {
+      return "0";
+    }
+
+    @Override
+    public Optional<Witness.Told> read(String sealed, BankState.Loss last) {
+      return Optional.of(new Witness.Told(0, false));
+    }
+
+    @Override
+    public Optional<Boolean> holds(String sealed, long knownLoss) {
+      return Optional.of(Long.parseLong(sealed) == knownLoss);
+    }
+
+    @Override
+    public Optional<BankEvent.Doubted> doubt(String sealed) {
+      return Optional.of(SECOND);
+    }
+
+    @Override
+    public void settle() {}
+
+    @Override
+    public void keep(int bank, String sealed) {}
+
+    @Override
+    public String kept(int bank) {
+      return "";
+    }
+
+    @Override
+    public void keepCurrency(String code) {}
+
+    @Override
+    public String currency() {
+      return "";
+    }
   }
 }

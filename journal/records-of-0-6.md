@@ -1,0 +1,14 @@
+# Testers' records of the fixes under load and faults
+
+Testers who wrote none of the fixes recorded clients' requests, and checked them by 70 rules. The runs had five voters at a bank, a standby, changes of members and restores.
+
+| Build | Runs | Requests | Faults | Rounds published | Refused or skipped |
+|---|--:|--:|--:|--:|--:|
+| 63c20e9c | 5 | 230,838 | 163 | 79 | 63 |
+| 63484522 | 1 | 27,339 | 15 | 9 | 9 |
+
+No acknowledged transfer, note or case was lost or doubled, beyond what a restore gives up, and no round had two results.
+One rule broke, twice, in the first row: a voter that was catching up showed an accepted loss for up to 7 s.
+
+Two rules were loosened to what the docs say after they broke: the volume of an island with a single pair, and a watched flow that a quota cuts with notice.
+Files, Kafka, windows, Quality, deployment and most of privacy were not checked.
