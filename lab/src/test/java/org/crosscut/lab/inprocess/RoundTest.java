@@ -193,7 +193,7 @@ class RoundTest extends Rounds {
   @EnumSource
   void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method) {
     double kept = keptIds(snapshots(PAYMENTS, true), method, 1, 17);
-    assertTrue(method == Method.TEXTBOOK || kept > 0.9, "kept their cluster: " + kept);
+    assertTrue(kept > (method == Method.TEXTBOOK ? 0.6 : 0.9), "kept their cluster: " + kept);
   }
 
   /**

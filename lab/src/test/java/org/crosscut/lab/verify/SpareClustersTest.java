@@ -54,7 +54,7 @@ class SpareClustersTest {
     return Rounds.seeds()
         .boxed()
         .flatMap(seed ->
-            Stream.of(CHAINS, PROCESSORS, MANY_RINGS, EQUAL_AMOUNTS)
+            Stream.of(CHAINS, PROCESSORS, MANY_RINGS, EQUAL_AMOUNTS, LEAVES)
                 .flatMap(
                     graph -> Stream.of(arguments(graph, 30, seed), arguments(graph, 16, seed))));
   }
