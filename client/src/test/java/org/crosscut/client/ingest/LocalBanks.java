@@ -86,6 +86,11 @@ final class LocalBanks implements AutoCloseable {
     now = now.plus(time);
   }
 
+  /** Loads are ordered by when they began. */
+  private synchronized void tick() {
+    now = now.plusMillis(1);
+  }
+
   LocalDate today() {
     return LocalDate.ofInstant(now, ZoneOffset.UTC);
   }
@@ -241,6 +246,7 @@ final class LocalBanks implements AutoCloseable {
     }
 
     private synchronized CompletableFuture<byte[]> append(byte[] entry) {
+      tick();
       return CompletableFuture.completedFuture(ledger.apply(++position, entry));
     }
   }
