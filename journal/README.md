@@ -269,6 +269,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A stream's rows never became edges after a join (M9)](stream-resent-after-a-join.md)
 - [A takeover gave an earlier refusal a false cause (RA4)](takeover-gives-a-false-cause.md)
 - [A test of lasting ids passed by its seeds (J30)](textbook-ids-by-seed.md)
+- [A test's still clock made two loads simultaneous](still-clock-ties-two-loads.md)
 - [A tie at a chain's end costs a sixth of the grain (K5)](a-tie-at-a-chains-end.md)
 - [A time outranked every numbered version (CA24)](times-outranked-numbers.md)
 - [A topic dropped old images (KC8)](topic-drops-old-images.md)
