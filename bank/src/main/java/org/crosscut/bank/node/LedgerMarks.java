@@ -88,10 +88,10 @@ final class LedgerMarks {
   }
 
   /** One that names another loss is either older than this one, or of a future that was lost. */
-  private boolean predates(Mark mark, long loss) {
+  private static boolean predates(Mark mark, long loss, Positions.Leap leap) {
     Context context = mark.context();
     if (context != null && context.lastLoss() == loss) return false;
-    return (context != null && context.lastLoss() == 0) || mark.age() < positions.last().age();
+    return (context != null && context.lastLoss() == 0) || mark.age() < leap.age();
   }
 
   private long highestPosition(Optional<Mark> lost) {
@@ -118,6 +118,8 @@ final class LedgerMarks {
 
     /** Ages grow once the tenure is settled, and a witness may speak later. */
     private final long firstAge = origin.age();
+
+    private final Positions.Leap firstLeap = positions.last();
 
     private @Nullable CompletableFuture<Long> highestAge;
     private @Nullable CompletableFuture<BankEvent.Doubted> doubted;
@@ -154,8 +156,9 @@ final class LedgerMarks {
 
     @Override
     public Optional<Witness.Told> read(String sealed, BankState.Loss last) {
+      Positions.Leap leap = firstLeap.loss() == last.id() ? firstLeap : positions.last();
       return seal.open(sealed)
-          .map(mark -> new Witness.Told(mark.mostRows(), predates(mark, last.id())));
+          .map(mark -> new Witness.Told(mark.mostRows(), predates(mark, last.id(), leap)));
     }
 
     @Override

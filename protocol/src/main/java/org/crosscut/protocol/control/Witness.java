@@ -236,11 +236,11 @@ public final class Witness {
 
   private Optional<Boolean> isAccountedFor(String mark, BankState state) {
     BankState.Loss last = state.loss();
+    // A mere doubt that this tenure has logged is younger than any testimony.
+    if (accepted != null && last != null && last.mark() == null) last = accepted;
     if (mark.isEmpty() || state.hasLost(mark) || (last != null && isCovered(mark, last))) {
       return Optional.of(true);
     }
-    // A mere doubt that this tenure has logged is younger than any testimony.
-    if (accepted != null && last != null && last.mark() == null) last = accepted;
     return marks.holds(mark, last == null ? 0 : last.id());
   }
 

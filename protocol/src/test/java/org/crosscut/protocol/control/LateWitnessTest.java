@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 /** A bank's watermark is judged alike whether it comes before or after the tenure's own doubt. */
 class LateWitnessTest {
   private static final int HUB = HubSite.HUB.site();
+  private static final long OLDER = 4;
   private static final BankEvent.Doubted SECOND = new BankEvent.Doubted(null, "second copy");
   private static final BankState ACCEPTED =
       BankState.EMPTY
@@ -19,6 +20,11 @@ class LateWitnessTest {
   void oneFromDuringAnAcceptedLossShowsNoNewOne() {
     assertEquals(
         Optional.empty(), heardLate(Optional.ofNullable(ACCEPTED.loss()).orElseThrow().id()));
+  }
+
+  @Test
+  void norDoesOneFromBeforeThatLossWasWhollyLogged() {
+    assertEquals(Optional.empty(), heardLate(OLDER));
   }
 
   @Test
@@ -46,7 +52,7 @@ class LateWitnessTest {
 
     @Override
     public Optional<Witness.Told> read(String sealed, BankState.Loss last) {
-      return Optional.of(new Witness.Told(0, false));
+      return Optional.of(new Witness.Told(0, Long.parseLong(sealed) == OLDER));
     }
 
     @Override
