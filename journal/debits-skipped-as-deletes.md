@@ -6,8 +6,20 @@
 
 **Fix.** Before it logs such a batch, a voter decides it as a dry run, and answers 400 if no `D` names a saved row and the batch has no other operation. It first catches up with the log.
 In a topic each record is judged alone, or the dead letters would depend on the batches. Refusing every undeclared `D` would have stopped feeds that write `I`, `U` and `D`.
-A delete with a version is exempt, since it may come before its row. So debits that also have a column `version` are still skipped.
+At first a delete with a version was exempt, since it may come before its row.
 
 **Cost.** One dry run for each such batch. A feed that deletes only rows which the bank never had must declare its column.
 
-**Test.** `GuardsTest.debitsThatPassForDeletesAreRefusedAsInAFile` and `deletesThatShowWhatTheyAreNeedNoDeclaration`.
+**Test.** `DoubtedDeletesTest`, `ChangeFeedsTest`, `RecordsTest`.
+
+## With a version, or beside an `I`
+
+Both exemptions lost payments in silence. A statement may have versions, and `D` and `I` may be domestic and international.
+
+**Fix.** Neither is evidence any more. A batch shows its stream by an update, or by a `D` that names a payment, saved or in the batch.
+A `D` with a version leaves a record even where it deletes nothing, so a debit's pending version or its copy would have vouched for it. `ById.meetsNoPayment` tells those apart from a delete that comes again.
+Files had that fault too, and took an `R` for evidence. In a topic, a `D` in doubt now waits for older records of its id, even with a version. `--statuses D=delete` settles the doubt too.
+
+**Cost.** A stream with an undeclared `op` is refused, with the remedy, where all of a batch's deletes are of unknown rows and it has no update.
+
+**What cannot be told.** A debit with the id of a saved payment has the bytes of that payment's delete, and meets the same ledger. Only refusing every undeclared `D` would catch it, and that stops each stream that writes `I`, `U` and `D`.

@@ -22,6 +22,9 @@ final class Item {
   /** Whether it is CSV that names no columns of its own. */
   boolean isBare;
 
+  /** Whether only its saved row can show that its D is a delete, and no debit. */
+  boolean mayBeDebit;
+
   /** Whether it is a header, and not the one in use. */
   boolean isOtherHeader;
 
@@ -52,7 +55,7 @@ final class Item {
   /** Whether only its place in the topic puts it after the row that it may correct. */
   boolean dependsOnOrder(boolean allCorrect) {
     return hasId()
-        && facts().version() == Facts.NO_VERSION
+        && (facts().version() == Facts.NO_VERSION || mayBeDebit)
         && (allCorrect || facts().corrects() || !facts().payment());
   }
 

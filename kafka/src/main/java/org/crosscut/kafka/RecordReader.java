@@ -62,7 +62,8 @@ final class RecordReader {
   }
 
   /** How the records that have the same fields are read. */
-  private record Shape(Layout layout, LoneRows rows, BitSet used, NestedFields nested) {}
+  private record Shape(
+      Layout layout, LoneRows rows, BitSet used, NestedFields nested, int operationInDoubt) {}
 
   private final Profile profile;
   private final String bank;
@@ -170,6 +171,8 @@ final class RecordReader {
       throw new BadRecord("its banks, accounts and amount are all empty");
     }
     item.row = row;
+    item.mayBeDebit =
+        shape.operationInDoubt >= 0 && values.get(shape.operationInDoubt).strip().equals("D");
     if (row.facts() != null) askAboutUndeclared(item, shape.nested, row.currency());
   }
 
@@ -330,7 +333,13 @@ final class RecordReader {
       BitSet used = new BitSet();
       rows.header().forEach(name -> used.set(names.indexOf(name)));
       if (layout.has(Column.CURRENCY)) used.set(layout.field(Column.CURRENCY));
-      shape = new Shape(layout, rows, used, new NestedFields(layout));
+      shape =
+          new Shape(
+              layout,
+              rows,
+              used,
+              new NestedFields(layout),
+              names.indexOf(layout.operationsInDoubt()));
       shapes.put(layout.header(), shape);
     }
     return shape;

@@ -358,6 +358,22 @@ class RecordsTest extends OnABroker {
   }
 
   @Test
+  void aDWithAVersionIsADeadLetterUnlessItsRowIsInAnyPartition() {
+    Command command = new Command(scene, "debits", 2);
+    String row = "'amount':1,'tx_id':'debit-%s','version':%d,'op':'%s'";
+    scene.send("debits", 0, Collections.nCopies(2000, json(row.formatted("other", 1, "I"))));
+    command.send(json(row.formatted("deleted", 1, "I")));
+    awaitAnotherTimestamp();
+    scene.send(
+        "debits",
+        1,
+        List.of(json(row.formatted("deleted", 2, "D")), json(row.formatted("unknown", 1, "D"))));
+    command.once();
+    assertEquals(Set.of("debits-1@1"), scene.deadLetters("debits").keySet());
+    assertEquals(before.cents() + 100, scene.books().cents());
+  }
+
+  @Test
   void aRunToTheEndWaitsForAnOpenTransaction() {
     Command command = new Command(scene, "open", 1);
     try (Producer<String, String> producer = scene.producer(Map.of("transactional.id", "open"))) {

@@ -309,7 +309,7 @@ final class BatchParser {
     } else {
       write(facts, fromBank, from, toBank, to);
     }
-    deletes.see(row, lines.size() - 1, facts, transfer.role);
+    deletes.see(row, lines.size() - 1, facts, transfer);
     return true;
   }
 

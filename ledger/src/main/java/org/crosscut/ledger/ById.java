@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.SavedNames.Shelf;
@@ -47,6 +48,9 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   final NameSlots slots;
   private final int[] rowAt;
   final int[] slotOf;
+
+  /** The rows that are the newest of their name, which stood for no payment. */
+  final BitSet meetsNoPayment = new BitSet();
 
   /** By slot, the row of the batch that stands for the name, if one does. */
   private int[] standing = {};
@@ -96,6 +100,11 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
       case MIRROR -> NameSlots.space(role, row.otherBank());
       case FROM_OUTSIDER -> NameSlots.space(role, row.tag(row.payerAt));
     };
+  }
+
+  final void meet(Transfer row, @Nullable Known known) {
+    if (known == null || (!known.content.payment() && row.version > known.version))
+      meetsNoPayment.set(row.index);
   }
 
   /** Decides a row whose name is unknown, and says whether that is recorded. */

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.util.BitSet;
 import java.util.function.Predicate;
 import org.crosscut.ledger.BatchParser.Parsed;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.Misread;
@@ -10,15 +11,18 @@ import org.crosscut.ledger.rows.Row;
 
 /**
  * A batch's rows with a D in an undeclared column {@code op}, which a statement has for debits.
- * They pass for deletes if the batch has another operation, or if one of them names a saved row. A
- * topic's record has no neighbours, so each must name one.
+ * They pass for deletes if the batch has an update, or if one of them names a payment. An I or a
+ * version shows nothing, since a statement may have both. A topic's record has no neighbours, so
+ * each must name a payment.
  */
 final class DoubtedDeletes {
   private final Layout layout;
   private final int field;
   private final Predicate<Row> isUnpaid;
-  private final BitSet rows = new BitSet();
-  private boolean hasOtherOperation;
+  private final BitSet payments = new BitSet();
+  private final BitSet deletes = new BitSet();
+  private final BitSet doubted = new BitSet();
+  private boolean hasUpdate;
 
   /**
    * @param field the column in doubt, or {@link Layout#ABSENT}
@@ -29,16 +33,16 @@ final class DoubtedDeletes {
     isUnpaid = field == Layout.ABSENT ? _ -> false : layout.saysUnpaid();
   }
 
-  /**
-   * A delete with a version may come before its row, and a mirror never refuses a batch. A row that
-   * is no payment would not count as a debit either.
-   */
-  void see(Row row, int index, Facts facts, Role role) {
+  /** A mirror never refuses a batch. A row that is no payment would not count as a debit either. */
+  void see(Row row, int index, Facts facts, Transfer transfer) {
     if (field == Layout.ABSENT) return;
-    if (!row.bare(field).strip().equals("D") || facts.payment()) {
-      hasOtherOperation = true;
-    } else if (facts.version() == Facts.NO_VERSION && role != Role.MIRROR && !isUnpaid.test(row)) {
-      rows.set(index);
+    hasUpdate |= facts.change() == Change.UPDATE;
+    if (facts.payment()) {
+      payments.set(index);
+    } else if (row.bare(field).strip().equals("D")) {
+      deletes.set(index);
+      doubted.set(
+          index, transfer.role != Role.MIRROR && !transfer.beforeChangeover && !isUnpaid.test(row));
     }
   }
 
@@ -62,18 +66,26 @@ final class DoubtedDeletes {
   private int firstInDoubt(Ledger ledger, Batch batch) {
     Load.Part part = batch.part();
     boolean eachAlone = part != null && part.isOfTopic();
-    if (rows.isEmpty() || (hasOtherOperation && !eachAlone)) return -1;
-    Decision decision;
+    if (doubted.isEmpty() || (hasUpdate && !eachAlone)) return -1;
+    ById decision;
     try {
-      decision = DryRun.decision(ledger, batch);
+      decision = (ById) DryRun.decision(ledger, batch);
     } catch (Refused _) {
       // That is for the log to say.
       return -1;
     }
-    if (!eachAlone && decision.repeated + decision.corrected > 0) return -1;
-    return rows.stream()
-        .filter(row -> !decision.repeatedRows.get(row) && !decision.correctedRows.get(row))
-        .findFirst()
-        .orElse(-1);
+    if (!eachAlone && oneNamesAPayment(decision)) return -1;
+    return doubted.stream().filter(decision.meetsNoPayment::get).findFirst().orElse(-1);
+  }
+
+  /** A name's second D may have met only its first. */
+  private boolean oneNamesAPayment(ById decision) {
+    BitSet names = new BitSet();
+    for (int row : doubted.stream().toArray()) {
+      if (!names.get(decision.slotOf[row]) && !decision.meetsNoPayment.get(row)) return true;
+      names.set(decision.slotOf[row]);
+    }
+    return deletes.intersects(decision.correctedRows)
+        || payments.stream().anyMatch(row -> names.get(decision.slotOf[row]));
   }
 }

@@ -103,6 +103,7 @@ final class GuardedById extends ById {
       repeated++;
       return;
     }
+    meet(row, found == null ? null : found.known);
     if (found == null) {
       if (row.payment && row.role != Role.MIRROR) turns.requireOrder(savedMark(home), row);
       decideUnknown(row);

@@ -372,42 +372,4 @@ class GuardsTest extends OneBank {
     for (int again = 0; again < 2; again++) bank.post(toD, "Load", "s 0 0", "Unchecked", "add");
     assertEquals(1, bank.ledger.totals().get(3).ownedRows());
   }
-
-  @Test
-  void debitsThatPassForDeletesAreRefusedAsInAFile() {
-    String debits = csv(",booking_date,transaction_id,op", "a,x,b,y,5,@0,1,D");
-    assertThrows(BadBatch.class, () -> bank.post(debits));
-    String asDeletes = "{\"columns\": {\"operation\": \"op\"}}";
-    assertCounts("skipped 1", bank.post(debits, "Profile", asDeletes));
-    String asDebits = "{\"columns\": {\"operation\": \"\", \"direction\": \"op\"}}";
-    assertCounts("owned 1", bank.post(debits, "Profile", asDebits));
-  }
-
-  @Test
-  void inATopicADIsDoubtedWhateverItsNeighbours() {
-    String records = csv(",transaction_id,op", "a,x,b,y,5,1,I", "a,x,b,y,5,2,D");
-    String offsets = Load.OF_TOPIC + "t:0 0 1 t";
-    assertThrows(BadBatch.class, () -> bank.post(records, "Load", offsets));
-    assertEquals(1, bank.post(records.replace("2,D", "1,D"), "Load", offsets).corrected());
-  }
-
-  @Test
-  void aDeleteOfARowThatIsNoPaymentIsInNoDoubtAndVouchesForNoOther() {
-    String columns = ",transaction_id,status,Op";
-    String failed = "a,x,a,y,5,T1,failed,D";
-    assertCounts("skipped 2", bank.post(csv(columns, failed, "a,x,a,y,5,T2,pending,D")));
-    assertThrows(BadBatch.class, () -> bank.post(csv(columns, failed, "a,x,a,y,5,T3,booked,D")));
-  }
-
-  @Test
-  void deletesThatShowWhatTheyAreNeedNoDeclaration() {
-    String op = ",booking_date,transaction_id,op";
-    assertEquals(1, bank.post(csv(op, "a,x,b,y,5,@0,1,I", "a,x,b,y,5,@0,2,D")).skipped());
-    String deletes = csv(op, "a,x,b,y,5,@0,1,D", "a,x,b,y,5,@0,3,D");
-    assertEquals(1, bank.post(deletes).corrected());
-    assertEquals(1, bank.post(deletes).repeated());
-    assertCounts("skipped 1", bank.post(csv(op, "a,x,b,y,5,@0,4,d")));
-    assertCounts("skipped 1", bank.post(csv(op, "b,y,a,x,5,@0,5,D")));
-    assertCounts("skipped 1", bank.post(changes("a,x,b,y,5,@0,6,2,D")));
-  }
 }

@@ -205,7 +205,8 @@ final class Changes implements AutoCloseable {
     for (List<Event> namesakes : byName) {
       Event first = namesakes.getFirst();
       if (namesakes.stream().anyMatch(event -> event.change == Change.DELETE)) {
-        orphans.addDelete(first.line, namesakes.size() > 1);
+        orphans.addDelete(
+            first.line, namesakes.stream().anyMatch(event -> event.change != Change.DELETE));
       }
       if (namesakes.stream().anyMatch(event -> event.change != Change.UPDATE)) {
         earlier.add(first.likeness);

@@ -31,7 +31,7 @@ final class Orphans {
   }
 
   void see(Change change) {
-    if (change != Change.INSERT && change != Change.DELETE) doubted = null;
+    if (change == Change.UPDATE) doubted = null;
   }
 
   /**

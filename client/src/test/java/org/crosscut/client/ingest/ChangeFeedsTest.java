@@ -170,6 +170,16 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
+  void neitherVersionsNorOtherLettersMakeDeletesOfDebits() {
+    String debit = row(1, "T1", "D,1");
+    for (String other : List.of(row(2, "T1", "D,2"), row(2, "T2", "I,1"), row(2, "T2", "R,1"))) {
+      assertRefused(file(OP + ",version", debit, other), "", "may be debits");
+    }
+    load(file(OP + ",version", row(1, "T1", "D,2"), row(1, "T1", "I,1"), row(2, "T2", "D,1")));
+    assertSaved(0, "0");
+  }
+
+  @Test
   void hoursWithNoHalfOfTheDayAreNotMidnight() {
     Path file =
         file(OP + ",version", row(5, "T", "u,2027-03-01T11:30"), row(9, "T", "u,2027-03-01T09:15"));

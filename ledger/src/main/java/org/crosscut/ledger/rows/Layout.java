@@ -140,7 +140,7 @@ public final class Layout {
   /** An undeclared column of operations whose name would do for debits and credits too. */
   public @Nullable String operationsInDoubt() {
     return Standing.of(this).stream()
-        .filter(standing -> standing.mayMarkSides)
+        .filter(Standing::mayMarkDebits)
         .map(standing -> header.get(standing.field))
         .findFirst()
         .orElse(null);

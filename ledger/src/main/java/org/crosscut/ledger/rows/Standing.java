@@ -63,7 +63,7 @@ final class Standing {
   private final boolean isAlone;
 
   /** Whether its name would also do for a statement's D and C. */
-  final boolean mayMarkSides;
+  private final boolean mayMarkSides;
 
   private final Set<String> declared = new HashSet<>();
   private final Map<String, Change> changes = new HashMap<>();
@@ -230,6 +230,10 @@ final class Standing {
 
   private static String word(String value) {
     return value.strip().toLowerCase(Locale.ROOT);
+  }
+
+  boolean mayMarkDebits() {
+    return mayMarkSides && !declared.contains("d");
   }
 
   boolean mayBeEmpty() {
