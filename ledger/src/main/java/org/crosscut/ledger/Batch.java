@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param guarded whether it was read, and is decided, by the rules of {@link Levels#GUARDS}. One
  *     that was not keeps the rules of release 0.5 for ever, so that every replay ends alike.
+ * @param revised whether it also needs the rules that came with version 7 of an {@link Entry}
  * @param banks how many had ever been members when it was read
  * @param departures how many of those had left
  * @param known the accounts that its rows may give by number
  */
 record Batch(
     boolean guarded,
+    boolean revised,
     byte[] keyDigest,
     long bodyDigest,
     String currency,
@@ -104,6 +106,7 @@ record Batch(
             Terms.EARLIER_RELEASE, 0, Set.of(), false, false, Unchecked.REFUSE, Recovery.NONE);
     return new Batch(
         guarded,
+        false,
         keyDigest,
         0,
         "",
@@ -118,7 +121,7 @@ record Batch(
         new byte[0]);
   }
 
-  static Batch read(ByteReader in, boolean guarded) {
+  static Batch read(ByteReader in, int tag) {
     byte[] keyDigest = in.readRaw(KEY_DIGEST_BYTES);
     long bodyDigest = in.readLong();
     String currency = in.readString();
@@ -128,7 +131,8 @@ record Batch(
     String file = in.readString();
     int members = in.readVarInt();
     return new Batch(
-        guarded,
+        tag != Entry.BATCH,
+        tag == Entry.REVISED_BATCH,
         keyDigest,
         bodyDigest,
         currency,
@@ -155,8 +159,8 @@ record Batch(
 
   @Override
   public byte[] encode() {
-    ByteWriter out =
-        new ByteWriter(rows.length + 1024).writeByte(guarded ? Entry.GUARDED_BATCH : Entry.BATCH);
+    int tag = revised ? Entry.REVISED_BATCH : guarded ? Entry.GUARDED_BATCH : Entry.BATCH;
+    ByteWriter out = new ByteWriter(rows.length + 1024).writeByte(tag);
     out.writeRaw(keyDigest, 0, KEY_DIGEST_BYTES).writeLong(bodyDigest).writeString(currency);
     sender.write(out);
     out.writeString(way.name());

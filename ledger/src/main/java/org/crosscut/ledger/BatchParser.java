@@ -17,6 +17,7 @@ import org.crosscut.ledger.rows.Medium;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.ledger.rows.Profile.Scope;
 import org.crosscut.ledger.rows.Profile.Skip;
 import org.crosscut.ledger.rows.RowShape;
 import org.crosscut.ledger.rows.WrittenAmount;
@@ -71,6 +72,7 @@ final class BatchParser {
   private final int neededFields;
   private final boolean isPlain;
   private final boolean named;
+  private final boolean streamed;
   private final boolean skips;
   private final boolean[] hasLeft;
   private final @Nullable KnownAccounts known;
@@ -132,6 +134,8 @@ final class BatchParser {
     currencies.see(heading.currency, headerLine);
     way = wayOf(terms);
     named = !way.equals(Way.KEYS);
+    streamed = guarded && !ofFile && way.isById() && meaning.hasOperations();
+    transfer.streamed = streamed;
     names = new RowNames(way, terms.source(), profile.idScope());
     fileColumns = new FileColumns(terms.file() == null ? List.of() : header);
     deletes = new DoubtedDeletes(layout, heading.operationsInDoubt);
@@ -191,9 +195,7 @@ final class BatchParser {
             "the row has " + row.fields() + " fields, and the header " + layout.header().size());
       }
       lines.add((int) row.line());
-      if (!readTransfer()) {
-        Transfer.writeVoid(rows);
-      }
+      if (!readTransfer()) leaveOut();
       lineEnds = row.hasLineEnd();
       if (lines.size() % KnownAccounts.MOST_ROWS == 0) encodeRows();
     }
@@ -203,6 +205,15 @@ final class BatchParser {
     if (spelledBytes > MAX_ENCODED_BYTES) {
       throw new BadBatch("the batch has too many rows to name; send it in two halves");
     }
+  }
+
+  private void leaveOut() {
+    transfer.clearAliases();
+    if (streamed && meaning.hasStatus()) {
+      names.addAsWritten(transfer, row, layout);
+      ids++;
+    }
+    transfer.writeVoid(rows);
   }
 
   private void encodeRows() {
@@ -237,6 +248,7 @@ final class BatchParser {
     Batch batch =
         new Batch(
             guarded,
+            streamed || (way.isById() && sender.recovery().turn() != Recovery.Turn.SURE),
             RowNames.ofKey(key),
             RowNames.ofBody(csv),
             currencies.one(),
@@ -400,7 +412,17 @@ final class BatchParser {
     // A file's own reader looks for the rows that its updates rename.
     names.addLeads(
         transfer, facts.id(), payeeIsHere ? payee : payer, ofFile ? Change.NONE : facts.change());
+    if (streamed) addAliasesOfStream(facts, payer, payee, payeesEntry);
     if (transfer.hasAliases()) ids++;
+  }
+
+  private void addAliasesOfStream(
+      Facts facts, AccountId payer, AccountId payee, boolean payeesEntry) {
+    names.addScopeLeads(transfer, facts.id(), payer, payee, payeesEntry);
+    // With a version, a pending row has the name that it will be booked under, but for its day.
+    boolean isNamedAlready = !facts.payment() && facts.version() != Facts.NO_VERSION;
+    if ((meaning.hasStatus() && !isNamedAlready) || profile.idScope().contains(Scope.DAY))
+      names.addAsWritten(transfer, row, layout);
   }
 
   private int readBank(Column end) {

@@ -40,10 +40,16 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   /**
    * What a name says so far, by the ledger and then by the batch's earlier rows.
    *
-   * @param banks as {@link SavedRow} has it
+   * @param banks as {@link SavedRow} has it, and {@code followed} likewise
    * @param erased whether it is a payment that the window has erased
    */
-  record Known(Content content, long version, int banks, boolean erased, boolean corrected) {}
+  record Known(
+      Content content,
+      long version,
+      int banks,
+      boolean erased,
+      boolean corrected,
+      boolean followed) {}
 
   final NameSlots slots;
   private final int[] rowAt;
@@ -51,6 +57,9 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   /** The rows that are the newest of their name, which stood for no payment. */
   final BitSet meetsNoPayment = new BitSet();
+
+  /** The rows that are saved as {@linkplain SavedRow#followed followed}. */
+  final BitSet followed = new BitSet();
 
   /** By slot, the row of the batch that stands for the name, if one does. */
   private int[] standing = {};
@@ -75,15 +84,21 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     Transfer row = new Transfer();
     for (int index = 0; index < batch.count(); index++) {
       rowAt[index] = in.position();
-      if (row.read(batch.rows(), in, index).isVoid) continue;
-      slotOf[index] = slots.add(row, space(row, row.role));
-      addOtherNames(row);
+      if (row.read(batch.rows(), in, index).isVoid) {
+        addLeftOut(row);
+      } else {
+        slotOf[index] = slots.add(row, space(row, row.role));
+        addOtherNames(row);
+      }
     }
     findSlots();
   }
 
   /** Adds the slots of the names, beside its own, that the row may be saved under. */
   abstract void addOtherNames(Transfer row);
+
+  /** The same for a void row, which has no name of its own. */
+  void addLeftOut(Transfer row) {}
 
   final void findSlots() throws IOException {
     slots.find();
@@ -118,7 +133,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
       standing[slot] = row.index;
       add(row, 1);
     } else {
-      replace(slot, row, new Known(content(row), row.version, banks(), false, false));
+      replace(slot, row, new Known(content(row), row.version, banks(), false, false, false));
       skipped++;
     }
     return true;
@@ -192,7 +207,12 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
       Transfer row = reread(standing[slot]);
       row.day = revision == null ? row.day : revision.day;
       return new Known(
-          content(row), revision == null ? row.version : revision.version, banks(), false, false);
+          content(row),
+          revision == null ? row.version : revision.version,
+          banks(),
+          false,
+          false,
+          followed.get(row.index));
     }
     if (revision != null && revision.replaced) {
       return known(
@@ -211,7 +231,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   private Known known(SavedRow saved, int day, Transfer asking, boolean erased) {
     Content content = saved.content(day, asking.otherBankEver(), state.books.accounts());
-    return new Known(content, saved.version(), saved.banks(), erased, saved.corrected());
+    return new Known(
+        content, saved.version(), saved.banks(), erased, saved.corrected(), saved.followed());
   }
 
   final Content content(Transfer row) {
@@ -317,6 +338,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
                     hasReplaced(row),
                     payer,
                     payee)
+                .withFollowed(followed.get(row.index))
                 .withMark(markOf(row))
                 .write(slots.put(slotOf[row.index], postings.shelf(bin, row.role))));
   }

@@ -107,7 +107,7 @@ sealed class Decision permits ById, ByContent, ByOffset {
       } else if (trimmed.get(next)) {
         decideTrimmed(row);
       } else if (row.isVoid) {
-        skipped++;
+        leaveOut(row);
       } else {
         int repeatedBefore = repeated;
         int correctedBefore = corrected;
@@ -137,6 +137,11 @@ sealed class Decision permits ById, ByContent, ByOffset {
     } else if (admission.admits(transfer)) {
       add(transfer, 1);
     }
+  }
+
+  /** Decides a void row. */
+  void leaveOut(Transfer transfer) {
+    skipped++;
   }
 
   /** Decides a row whose offset is saved. */

@@ -12,8 +12,9 @@ import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.UnsupportedFormat;
 
 /**
- * One entry of a bank's log, version 4, or 5 if it has a sweep, or 6 if it has the tag 6 or 7. Its
- * first byte is the length of the format's name, which is below 64 as the ledger's entries must be.
+ * One entry of a bank's log, version 4, or 5 if it has a sweep, 6 with the tag 6 or 7, and 7 with
+ * the tag 8. Its first byte is the length of the format's name, which is below 64 as the ledger's
+ * entries must be.
  *
  * <pre>
  * Entry  = Envelope(Stamp Record*)
@@ -24,6 +25,7 @@ import org.crosscut.base.codec.UnsupportedFormat;
  *        | 5:u8 leftBanks:bytes                                    a sweep; a bit for each bank
  *        | 6:u8 Batch                                              a {@linkplain Batch#guarded guarded} one
  *        | 7:u8                                                    the guards begin
+ *        | 8:u8 Batch                                              a {@linkplain Batch#revised revised} one
  * Sources = count:varint name:string{count}
  * </pre>
  *
@@ -36,6 +38,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
   private static final int VERSION_OF_SWEEPS = 5;
 
   private static final int VERSION_OF_GUARDS = 6;
+  private static final int NEWEST = 7;
   static final int BATCH = 1;
   private static final int SOURCE = 2;
   private static final int CURRENCY = 3;
@@ -43,6 +46,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
   private static final int SWEEP = 5;
   static final int GUARDED_BATCH = 6;
   private static final int GUARDS = 7;
+  static final int REVISED_BATCH = 8;
 
   /** One record. */
   sealed interface Change permits Batch, Source, Currency, Limit, Sweep, Guards {
@@ -94,6 +98,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
 
   private static int versionOf(byte[] change) {
     return switch (change[0]) {
+      case REVISED_BATCH -> NEWEST;
       case GUARDED_BATCH, GUARDS -> VERSION_OF_GUARDS;
       case SWEEP -> VERSION_OF_SWEEPS;
       default -> VERSION;
@@ -112,11 +117,11 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
     if (bytes[0] != FORMAT.length() || !new ByteReader(bytes).readString().equals(FORMAT)) {
       throw UnsupportedFormat.newer("it is of a kind that this release does not know");
     }
-    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), VERSION, VERSION_OF_GUARDS);
+    UnsupportedFormat.checkVersion(FORMAT, Envelope.version(bytes), VERSION, NEWEST);
   }
 
   static Entry decode(byte[] bytes) {
-    int version = Math.clamp(Envelope.version(bytes), VERSION, VERSION_OF_GUARDS);
+    int version = Math.clamp(Envelope.version(bytes), VERSION, NEWEST);
     ByteReader in = Envelope.read(FORMAT, version, bytes);
     Stamp stamp = Stamp.read(in);
     List<Change> changes = new ArrayList<>();
@@ -124,7 +129,7 @@ record Entry(Stamp stamp, List<Entry.Change> changes) {
       int tag = in.readByte();
       changes.add(
           switch (tag) {
-            case BATCH, GUARDED_BATCH -> Batch.read(in, tag == GUARDED_BATCH);
+            case BATCH, GUARDED_BATCH, REVISED_BATCH -> Batch.read(in, tag);
             case GUARDS -> new Guards();
             case SOURCE -> new Source(in.readString(), in.readString(), readSources(in));
             case CURRENCY -> new Currency(in.readString());

@@ -64,6 +64,17 @@ final class GuardedById extends ById {
     var _ = slotApart(row);
   }
 
+  @Override
+  void addLeftOut(Transfer row) {
+    renames.add(row);
+  }
+
+  @Override
+  void leaveOut(Transfer row) {
+    super.leaveOut(row);
+    renames.await(row);
+  }
+
   /** The name of a receipt whose id and account number another non-member has used before it. */
   private int slotApart(Transfer row) {
     return row.has(Alias.BY_BANK) && (hasOutside || row.role != Role.MIRROR)
@@ -110,8 +121,11 @@ final class GuardedById extends ById {
     } else {
       decideKnown(found, row);
     }
-    if (corrects(row) || (turns.isReplay() && adds[row.index] > 0))
-      mark(home, row, turns.mark(savedMark(home)));
+    if (corrects(row) || (turns.isReplay() && adds[row.index] > 0)) {
+      mark(home, row, turns.mark(savedMark(home), row));
+    } else if (adds[row.index] > 0 && turns.marksAdded(row)) {
+      mark(home, row, turns.markOfAdded());
+    }
   }
 
   @Override
@@ -134,6 +148,9 @@ final class GuardedById extends ById {
       difference += ", and only one of their versions is a time";
     }
     if (row.beforeChangeover && !wouldCorrect(known, row)) succession = Succession.OUTDATED;
+    if (succession == Succession.CONFLICTS
+        && !stands(found)
+        && turns.putsBack(savedMark(found.slot))) succession = Succession.CORRECTS;
     boolean differs =
         succession == Succession.CORRECTS
             || (succession == Succession.CONFLICTS && !isCorrectedSinceItsLoad(known));
@@ -171,6 +188,7 @@ final class GuardedById extends ById {
   }
 
   private void decideUnknown(Transfer row) {
+    if (!row.payment) renames.await(row);
     OptionalLong moved = formerDays.version(row);
     boolean outdated =
         moved.isPresent() && row.version != Facts.NO_VERSION && row.version < moved.getAsLong();
@@ -180,7 +198,7 @@ final class GuardedById extends ById {
         || (row.corrects && !admission.admitsChange(row))) {
       skipped++;
     } else if (decideNew(slotOf[row.index], row)) {
-      renames.suspect(row);
+      if (row.payment) renames.added(row);
       point(row, row.day);
     }
   }
@@ -272,6 +290,7 @@ final class GuardedById extends ById {
     }
     boolean isOwnName = found.home == slotOf[row.index];
     replace(found.home, row, known);
+    renames.replaced(row, known);
     if (!isOwnName) return;
     int day = Succession.day(known.content().day(), row.day);
     point(row, day);

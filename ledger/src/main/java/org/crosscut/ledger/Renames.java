@@ -5,40 +5,49 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
+import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.SavedRow.Content;
 import org.crosscut.ledger.Terms.Unchecked;
 import org.crosscut.ledger.Transfer.Alias;
 import org.crosscut.ledger.rows.Facts;
 
 /**
- * For one batch, the corrections that may have changed what names their payment: its sign, or its
- * payer. Such a row would pass for new, and leave the old one standing. It may also be new, so it
- * is refused until its sender says which.
+ * For one batch, the corrections that may have changed what names their payment: its sign, its
+ * payer, or a part of its id's scope. Such a row would pass for new, and leave the old one
+ * standing. It may also be new, so it is refused until its sender says which.
  *
  * <pre>
- * Value = name:u8{12}       under an {@link Alias#BY_OWN_ACCOUNT}: that of its latest receipt
+ * Value = name:u8{12}       under one of the {@link #LEADS}: that of its latest payment
  * </pre>
  */
 final class Renames {
   private static final long OWNED = NameSlots.space(Role.OWNED, 0);
+  private static final List<Alias> LEADS =
+      List.of(Alias.BY_OWN_ACCOUNT, Alias.ANY_DAY, Alias.ANY_ACCOUNT);
+
+  /** A correction of an unknown name, and the slots that its leads then gave. */
+  private record Suspect(int row, int receipt, int onOtherDay, int inOtherStatement) {}
 
   private final ById decision;
   private final NameSlots slots;
-  private final IntList aliases = new IntArrayList();
+  private final AwaitedUpdates awaited;
+  private final IntList leads = new IntArrayList();
 
-  /** Both are by the slot of an alias. This one gives the receipt's slot. */
-  private final Int2IntMap receipts = new Int2IntOpenHashMap();
+  /** Both are by the slot of a lead. This one gives the payment's slot. */
+  private final Int2IntMap payments = new Int2IntOpenHashMap();
 
   private final Int2IntMap changedOnDay = new Int2IntLinkedOpenHashMap();
-
-  /** For each correction of an unknown name, the receipt that its alias then led to. */
-  private final Int2IntMap suspects = new Int2IntLinkedOpenHashMap();
+  private final List<Suspect> suspects = new ArrayList<>();
 
   Renames(ById decision) {
     this.decision = decision;
     slots = decision.slots;
-    receipts.defaultReturnValue(ById.NONE);
+    awaited = new AwaitedUpdates(decision.state.names, decision.batch.way());
+    payments.defaultReturnValue(ById.NONE);
   }
 
   private int slot(Transfer row, Alias alias, long space) {
@@ -56,41 +65,86 @@ final class Renames {
     return row.has(Alias.OTHER_ENTRY) ? slot(row, Alias.OTHER_ENTRY, OWNED) : slots.add(row, OWNED);
   }
 
+  private int lead(Transfer row, Alias kind) {
+    return slot(row, kind, kind == Alias.BY_OWN_ACCOUNT ? OWNED : ById.space(row, row.role));
+  }
+
   /** Every row with aliases comes here before the slots are first looked up. */
   void add(Transfer row) {
+    awaited.add(row);
+    if (row.isVoid) return;
     var _ = withOtherSign(row);
     var _ = asPaidFromHere(row);
-    if (row.has(Alias.BY_OWN_ACCOUNT)) aliases.add(slot(row, Alias.BY_OWN_ACCOUNT, OWNED));
+    for (Alias kind : LEADS) {
+      if (row.has(kind)) leads.add(lead(row, kind));
+    }
   }
 
   /** Once the slots are looked up, adds those that they lead to. Says whether any is new. */
-  boolean follow() {
+  boolean follow() throws IOException {
+    awaited.find();
     int before = slots.size();
-    for (int alias : aliases) {
-      if (slots.shelf(alias) != null) receipts.put(alias, slots.readName(slots.value(alias)));
+    for (int lead : leads) {
+      if (slots.shelf(lead) != null) payments.put(lead, slots.readName(slots.value(lead)));
     }
     return slots.size() > before;
   }
 
-  /** Hears of a row that is added under a new name, before {@link #record}. */
-  void suspect(Transfer row) {
-    if (!row.payment || !row.has(Alias.BY_OWN_ACCOUNT)) return;
-    int alias = slot(row, Alias.BY_OWN_ACCOUNT, OWNED);
+  /** Hears of a row that is void, or is newly no payment. */
+  void await(Transfer row) {
+    awaited.await(row);
+  }
+
+  /** Hears of a payment that is added under a new name, before {@link #record}. */
+  void added(Transfer row) {
+    boolean wasAwaited = awaited.settle(row);
+    if (row.streamed && (wasAwaited || !row.has(Alias.OTHER_SIGN)))
+      decision.followed.set(row.index);
+    if (wasAwaited || !row.has(Alias.BY_OWN_ACCOUNT)) return;
     // Where all rows are said to correct, those of one batch or file do not correct each other.
     FileLoad file = decision.batch.file();
     boolean correctsEarlier =
         decision.batch.sender().correct()
-            && !changedOnDay.containsKey(alias)
+            && !changedOnDay.containsKey(lead(row, Alias.BY_OWN_ACCOUNT))
             && (file == null || !decision.state.loads.hasBegun(file));
-    if (row.has(Alias.OTHER_SIGN) || correctsEarlier) suspects.put(row.index, receipts.get(alias));
+    if (row.has(Alias.OTHER_SIGN)) {
+      suspects.add(
+          new Suspect(
+              row.index,
+              other(row, Alias.BY_OWN_ACCOUNT),
+              other(row, Alias.ANY_DAY),
+              other(row, Alias.ANY_ACCOUNT)));
+    } else if (correctsEarlier) {
+      suspects.add(new Suspect(row.index, other(row, Alias.BY_OWN_ACCOUNT), ById.NONE, ById.NONE));
+    }
+  }
+
+  private int other(Transfer row, Alias kind) {
+    int slot = payments.get(lead(row, kind));
+    return slot == decision.slotOf[row.index] ? ById.NONE : slot;
+  }
+
+  /** Hears of a row that takes a known one's place. */
+  void replaced(Transfer row, ById.Known known) {
+    if (!row.payment) {
+      awaited.await(row);
+    } else if (known.content().payment()) {
+      decision.followed.set(row.index, known.followed());
+    } else {
+      var _ = awaited.settle(row);
+      decision.followed.set(row.index, row.streamed);
+    }
   }
 
   /** The row stands in that slot, on that day. */
   void record(Transfer row, int slot, int day) {
-    if (!row.payment || row.role != Role.FROM_OUTSIDER || !row.has(Alias.BY_OWN_ACCOUNT)) return;
-    int alias = slot(row, Alias.BY_OWN_ACCOUNT, OWNED);
-    receipts.put(alias, slot);
-    changedOnDay.put(alias, day);
+    if (!row.payment || !row.hasAliases()) return;
+    for (Alias kind : LEADS) {
+      if (row.has(kind) && (kind != Alias.BY_OWN_ACCOUNT || row.role == Role.FROM_OUTSIDER)) {
+        payments.put(lead(row, kind), slot);
+        changedOnDay.put(lead(row, kind), day);
+      }
+    }
   }
 
   /**
@@ -100,44 +154,63 @@ final class Renames {
    */
   void check() {
     if (decision.batch.sender().unchecked() == Unchecked.ADD) return;
-    suspects.forEach((index, receipt) -> {
-      Transfer row = decision.read(index, new Transfer());
-      Content sent = decision.content(row);
-      // A reversal or a return has its payment's id, and is often pending at first.
-      Predicate<Content> isLike =
-          old ->
-              old.hasAmountOf(sent)
-                  && old.isOnDayOf(sent)
-                  && (!row.mayBook || old.payee().is(sent.payee()));
-      Predicate<Content> hasAccount =
-          old -> old.payee().is(sent.payee()) || old.payer().is(sent.payee());
-      if ((!row.mayBook && stands(withOtherSign(row), row, old -> old.amount().signum() != 0))
-          || stands(asPaidFromHere(row), row, isLike.and(hasAccount))
-          || stands(receipt == decision.slotOf[index] ? ById.NONE : receipt, row, isLike)) {
+    for (Suspect suspect : suspects) {
+      Transfer row = decision.read(suspect.row, new Transfer());
+      if (hasOldRow(row, suspect)) {
         throw new Refused(
             Refusal.ofRow(
                 Refusal.RENAMED,
                 row,
-                "this corrects no saved row, but one with its id has the other sign or another"
-                    + " payer. If it replaces that one, delete that first. If it stands beside it,"
-                    + " send the header Unchecked: add"));
+                "this corrects no saved row, but one with its id has the other sign, or another"
+                    + " payer, account or day. If it replaces that one, delete that first. If it"
+                    + " stands beside it, send the header Unchecked: add"));
       }
-    });
+    }
   }
 
-  private boolean stands(int slot, Transfer asking, Predicate<Content> isLike) {
+  private boolean hasOldRow(Transfer row, Suspect suspect) {
+    Content sent = decision.content(row);
+    // A reversal or a return has its payment's id, and is often pending at first.
+    Predicate<ById.Known> isNotBooked = old -> !row.mayBook || isFollowed(old);
+    Predicate<ById.Known> hasPayee = old -> old.content().payee().is(sent.payee());
+    Predicate<ById.Known> hasAccount = hasPayee.or(old -> old.content().payer().is(sent.payee()));
+    Predicate<ById.Known> isLike = isNotBooked.or(hasPayee).and(old -> resembles(old, row, sent));
+    return stands(
+            withOtherSign(row), row, isNotBooked.and(old -> old.content().amount().signum() != 0))
+        || stands(asPaidFromHere(row), row, isLike.and(hasAccount))
+        || stands(suspect.receipt, row, isLike)
+        || stands(suspect.onOtherDay, row, this::isFollowed)
+        || stands(suspect.inOtherStatement, row, this::isFollowed);
+  }
+
+  private boolean resembles(ById.Known old, Transfer row, Content sent) {
+    boolean hasAmount = old.content().hasAmountOf(sent);
+    boolean hasDay = old.content().isOnDayOf(sent);
+    return isFollowed(old) && row.has(Alias.OTHER_SIGN) ? hasAmount || hasDay : hasAmount && hasDay;
+  }
+
+  /**
+   * A stream that has shown this payment's insert would have shown that of another beside it. But
+   * the log keeps no {@link AwaitedUpdates} before the guards.
+   */
+  private boolean isFollowed(ById.Known old) {
+    return old.followed() && decision.state.guarded;
+  }
+
+  private boolean stands(int slot, Transfer asking, Predicate<ById.Known> isLike) {
     ById.Known known = slot == ById.NONE ? null : decision.known(slot, asking);
     return known != null
         && known.content().payment()
         && !known.erased()
         && (asking.version == Facts.NO_VERSION || asking.version >= known.version())
-        && isLike.test(known.content());
+        && isLike.test(known);
   }
 
   void post(Postings postings) {
-    changedOnDay.forEach((alias, day) ->
+    changedOnDay.forEach((lead, day) ->
         slots.writeName(
-            receipts.get((int) alias),
-            slots.put(alias, postings.shelf(postings.bin(day), Role.FROM_OUTSIDER))));
+            payments.get((int) lead),
+            slots.put(lead, postings.shelf(postings.bin(day), Shelf.Kind.OWN))));
+    awaited.post(postings);
   }
 }

@@ -7,14 +7,18 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Transfer.Alias;
 import org.crosscut.ledger.rows.Change;
+import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile.Scope;
+import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.store.Decimal;
 
 /**
@@ -25,6 +29,9 @@ import org.crosscut.ledger.store.Decimal;
  * By id      = way:u8 minus:u8 [day:u32] [payer:bytes [payee:bytes]] [source:bytes] id:string
  * By bank    = way+16:u8 minus:u8 [day:u32] [source:bytes] id:string bank:string
  * By account = way+32:u8 minus:u8 [day:u32] account:bytes [source:bytes] id:string
+ * Any day    = way+48:u8 payer:bytes payee:bytes [source:bytes] id:string
+ * Any account= way+64:u8 day:u32 other:bytes amount:Decimal [source:bytes] id:string
+ * As written = way+80:u8 minus:u8 cell:string* [source:bytes] id:string
  * By content = way:u8 day:u32 payer:bytes payee:bytes (amount:Decimal | 255:u8 written:string)
  * way        = 0 for undated rows, 1 for dated ones, or 8 for ids plus 1, 2, 4 by day, account, source
  * </pre>
@@ -39,6 +46,9 @@ final class RowNames {
   private static final int BY_ID = 8;
   private static final int BY_BANK = 16;
   private static final int BY_OWN_ACCOUNT = 32;
+  private static final int ANY_DAY = 48;
+  private static final int ANY_ACCOUNT = 64;
+  private static final int AS_WRITTEN = 80;
   private static final int WRITTEN = 255;
 
   private final MessageDigest sha = sha256();
@@ -142,6 +152,41 @@ final class RowNames {
     name(row, Alias.BY_OWN_ACCOUNT);
   }
 
+  /** Gives a change stream's row the aliases that outlast a change of its day or its account. */
+  void addScopeLeads(
+      Transfer row, String id, AccountId payer, AccountId payee, boolean payeesEntry) {
+    if (!row.payment || row.role == Role.MIRROR) return;
+    if (ofPayer.day()) {
+      message.clear().writeByte(way | ANY_DAY);
+      add(payer);
+      add(payee);
+      endWith(id);
+      name(row, Alias.ANY_DAY);
+    }
+    if (ofPayer.payer()) {
+      message.clear().writeByte(way | ANY_ACCOUNT).writeInt(row.day);
+      add(payeesEntry ? payer : payee);
+      amount.setWithoutTrailingZeros(row.amount).write(message, false);
+      endWith(id);
+      name(row, Alias.ANY_ACCOUNT);
+    }
+  }
+
+  /** It reads no meaning into the cells, since those of a row that is left out may have none. */
+  void addAsWritten(Transfer row, Row cells, Layout layout) {
+    String id = cells.bare(layout.field(Column.TRANSACTION_ID));
+    if (id.isBlank()) return;
+    message.clear().writeByte(way | AS_WRITTEN);
+    message.writeBoolean(cells.bare(layout.field(Column.AMOUNT)).startsWith("-"));
+    List<Column> telling =
+        ofPayer.day() || ofPayer.payer()
+            ? List.of(Column.FROM_BANK, Column.DIRECTION, Column.FROM_ACCOUNT, Column.TO_ACCOUNT)
+            : List.of(Column.FROM_BANK, Column.DIRECTION);
+    telling.forEach(column -> message.writeString(cells.bare(layout.field(column))));
+    endWith(id);
+    name(row, Alias.AS_WRITTEN);
+  }
+
   /** Names a receipt among rows with ids by its content, and by how many equal ones precede it. */
   void nameWithoutId(Transfer row, AccountId payer, AccountId payee) {
     row.clearAliases();
@@ -163,7 +208,11 @@ final class RowNames {
     if (parts.day()) message.writeInt(day);
     if (parts.payer()) add(payer);
     if (parts.payee()) add(payee);
-    if (parts.source()) message.writeBytes(source);
+    endWith(id);
+  }
+
+  private void endWith(String id) {
+    if (ofPayer.source()) message.writeBytes(source);
     message.writeString(id);
   }
 

@@ -53,7 +53,10 @@ final class SavedNames implements AutoCloseable {
       /** Apart, so that neither their number nor their loss gets another row refused. */
       MIRRORS(1),
 
-      /** Those of {@link ByOffset} and {@link SecondSending}, which move no horizon. */
+      /**
+       * Those of {@link ByOffset}, {@link SecondSending} and {@link AwaitedUpdates}, which move no
+       * horizon.
+       */
       OFFSETS(2),
 
       /** The marks of {@link FormerDays}, which do not count as names. */

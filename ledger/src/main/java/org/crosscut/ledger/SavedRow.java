@@ -17,17 +17,20 @@ import org.crosscut.ledger.store.Tombstone;
  *         [payer:End payee:End amount:Decimal]
  * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if a payment, 5 if banks,
  *         6 if corrected, 7 if marked
+ * banks = their number, plus 512 if it is followed
  * End   = number:varint | tag:u32          a tag where the Role keeps no id
  * </pre>
  *
  * @param banks how many had joined when it was saved, if it may be found by another name than its
  *     own; or 0, as in all that release 0.5 saved
+ * @param followed whether a change stream has shown the payment from its insert on
  * @param corrected whether it took another row's place under the guards
  * @param mark see {@link Turns}
  */
 record SavedRow(
     Role role,
     int banks,
+    boolean followed,
     boolean corrected,
     long version,
     int written,
@@ -42,6 +45,7 @@ record SavedRow(
   private static final int BANKS = 32;
   private static final int CORRECTED = 64;
   private static final int MARKED = 128;
+  private static final int FOLLOWED = 2 * Members.MAX_BANKS;
 
   SavedRow(
       Role role,
@@ -53,7 +57,18 @@ record SavedRow(
       int payer,
       int payee,
       Decimal amount) {
-    this(role, banks, corrected, version, written, payment, payer, payee, amount, Turns.IN_TURN);
+    this(
+        role,
+        banks,
+        false,
+        corrected,
+        version,
+        written,
+        payment,
+        payer,
+        payee,
+        amount,
+        Turns.IN_TURN);
   }
 
   static SavedRow of(Transfer row, int banks, boolean corrected, int payer, int payee) {
@@ -67,7 +82,8 @@ record SavedRow(
 
   /** Of a name that is otherwise unknown. No other value is corrected and no payment. */
   static SavedRow onlyAMark(Role role, int mark) {
-    return new SavedRow(role, 0, true, Facts.NO_VERSION, 0, false, 0, 0, new Decimal(), mark);
+    return new SavedRow(
+        role, 0, false, true, Facts.NO_VERSION, 0, false, 0, 0, new Decimal(), mark);
   }
 
   boolean isOnlyAMark() {
@@ -76,14 +92,32 @@ record SavedRow(
 
   SavedRow withVersion(long newVersion) {
     return new SavedRow(
-        role, banks, corrected, newVersion, written, payment, payer, payee, amount, mark);
+        role, banks, followed, corrected, newVersion, written, payment, payer, payee, amount, mark);
+  }
+
+  SavedRow withFollowed(boolean isFollowed) {
+    return isFollowed == followed
+        ? this
+        : new SavedRow(
+            role,
+            banks,
+            isFollowed,
+            corrected,
+            version,
+            written,
+            payment,
+            payer,
+            payee,
+            amount,
+            mark);
   }
 
   SavedRow withMark(int newMark) {
     return newMark == mark
         ? this
         : new SavedRow(
-            role, banks, corrected, version, written, payment, payer, payee, amount, newMark);
+            role, banks, followed, corrected, version, written, payment, payer, payee, amount,
+            newMark);
   }
 
   static SavedRow read(ByteReader in) {
@@ -100,19 +134,30 @@ record SavedRow(
     Decimal amount = new Decimal();
     amount.read(in);
     return new SavedRow(
-        role, banks, (flags & CORRECTED) != 0, version, written, true, payer, payee, amount, mark);
+        role,
+        banks % FOLLOWED,
+        banks >= FOLLOWED,
+        (flags & CORRECTED) != 0,
+        version,
+        written,
+        true,
+        payer,
+        payee,
+        amount,
+        mark);
   }
 
   void write(ByteWriter out) {
+    int banksAsWritten = banks + (followed ? FOLLOWED : 0);
     out.writeByte(
         role.code
             | (version == Facts.NO_VERSION ? 0 : VERSIONED)
             | (written == 0 ? 0 : CONVERTED)
             | (payment ? PAYMENT : 0)
-            | (banks == 0 ? 0 : BANKS)
+            | (banksAsWritten == 0 ? 0 : BANKS)
             | (corrected ? CORRECTED : 0)
             | (mark == Turns.IN_TURN ? 0 : MARKED));
-    if (banks != 0) out.writeVarInt(banks);
+    if (banksAsWritten != 0) out.writeVarInt(banksAsWritten);
     if (mark != Turns.IN_TURN) out.writeVarInt(mark);
     if (version != Facts.NO_VERSION) out.writeVarLong(version);
     if (written != 0) out.writeInt(written);

@@ -12,9 +12,10 @@ import org.crosscut.ledger.store.Decimal;
  *
  * <pre>
  * Transfer = 255:u8                                        a row that only takes up an offset
+ *          | 254:u8 Aliases                                such a row that an update may follow
  *          | flags:u8 [day:zigzag] [leftBank:u8] [Named] payer:Account payee:Account amount:Decimal
  * flags    = bits 0-1 the Role, bit 2 set if it has a day, 3 if it is Named, 4 if leftBank,
- *            5 if it may book a pending row
+ *            5 if it may book a pending row, 6 if it is of a change stream
  * Named    = marks:u8 name:u8{12} [version:varint] [written:u32] [copy:varint] [Aliases]
  * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again, 6 Aliases,
  *            7 before the changeover
@@ -29,6 +30,7 @@ import org.crosscut.ledger.store.Decimal;
  */
 final class Transfer {
   private static final int VOID = 255;
+  private static final int ALIASED_VOID = 254;
 
   /** Added to an account's length if it is a number. No id is as long. */
   private static final int NUMBERED = 240;
@@ -37,6 +39,7 @@ final class Transfer {
   private static final int NAMED = 8;
   private static final int LEFT = 16;
   private static final int MAY_BOOK = 32;
+  private static final int STREAMED = 64;
   private static final int VERSIONED = 1;
   private static final int CONVERTED = 2;
   private static final int COPIED = 4;
@@ -64,7 +67,16 @@ final class Transfer {
     OTHER_SIGN(3),
 
     /** By its account at this bank, whoever is at the other end. See {@link Renames}. */
-    BY_OWN_ACCOUNT(4);
+    BY_OWN_ACCOUNT(4),
+
+    /** In a change stream with ids by day: by its two accounts, on whatever day. */
+    ANY_DAY(5),
+
+    /** In one with ids by account: by its other end, day and amount, in whatever statement. */
+    ANY_ACCOUNT(6),
+
+    /** By cells that a row has while it is pending too. See {@link AwaitedUpdates}. */
+    AS_WRITTEN(7);
 
     private final int code;
 
@@ -78,7 +90,7 @@ final class Transfer {
   /** Its place in the batch, from 0. */
   int index;
 
-  /** If set, no other field means anything. */
+  /** If set, only its aliases mean anything. */
   boolean isVoid;
 
   Role role = Role.OWNED;
@@ -110,6 +122,9 @@ final class Transfer {
   /** Whether it is an update whose row may have been pending, which left no name. */
   boolean mayBook;
 
+  /** Whether it is of a change stream, in a batch that keeps {@link AwaitedUpdates}. */
+  boolean streamed;
+
   /** Whether it is from before its source's changeover, and so can only correct a saved row. */
   boolean beforeChangeover;
 
@@ -129,8 +144,8 @@ final class Transfer {
 
   int payeeAt;
 
-  static void writeVoid(ByteWriter out) {
-    out.writeByte(VOID);
+  void writeVoid(ByteWriter out) {
+    writeAliases(out.writeByte(aliases == 0 ? VOID : ALIASED_VOID));
   }
 
   /** Writes all that comes before the accounts. */
@@ -140,6 +155,7 @@ final class Transfer {
             | (day == Bins.UNDATED ? 0 : DATED)
             | (named ? NAMED : 0)
             | (mayBook ? MAY_BOOK : 0)
+            | (streamed ? STREAMED : 0)
             | (leftBank == NO_BANK ? 0 : LEFT));
     if (day != Bins.UNDATED) out.writeSignedVarLong(day);
     if (leftBank != NO_BANK) out.writeByte(leftBank);
@@ -157,6 +173,10 @@ final class Transfer {
     if ((marks & VERSIONED) != 0) out.writeVarLong(version);
     if ((marks & CONVERTED) != 0) out.writeInt(written);
     if ((marks & COPIED) != 0) out.writeVarInt(copy);
+    writeAliases(out);
+  }
+
+  private void writeAliases(ByteWriter out) {
     if (aliases == 0) return;
     out.writeByte(aliases);
     for (int at = 0; at < ALIASES; at++) {
@@ -222,12 +242,15 @@ final class Transfer {
     if (bytes != rows) bytes = rows;
     index = rowIndex;
     int flags = in.readByte();
-    isVoid = flags == VOID;
+    isVoid = flags >= ALIASED_VOID;
+    aliases = 0;
+    if (flags == ALIASED_VOID) readAliases(in);
     if (isVoid) return this;
     if (role != Role.of(flags)) role = Role.of(flags);
     day = (flags & DATED) == 0 ? Bins.UNDATED : (int) in.readSignedVarLong();
     leftBank = (flags & LEFT) == 0 ? NO_BANK : in.readByte();
     mayBook = (flags & MAY_BOOK) != 0;
+    streamed = (flags & STREAMED) != 0;
     int marks = 0;
     if ((flags & NAMED) != 0) {
       marks = in.readByte();
@@ -237,7 +260,6 @@ final class Transfer {
     version = (marks & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
     written = (marks & CONVERTED) == 0 ? 0 : in.readInt();
     copy = (marks & COPIED) == 0 ? 1 : in.readVarInt();
-    aliases = 0;
     if ((marks & ALIASED) != 0) readAliases(in);
     payment = (marks & NO_PAYMENT) == 0;
     corrects = (marks & CORRECTS) != 0;

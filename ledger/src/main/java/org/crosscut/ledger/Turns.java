@@ -2,11 +2,13 @@ package org.crosscut.ledger;
 
 import java.util.HexFormat;
 import org.crosscut.ledger.Recovery.Turn;
+import org.crosscut.ledger.rows.Facts;
 
 /**
  * Keeps an older update from replacing a newer one after a loss. With no version, updates have only
  * the order of their arrival, which lost batches upset. So a name that is updated then gets its
- * sender's mark, and takes no further change that nothing puts in order.
+ * sender's mark, and takes no further change that nothing puts in order. One that is only added may
+ * be updated, but not taken back: a delete or a pending row may well be older than an insert.
  */
 final class Turns {
   /** The mark of a name whose last change came in its turn. */
@@ -20,7 +22,18 @@ final class Turns {
 
   private static final int OF_KEYS = 3;
 
+  /** Beside a sender's mark, on a name that the sender has only added. */
+  private static final int ADDED = 1 << 25;
+
+  /**
+   * The mark of such a name once a replayed file has taken its payment back. It lasts, for a second
+   * replay.
+   */
+  private static final int TAKEN_BACK = ADDED | REPLAYED;
+
   private final Turn turn;
+  private final boolean revised;
+  private final boolean ofFile;
   private final int sender;
 
   /** Whether the batch surely comes after all that its own file or stream has saved. */
@@ -30,6 +43,8 @@ final class Turns {
     turn = batch.sender().recovery().turn();
     Load.Part part = batch.part();
     FileLoad file = batch.file();
+    revised = batch.revised();
+    ofFile = file != null;
     sender = part != null ? markOf(part.id()) : file != null ? markOf(file.id()) : OF_KEYS;
     Load stream = part == null ? null : state.loads.stream(part.id());
     followsItsOwn =
@@ -50,7 +65,10 @@ final class Turns {
   }
 
   /** What the batch leaves on each name that it updates, and a replay on each that it adds. */
-  int mark(int before) {
+  int mark(int before, Transfer row) {
+    if (turn == Turn.IN_ORDER && before > ADDED && !row.payment)
+      return ofFile ? TAKEN_BACK : REWOUND;
+    if (putsBack(before) && !row.corrects) return before;
     return switch (turn) {
       case SURE, LAST_LOST -> IN_TURN;
       case IN_ORDER -> rewinds(before) ? REWOUND : REPLAYED;
@@ -59,14 +77,30 @@ final class Turns {
     };
   }
 
+  /** Whether a row that the batch adds, and that is no update, leaves {@link #markOfAdded}. */
+  boolean marksAdded(Transfer row) {
+    return revised && turn == Turn.UNSURE && row.version == Facts.NO_VERSION;
+  }
+
+  int markOfAdded() {
+    return ADDED | sender;
+  }
+
+  /**
+   * A file has no key by which to come {@link Turn#AGAIN}, so the name says that its turn is due.
+   */
+  boolean putsBack(int mark) {
+    return turn == Turn.IN_ORDER && ofFile && mark == TAKEN_BACK;
+  }
+
   /** Whether the batch sets such a name back to where it stood in the batch's own time. */
   boolean rewinds(int mark) {
-    return turn == Turn.AGAIN || (turn == Turn.IN_ORDER && mark > REPLAYED);
+    return turn == Turn.AGAIN || (turn == Turn.IN_ORDER && mark > REPLAYED && mark < ADDED);
   }
 
   /** A saved batch that comes again in its turn only restores what the replay has changed. */
   boolean leavesAlone(int mark) {
-    return turn == Turn.AGAIN && mark != REPLAYED && mark != REWOUND;
+    return turn == Turn.AGAIN && mark != REPLAYED && mark != REWOUND && mark != TAKEN_BACK;
   }
 
   /**
@@ -75,8 +109,10 @@ final class Turns {
    * @throws Refused if it may be the older of the two
    */
   void requireOrder(int mark, Transfer row) {
-    if (mark <= REWOUND || (turn != Turn.UNSURE && turn != Turn.LAST_LOST)) return;
-    if (mark == sender && followsItsOwn) return;
+    if (mark > ADDED && row.payment) return;
+    int changer = mark & ~ADDED;
+    if (changer <= REWOUND || (turn != Turn.UNSURE && turn != Turn.LAST_LOST)) return;
+    if (changer == sender && followsItsOwn) return;
     throw new Refused(
         Refusal.ofRow(
             Refusal.ORDER,

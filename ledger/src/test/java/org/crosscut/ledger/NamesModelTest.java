@@ -10,10 +10,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -64,14 +66,15 @@ class NamesModelTest {
       return !isOlderThan(known) && (version > known.version || update || correct);
     }
 
-    boolean mayRename(Row old) {
+    boolean mayRename(Row old, boolean followed) {
       if (id != old.id || !old.weighs() || isOlderThan(old)) return false;
-      boolean mayBook = version == NONE;
+      boolean mayBook = version == NONE && !followed;
       if (fromBank.equals("a")) return !mayBook && old.name().equals(name(amount > 0));
+      boolean hasDay = day == old.day || day == NONE || old.day == NONE;
       return old.fromBank.equals("a")
-          && old.amount == amount
+          && (old.amount < 0) == (amount < 0)
           && ((!mayBook && old.from == to) || (old.toBank.equals("a") && old.to == to))
-          && (day == old.day || day == NONE || old.day == NONE);
+          && (followed ? old.amount == amount || hasDay : old.amount == amount && hasDay);
     }
 
     String five() {
@@ -101,10 +104,42 @@ class NamesModelTest {
     }
   }
 
+  /**
+   * What a bank keeps.
+   *
+   * @param awaited by name, whether a row that was no payment has yet to become one
+   * @param followed the payments that came by an insert, or were no payment before
+   */
+  private record Kept(Map<String, Row> names, Map<String, Boolean> awaited, Set<String> followed) {
+    Kept copy() {
+      return new Kept(new HashMap<>(names), new HashMap<>(awaited), new HashSet<>(followed));
+    }
+
+    boolean isUnheardOf(Row row) {
+      return !names.containsKey(row.name()) && !awaited.getOrDefault(row.name(), false);
+    }
+
+    boolean hasOldRow(Row update) {
+      return names.entrySet().stream()
+          .anyMatch(old -> update.mayRename(old.getValue(), followed.contains(old.getKey())));
+    }
+
+    /** Comes before the row takes that name. */
+    void follow(String name, Row row) {
+      if (!row.payment) {
+        followed.remove(name);
+        if (row.version == NONE) awaited.put(row.name(), true);
+      } else if (!names.containsKey(name) || !names.get(name).payment) {
+        if (!row.update || !row.weighs() || !isUnheardOf(row)) followed.add(name);
+        awaited.replace(row.name(), false);
+      }
+    }
+  }
+
   private final List<Row> sent = new ArrayList<>();
   private final List<Row> stream = new ArrayList<>();
   private final Set<Integer> offsets = new HashSet<>();
-  private Map<String, Row> names = new HashMap<>();
+  private Kept kept = new Kept(Map.of(), Map.of(), Set.of());
   private int refused;
 
   @ParameterizedTest
@@ -114,10 +149,15 @@ class NamesModelTest {
     try (Replica bank = new Replica(folder.resolve("leader"), 8 << seed);
         Replica follower = new Replica(folder.resolve("follower"), 32);
         Replica clean = new Replica(folder.resolve("clean"), 1024)) {
+      Runnable follow =
+          () ->
+              assertArrayEquals(
+                  bank.lastReply, follower.ledger.apply(bank.position, bank.entries.getLast()));
+      bank.intake.note("the guards begin");
+      follow.run();
       for (int step = 0; step < STEPS; step++) {
-        send(bank, random);
-        assertArrayEquals(
-            bank.lastReply, follower.ledger.apply(bank.position, bank.entries.getLast()));
+        send(bank, random, follow);
+        follow.run();
         bank.nowMillis += random.nextLong(Window.DAY_MILLIS / 8);
         if (random.nextInt(25) == 0) bank.restart();
         if (random.nextInt(25) == 0) follower.restart();
@@ -125,8 +165,9 @@ class NamesModelTest {
       }
       follower.position = bank.position;
       assertEquals(edges(), follower.graph());
-      assertEquals(names.size(), bank.ledger.nameCount());
-      clean.add(names.values().stream().filter(Row::payment).map(Row::five).toArray(String[]::new));
+      assertEquals(kept.names.size() + kept.awaited.size(), bank.ledger.nameCount());
+      clean.add(
+          kept.names.values().stream().filter(Row::payment).map(Row::five).toArray(String[]::new));
       assertEquals(clean.dealings(), bank.dealings());
       Snapshot expected = clean.cut(-1, 0);
       Snapshot cut = bank.cut(-1, 0);
@@ -137,7 +178,7 @@ class NamesModelTest {
     }
   }
 
-  private void send(Replica bank, Random random) {
+  private void send(Replica bank, Random random, Runnable follow) {
     boolean streamed = random.nextInt(3) == 0;
     boolean correct = random.nextInt(3) == 0;
     int count = random.nextInt(1, 12);
@@ -151,22 +192,23 @@ class NamesModelTest {
     Map<String, String> headers = new HashMap<>(Map.of("Correct", "" + correct));
     if (streamed) headers.put("Load", "s " + first + " " + (first + count - 1));
     Terms terms = Terms.of(headers);
-    List<Row> newUpdates = new ArrayList<>();
-    Map<String, Row> after = new HashMap<>(names);
+    BitSet newUpdates = new BitSet();
+    Kept after = kept.copy();
     for (int at = 0; at < count; at++) {
       Row row = rows.get(at);
       if (streamed && offsets.contains(first + at)) continue;
-      if (row.update && row.weighs() && !after.containsKey(row.name())) newUpdates.add(row);
+      if (row.update && row.weighs() && after.isUnheardOf(row)) newUpdates.set(at);
       if (!apply(row, correct, after)) {
-        assertThrows(Refused.class, () -> bank.intake.preview(csv, terms, false));
-        Refused refusal = assertThrows(Refused.class, () -> bank.intake.submit("k", csv, terms));
-        assertEquals(at + 2, refusal.refusal().line());
+        assertRefused(bank, csv, terms, Refusal.CONFLICT, at);
         refused++;
         return;
       }
     }
-    if (newUpdates.stream().anyMatch(row -> after.values().stream().anyMatch(row::mayRename))) {
-      assertThrows(Refused.class, () -> bank.intake.preview(csv, terms, false));
+    OptionalInt renames =
+        newUpdates.stream().filter(at -> after.hasOldRow(rows.get(at))).findFirst();
+    if (renames.isPresent()) {
+      assertRefused(bank, csv, terms, Refusal.RENAMED, renames.getAsInt());
+      follow.run();
       headers.put("Unchecked", "add");
     }
     Receipt preview = bank.intake.preview(csv, Terms.of(headers), false).receipt();
@@ -174,11 +216,24 @@ class NamesModelTest {
     if (!receipt.replayed()) assertEquals(Replica.counts(preview), Replica.counts(receipt));
     assertEquals(count, receipt.changes() + receipt.repeated() + receipt.skipped());
     if (streamed) IntStream.range(first, first + count).forEach(offsets::add);
-    names = after;
+    kept = after;
+  }
+
+  /** By the dry run and by the log, which saves nothing. */
+  private static void assertRefused(Replica bank, byte[] csv, Terms terms, String cause, int row) {
+    Watermark before = bank.ledger.watermark();
+    Refusal logged =
+        assertThrows(Refused.class, () -> bank.intake.submit("k", csv, terms)).refusal();
+    assertEquals(cause + " " + (row + 2), logged.cause() + " " + logged.line());
+    assertEquals(
+        logged,
+        assertThrows(Refused.class, () -> bank.intake.preview(csv, terms, false)).refusal());
+    assertEquals(before, bank.ledger.watermark());
   }
 
   /** The rules for one row. False if it refuses its batch. */
-  private static boolean apply(Row row, boolean correct, Map<String, Row> names) {
+  private static boolean apply(Row row, boolean correct, Kept kept) {
+    Map<String, Row> names = kept.names;
     String name = row.name();
     Row reversal = row.amount == 0 ? names.get(row.name(true)) : null;
     if (reversal != null && !names.containsKey(name)) {
@@ -189,6 +244,7 @@ class NamesModelTest {
     }
     Row known = names.get(name);
     if (known == null) {
+      kept.follow(name, row);
       if (row.payment || row.version != NONE) names.put(name, row);
       return true;
     }
@@ -199,6 +255,7 @@ class NamesModelTest {
       names.put(name, known.with(dates ? row.day : known.day, highest));
     } else if (!row.isOlderThan(known)) {
       if (!corrects) return !row.fromBank.equals("a");
+      kept.follow(name, row);
       names.put(name, row.with(row.day == NONE ? known.day : row.day, highest));
     }
     return true;
@@ -231,7 +288,7 @@ class NamesModelTest {
 
   private Map<String, Float> edges() {
     Map<String, Float> edges = new TreeMap<>();
-    for (Row row : names.values()) {
+    for (Row row : kept.names.values()) {
       if (row.payment
           && row.fromBank.equals("a")
           && !(row.toBank.equals("a") && row.from == row.to)) {

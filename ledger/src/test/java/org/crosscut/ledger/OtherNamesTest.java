@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Payments that come again under another name, since a bank has left or a row was corrected. */
 class OtherNamesTest extends OneBank {
@@ -140,25 +142,99 @@ class OtherNamesTest extends OneBank {
     assertCounts("corrected 1", bank.post(csv(columns, "a,x,a,y,-5,2,3,booked,u")));
   }
 
-  @Test
-  @KnownBug("a pending row with no version leaves no name, so this looks like its booking")
-  void anUpdateOfTheSignIsRefusedInAFeedWithAStatusAndNoVersions() {
-    String columns = ",transaction_id,status,op";
-    bank.post(csv(columns, "a,x,b,y,5,1,booked,c"));
-    assertRefused("renamed", () -> bank.post(csv(columns, "a,x,b,y,-5,1,booked,u")));
+  @ParameterizedTest
+  @CsvSource({
+    "'', 'a,x,b,y,5,@0', 'a,x,b,y,-5,@0'",
+    "'', 'ZZ,x,a,y,5,@0', 'ZZ,x,a,y,-7,@1'",
+    "'', 'a,x,b,y,5,@0', 'b,y,a,x,5,@0'",
+    "'', 'ZZ,x,a,y,5,@0', 'a,y,ZZ,x,5,@0'",
+    "'', 'a,x,a,y,5,@0', 'b,z,a,y,7,@0'",
+    "'', 'a,x,a,y,5,@0', 'b,z,a,y,5,@1'",
+    "'', 'ZZ,x,a,y,5,@0', 'YY,z,a,y,7,@0'",
+    "'', 'ZZ,x,a,y,5,@0', 'a,z,a,y,7,@0'",
+    "day, 'a,x,b,y,5,@0', 'a,x,b,y,7,@1'",
+    "day, 'ZZ,x,a,y,5,@1', 'ZZ,x,a,y,5,@0'",
+    "account, 'a,x,b,y,5,@0', 'a,z,b,y,5,@0'",
+    "account, 'ZZ,x,a,y,5,@0', 'ZZ,x,a,z,5,@0'"
+  })
+  void anUpdateThatRenamesARowOfItsOwnStreamIsRefused(String scope, String old, String updated)
+      throws IOException {
+    declareScope(scope);
+    bank.post(events(old + ",1,booked,c", old + ",2,pending,c"));
+    bank.post(events(old + ",2,booked,u"));
+    bank.restart();
+    for (String id : List.of(",1", ",2")) {
+      String update = events(updated + id + ",booked,u");
+      assertRefused("renamed", () -> bank.post(update));
+      assertCounts("corrected 1", bank.post(events(old + id + ",booked,d")));
+      assertEquals(1, bank.post(update).changes());
+    }
+    bank.post(changes(old + ",3,1,insert"));
+    assertRefused("renamed", () -> bank.post(changes(updated + ",3,2,update")));
+    bank.replay();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 'ZZ,x,a,y,5', 'YY,z,a,y,5', 0",
+    "'', 'a,x,a,y,5', 'b,z,a,y,5', 0",
+    "'', 'ZZ,x,a,y,5', 'a,z,a,y,5', 0",
+    "day, 'a,x,b,y,5', 'a,x,b,y,5', 1",
+    "account, 'a,x,b,y,5', 'a,z,b,y,5', 0"
+  })
+  void pendingRowsThatAreAlikeAreAllBooked(String scope, String one, String other, int otherDay)
+      throws IOException {
+    declareScope(scope);
+    bank.post(events(one + ",soon,1,pending,c", other + ",,1,pending,c"));
+    bank.restart();
+    assertEquals(1, bank.post(events(one + ",@0,1,booked,u")).changes());
+    assertEquals(1, bank.post(events(other + ",@" + otherDay + ",1,booked,u")).changes());
+    bank.replay();
   }
 
   @Test
-  @KnownBug("with another payer and amount, an update looks like another bank's payment")
-  void anUpdateOfThePayerAndTheAmountReplacesItsRow() {
-    bank.post(changes("a,x,a,y,5,@0,1,1,insert"));
-    bank.post(changes("b,z,a,y,7,@0,1,2,update"));
+  void aDailyOrderMayChangeItsDayOnceItsOldRowIsDeleted() {
+    declareScope("day");
+    bank.post(changes("a,x,b,y,5,@0,1,,insert", "a,x,b,y,5,@2,1,,insert"));
+    bank.post(changes("a,x,b,y,5,@0,1,,delete"));
+    bank.post(changes("a,x,b,y,5,@1,1,,update"));
+    assertEquals(Map.of("x>b:y", 10f), bank.graph());
+  }
+
+  @Test
+  void aReversalThatWasPendingBeforeTheGuardsIsBooked() {
+    bank.mayGuard = false;
+    bank.post(
+        events("a,x,b,y,5,@0,1,booked,c", "a,x,b,y,-5,,1,pending,c", "a,x,b,y,-5,,2,pending,c"));
+    bank.post(events("a,x,b,y,5,@0,2,booked,c", "a,x,b,y,-5,@0,2,booked,u"));
+    bank.mayGuard = true;
+    bank.post(events("a,x,b,y,-5,@0,1,booked,u"));
     assertEquals(Map.of(), bank.graph());
   }
 
   @Test
-  void ordinaryUpdatesOfUnknownNamesAreTaken() {
-    bank.post(changes("a,x,a,shop,5,@0,1,,insert", "ZZ,p,a,shop,6,@0,1,,insert"), OUTSIDERS);
+  @KnownBug("a file shows no pending rows, so this looks like the booking of a reversal")
+  void anUpdateOfTheSignOfAFilesRowIsRefusedInAFeedWithAStatusAndNoVersions() {
+    bank.postFile("f", ids("a,x,b,y,5,@0,1"));
+    assertRefused("renamed", () -> bank.post(events("a,x,b,y,-5,@0,1,booked,u")));
+  }
+
+  private static String events(String... rows) {
+    return csv(",booking_date,transaction_id,status,op", rows);
+  }
+
+  private void declareScope(String scope) {
+    bank.intake.declare(
+        "default",
+        "{\"id_scope\": [%s], \"outsiders\": true}"
+            .formatted(scope.isEmpty() ? "" : '"' + scope + '"'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordinaryUpdatesOfUnknownNamesAreTaken(boolean afterAFile) {
+    String first = changes("a,x,a,shop,5,@0,1,,update", "ZZ,p,a,shop,6,@0,1,,update");
+    var _ = afterAFile ? bank.postFile("f", first, OUTSIDERS) : bank.post(first, OUTSIDERS);
     String rows =
         changes(
             "a,x,a,shop,-5,@0,1,,upsert",

@@ -10,9 +10,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.Recovery.Turn;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Batches that come while a restored bank lacks others. */
 class RecoveryTest extends OneBank {
@@ -55,8 +56,6 @@ class RecoveryTest extends OneBank {
       }
       for (int kept = 0; kept < 3; kept++) {
         for (int lost = kept + 1; lost <= 3; lost++) {
-          // Nothing shows that an insert is newer than an update of its own row.
-          if (kinds.subList(lost, 3).contains(KINDS.getFirst())) continue;
           int again = id++;
           boolean refused = isRefused(again, kinds, kept, lost);
           String story = kinds + " " + kept + " " + lost;
@@ -106,11 +105,33 @@ class RecoveryTest extends OneBank {
   }
 
   @Test
-  @KnownBug("an insert leaves no mark, since any replay would then be refused at its first update")
   void aLostUpdateFromBeforeAnInsertLeavesIt() {
     List<String> kinds = List.of("1,pending,insert", "1,pending,update", "1,booked,insert");
     var _ = isRefused(0, kinds, 0, 2);
     assertEquals(1, amount(0));
+  }
+
+  @Test
+  void anInsertMayBeUpdatedAndItsOwnStreamMayDeleteIt() {
+    send(Turn.UNSURE, change("insert", 1, 1));
+    send(Turn.UNSURE, change("update", 1, 2));
+    send(Turn.UNSURE, change("insert", 2, 1), "Load", "s 0 0");
+    assertRefused("conflict", () -> send(Turn.IN_ORDER, change("insert", 2, 9)));
+    send(Turn.UNSURE, change("delete", 2, 1), "Load", "s 1 1");
+    assertEquals(Map.of("x1>a:y", 2f), bank.graph());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete, insert, 1", "insert, delete, 0"})
+  void filesThatInsertAndDeleteAnIdEndAsTheirFirstOrderDid(String first, String last, int edges) {
+    load(Turn.UNSURE, "insert", change("insert", 1, 5));
+    assertRefused("order", () -> load(Turn.UNSURE, "delete", change("delete", 1, 5)));
+    for (int again = 0; again < 2; again++) {
+      for (String op : List.of(first, last)) {
+        load(Turn.IN_ORDER, op, change(op, 1, 5), "Unchecked", "skip");
+      }
+      assertEquals(edges, bank.graph().size());
+    }
   }
 
   @Test

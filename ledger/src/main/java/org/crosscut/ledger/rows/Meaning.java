@@ -170,6 +170,11 @@ public final class Meaning {
     return hasStatus;
   }
 
+  /** Whether a column holds a change stream's operations. */
+  public boolean hasOperations() {
+    return standings.stream().anyMatch(Standing::isOperation);
+  }
+
   /** Ask first of each row, since an update or a delete must never be left out as incomplete. */
   public void requireWholeIfChange(Row row) {
     feed.requireWholeIfChange(row);
