@@ -331,16 +331,15 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
           row.bin = revision == null ? NONE : revision.bin;
           row.version = revision == null ? row.version : revision.version;
         },
-        (row, bin, payer, payee) ->
-            SavedRow.of(
-                    row,
-                    row.role.isOutside() || row.hasAliases() ? banks() : 0,
-                    hasReplaced(row),
-                    payer,
-                    payee)
-                .withFollowed(followed.get(row.index))
-                .withMark(markOf(row))
-                .write(slots.put(slotOf[row.index], postings.shelf(bin, row.role))));
+        (row, bin, payer, payee) -> {
+          int banks = row.role.isOutside() || row.hasAliases() ? banks() : 0;
+          SavedRow saved =
+              SavedRow.of(row, banks, hasReplaced(row), payer, payee)
+                  .withFollowed(followed.get(row.index))
+                  .withMark(markOf(row));
+          saved.write(slots.put(slotOf[row.index], postings.shelf(bin, row.role)));
+          if (!batch.guarded()) state.earlyReceipts.add(row.low, saved);
+        });
   }
 
   private int markOf(Transfer row) {

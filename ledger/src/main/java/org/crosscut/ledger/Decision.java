@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -44,6 +46,9 @@ sealed class Decision permits ById, ByContent, ByOffset {
 
   /** For each row that moves a saved payment's payee away from another member, that bank. */
   final Map<Integer, Integer> formerPayeeBanks = new TreeMap<>();
+
+  /** Only ever in a dry run: what {@link EarlyReceipts#payersOf} gave. */
+  final Int2IntMap earlyPayers = new Int2IntOpenHashMap(0);
 
   final BitSet repeatedRows = new BitSet();
   final BitSet correctedRows = new BitSet();

@@ -35,6 +35,7 @@ final class DryRun {
   static Preview of(Ledger ledger, Parsed parsed, boolean checkReversals) {
     try {
       DryRun run = new DryRun(ledger, parsed.batch(), true);
+      var _ = run.findEarlyPayers();
       List<DayCount> days = run.decide();
       IntStream unmatched = checkReversals ? run.unmatchedReversals() : IntStream.empty();
       return new Preview(
@@ -61,6 +62,41 @@ final class DryRun {
     DryRun run = new DryRun(ledger, batch, false);
     var _ = run.decide();
     return run.decision;
+  }
+
+  /**
+   * Refuses a correction that would leave one of the {@link EarlyReceipts} standing. The log cannot.
+   *
+   * @param catchUp has the ledger apply all that is acknowledged, which a follower may not have
+   */
+  static void refuseIfEarlyReceiptStays(Ledger ledger, Parsed guarded, Runnable catchUp) {
+    if (!ledger.hasEarlyOutside() || overEarlyReceipt(ledger, guarded.batch()) == null) return;
+    catchUp.run();
+    Refusal refusal = overEarlyReceipt(ledger, guarded.batch());
+    if (refusal != null) throw guarded.locate(refusal);
+  }
+
+  private static @Nullable Refusal overEarlyReceipt(Ledger ledger, Batch batch) {
+    if (!batch.way().isById() || ledger.find(batch.keyDigest()) != null) return null;
+    try {
+      DryRun run = new DryRun(ledger, batch, false);
+      if (run.findEarlyPayers()) {
+        var _ = run.decide();
+      }
+      return null;
+    } catch (Refused refused) {
+      // What is wrong with the batch as a whole is for the log to say.
+      return refused.refusal().line() == 0 ? null : refused.refusal();
+    }
+  }
+
+  /** Says whether there are any. */
+  private boolean findEarlyPayers() {
+    LedgerState state = decision.state;
+    if (!batch.way().isById() || !state.ways.hasEarlyOutside()) return false;
+    decision.earlyPayers.putAll(
+        offTheLog(() -> state.earlyReceipts.payersOf(batch, () -> step(state.names::earlyShelves))));
+    return !decision.earlyPayers.isEmpty();
   }
 
   private Preview.@Nullable Known known() {

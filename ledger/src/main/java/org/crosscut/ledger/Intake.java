@@ -332,7 +332,9 @@ public final class Intake {
     Parsed parsed = parse(key, csv, terms, guarded, ledger.knownAccounts());
     Batch batch = parsed.batch();
     parsed.deletes().check(ledger, parsed, catchUp);
-    if (!guarded) LevelCheck.require(ledger, parse(key, csv, terms, true, null), batch, catchUp);
+    Parsed asGuarded = guarded ? parsed : parse(key, csv, terms, true, null);
+    if (!guarded) LevelCheck.require(ledger, asGuarded, batch, catchUp);
+    DryRun.refuseIfEarlyReceiptStays(ledger, asGuarded, catchUp);
     if (!batch.currency().isEmpty()
         && ledger.currency().isEmpty()
         && ledger.find(batch.keyDigest()) == null) {

@@ -151,6 +151,11 @@ public final class Ledger implements AutoCloseable {
     return state.guarded;
   }
 
+  /** Whether a payment with a non-member was saved before the guards. It never waits. */
+  boolean hasEarlyOutside() {
+    return state.ways.hasEarlyOutside();
+  }
+
   Members members() {
     return Objects.requireNonNullElse(state.seated, configured);
   }

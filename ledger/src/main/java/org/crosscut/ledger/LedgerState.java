@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 7, or 8 once it is guarded, beside the files that it
+ * the file {@code ledger.manifest}, version 7, or 9 once it is guarded, beside the files that it
  * names:
  *
  * <pre>
@@ -27,6 +27,9 @@ final class LedgerState implements AutoCloseable {
   private static final int VERSION = 7;
   private static final int VERSION_OF_GUARDS = 8;
 
+  /** It reads as the one before does, and has further bits in shelves and saved rows. */
+  private static final int NEWEST = 9;
+
   /** A key takes more heap than a row, and they come far more slowly. */
   private static final int ROWS_A_KEY = 8;
 
@@ -38,6 +41,7 @@ final class LedgerState implements AutoCloseable {
   final Peers peers;
   final KeyTable keys;
   final SavedNames names;
+  final EarlyReceipts earlyReceipts;
   final Sources sources = new Sources();
   final Ways ways = new Ways();
   final Loads loads = new Loads();
@@ -57,6 +61,7 @@ final class LedgerState implements AutoCloseable {
     peers = new Peers(members);
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());
     names = new SavedNames(scratch, memtableRows, books, () -> guarded);
+    earlyReceipts = new EarlyReceipts(names, books, scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY));
   }
 
   /** Takes in the time that an entry proves. This comes before the entry's other effects. */
@@ -262,7 +267,7 @@ final class LedgerState implements AutoCloseable {
     loads.write(manifest, guarded);
     keys.checkpoint(folder, manifest);
     names.checkpoint(folder, manifest);
-    int version = guarded ? VERSION_OF_GUARDS : VERSION;
+    int version = guarded ? NEWEST : VERSION;
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, version, manifest.toArray()));
   }
 
@@ -272,9 +277,9 @@ final class LedgerState implements AutoCloseable {
     byte[] sealed = Files.readAllBytes(file);
     int version =
         UnsupportedFormat.at(
-            file, () -> Envelope.version(FORMAT, VERSION, VERSION_OF_GUARDS, sealed));
+            file, () -> Envelope.version(FORMAT, VERSION, NEWEST, sealed));
     ByteReader manifest = Envelope.read(FORMAT, version, sealed);
-    guarded = version == VERSION_OF_GUARDS;
+    guarded = version >= VERSION_OF_GUARDS;
     books.restore(folder, manifest);
     if (guarded) books.ahead().read(manifest);
     peers.read(manifest);
@@ -292,6 +297,7 @@ final class LedgerState implements AutoCloseable {
   public void close() {
     books.close();
     names.close();
+    earlyReceipts.close();
     keys.close();
   }
 }

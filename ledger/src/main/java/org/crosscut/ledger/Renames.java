@@ -75,6 +75,7 @@ final class Renames {
     if (row.isVoid) return;
     var _ = withOtherSign(row);
     var _ = asPaidFromHere(row);
+    var _ = earlyReceipt(row);
     for (Alias kind : LEADS) {
       if (row.has(kind)) leads.add(lead(row, kind));
     }
@@ -100,28 +101,37 @@ final class Renames {
     boolean wasAwaited = awaited.settle(row);
     if (row.streamed && (wasAwaited || !row.has(Alias.OTHER_SIGN)))
       decision.followed.set(row.index);
-    if (wasAwaited || !row.has(Alias.BY_OWN_ACCOUNT)) return;
-    // Where all rows are said to correct, those of one batch or file do not correct each other.
-    FileLoad file = decision.batch.file();
-    boolean correctsEarlier =
-        decision.batch.sender().correct()
-            && !changedOnDay.containsKey(lead(row, Alias.BY_OWN_ACCOUNT))
-            && (file == null || !decision.state.loads.hasBegun(file));
-    if (row.has(Alias.OTHER_SIGN)) {
+    if (wasAwaited || !row.hasAliases()) return;
+    boolean updates = row.has(Alias.OTHER_SIGN);
+    int receipt = updates || correctsEarlier(row) ? other(row, Alias.BY_OWN_ACCOUNT) : ById.NONE;
+    if (updates) {
       suspects.add(
-          new Suspect(
-              row.index,
-              other(row, Alias.BY_OWN_ACCOUNT),
-              other(row, Alias.ANY_DAY),
-              other(row, Alias.ANY_ACCOUNT)));
-    } else if (correctsEarlier) {
-      suspects.add(new Suspect(row.index, other(row, Alias.BY_OWN_ACCOUNT), ById.NONE, ById.NONE));
+          new Suspect(row.index, receipt, other(row, Alias.ANY_DAY), other(row, Alias.ANY_ACCOUNT)));
+    } else if (receipt != ById.NONE || earlyReceipt(row) != ById.NONE) {
+      suspects.add(new Suspect(row.index, receipt, ById.NONE, ById.NONE));
     }
   }
 
+  /** Where all rows are said to correct, those of one batch or file do not correct each other. */
+  private boolean correctsEarlier(Transfer row) {
+    FileLoad file = decision.batch.file();
+    return decision.batch.sender().correct()
+        && !changedOnDay.containsKey(lead(row, Alias.BY_OWN_ACCOUNT))
+        && (file == null || !decision.state.loads.hasBegun(file));
+  }
+
   private int other(Transfer row, Alias kind) {
-    int slot = payments.get(lead(row, kind));
+    return unlessItsOwn(payments.get(lead(row, kind)), row);
+  }
+
+  private int unlessItsOwn(int slot, Transfer row) {
     return slot == decision.slotOf[row.index] ? ById.NONE : slot;
+  }
+
+  private int earlyReceipt(Transfer row) {
+    if (!decision.earlyPayers.containsKey(row.index)) return ById.NONE;
+    long space = NameSlots.space(Role.FROM_OUTSIDER, decision.earlyPayers.get(row.index));
+    return unlessItsOwn(slots.add(row, space), row);
   }
 
   /** Hears of a row that takes a known one's place. */
@@ -179,8 +189,13 @@ final class Renames {
             withOtherSign(row), row, isNotBooked.and(old -> old.content().amount().signum() != 0))
         || stands(asPaidFromHere(row), row, isLike.and(hasAccount))
         || stands(suspect.receipt, row, isLike)
+        || stands(earlyReceipt(row), row, isLike.and(old -> isNewer(row, old)))
         || stands(suspect.onOtherDay, row, this::isFollowed)
         || stands(suspect.inOtherStatement, row, this::isFollowed);
+  }
+
+  private boolean isNewer(Transfer row, ById.Known old) {
+    return decision.corrects(row) || row.version > old.version();
   }
 
   private boolean resembles(ById.Known old, Transfer row, Content sent) {

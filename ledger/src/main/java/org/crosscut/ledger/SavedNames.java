@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *              NameTable
  * Shelf      = number:varint bin:varint day:zigzag [kind:u8] loggedOn:zigzag
  *              lastPosition:varint names:varint
+ * kind       = its code, plus 128 if the shelf was begun under the guards
  * </pre>
  */
 final class SavedNames implements AutoCloseable {
@@ -43,6 +44,7 @@ final class SavedNames implements AutoCloseable {
   private static final int BOOKED_WITHIN_DAYS = 7;
 
   private static final int NEVER = Integer.MIN_VALUE;
+  private static final int GUARDED = 128;
 
   /** The names of one bin's rows of one kind. */
   static final class Shelf {
@@ -79,6 +81,9 @@ final class SavedNames implements AutoCloseable {
     final int bin;
     final int day;
     private final Kind kind;
+
+    /** Whether it may have names from before the guards. */
+    private boolean early;
 
     private int loggedOn = NEVER;
     private long lastPosition;
@@ -131,6 +136,12 @@ final class SavedNames implements AutoCloseable {
     return byNumber.get(number);
   }
 
+  List<Shelf> earlyShelves() {
+    return byNumber.values().stream()
+        .filter(shelf -> shelf.early && shelf.kind == Shelf.Kind.OWN)
+        .toList();
+  }
+
   boolean hasShelf(int bin) {
     return Shelf.Kind.BY_CODE.stream().anyMatch(kind -> byBin.containsKey(kind.keyOf(bin)));
   }
@@ -140,6 +151,7 @@ final class SavedNames implements AutoCloseable {
     Shelf shelf = byBin.get(kind.keyOf(bin));
     if (shelf == null) {
       shelf = keep(new Shelf(nextShelf++, bin, books.day(bin), kind));
+      shelf.early = !guarded.getAsBoolean();
     }
     shelf.lastPosition = position;
     shelf.loggedOn = Math.max(shelf.loggedOn, dayOf(stamp));
@@ -279,7 +291,7 @@ final class SavedNames implements AutoCloseable {
     manifest.writeVarLong(limit).writeVarInt(nextShelf).writeVarInt(byNumber.size());
     for (Shelf shelf : byNumber.values()) {
       manifest.writeVarInt(shelf.number).writeVarInt(shelf.bin).writeSignedVarLong(shelf.day);
-      if (guarded.getAsBoolean()) manifest.writeByte(shelf.kind.code);
+      if (guarded.getAsBoolean()) manifest.writeByte(shelf.kind.code + (shelf.early ? 0 : GUARDED));
       manifest.writeSignedVarLong(shelf.loggedOn).writeVarLong(shelf.lastPosition);
       manifest.writeVarLong(shelf.names);
     }
@@ -294,13 +306,12 @@ final class SavedNames implements AutoCloseable {
     limit = in.readVarLong();
     nextShelf = in.readVarInt();
     for (int left = in.readVarInt(); left > 0; left--) {
-      Shelf shelf =
-          keep(
-              new Shelf(
-                  in.readVarInt(),
-                  in.readVarInt(),
-                  (int) in.readSignedVarLong(),
-                  hasKinds ? Shelf.Kind.BY_CODE.get(in.readByte()) : Shelf.Kind.OWN));
+      int number = in.readVarInt();
+      int bin = in.readVarInt();
+      int day = (int) in.readSignedVarLong();
+      int kind = hasKinds ? in.readByte() : Shelf.Kind.OWN.code;
+      Shelf shelf = keep(new Shelf(number, bin, day, Shelf.Kind.BY_CODE.get(kind % GUARDED)));
+      shelf.early = kind < GUARDED;
       shelf.loggedOn = (int) in.readSignedVarLong();
       shelf.lastPosition = in.readVarLong();
       shelf.names = in.readVarLong();

@@ -4,7 +4,9 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.rows.Facts;
+import org.jspecify.annotations.Nullable;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Tombstone;
 
@@ -145,6 +147,20 @@ record SavedRow(
         payee,
         amount,
         mark);
+  }
+
+  /**
+   * Null unless the value reads as a non-member's receipt from before the guards. A shelf also has
+   * aliases, whose values are any bytes.
+   */
+  static @Nullable SavedRow asEarlyReceipt(byte[] value, int from, int to) {
+    if (from == to || (value[from] & (PAYMENT | BANKS)) != PAYMENT) return null;
+    if (Role.of(value[from]) != Role.FROM_OUTSIDER) return null;
+    try {
+      return read(new ByteReader(value, from, to));
+    } catch (FormatException | IllegalArgumentException _) {
+      return null;
+    }
   }
 
   void write(ByteWriter out) {

@@ -95,7 +95,7 @@ final class Ways {
   private final Set<String> feeds = new TreeSet<>();
 
   private boolean hasOutside;
-  private boolean hasEarlyOutside;
+  private volatile boolean hasEarlyOutside;
 
   List<Use> on(int day) {
     return byDay.getOrDefault(day, List.of());
@@ -148,7 +148,7 @@ final class Ways {
     hasEarlyOutside |= !guarded;
   }
 
-  /** Whether some payments with non-members are in no {@link Use}. */
+  /** Whether some payments with non-members are in no {@link Use}. Any thread may ask. */
   boolean hasEarlyOutside() {
     return hasEarlyOutside;
   }

@@ -341,16 +341,6 @@ class GuardsTest extends OneBank {
   }
 
   @Test
-  @KnownBug("a receipt from before level 3 has no record of its payer's bank")
-  void aCorrectionOfAnEarlyReceiptsAccountReplacesIt() {
-    bank.mayGuard = false;
-    bank.post(ids("ZZ,wrong,a,q,3,@0,1"), OUTSIDERS);
-    bank.mayGuard = true;
-    bank.post(ids("ZZ,right,a,q,3,@0,1"), "Outsiders", "true", "Correct", "true");
-    assertEquals("q<3", bank.outsideTotals());
-  }
-
-  @Test
   void beforeTheGuardsNothingIsLostAndAllIsStoredAsBefore() throws IOException {
     bank.mayGuard = false;
     bank.seat(Replica.BANKS, Set.of());

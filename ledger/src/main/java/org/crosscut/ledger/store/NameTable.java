@@ -3,6 +3,7 @@ package org.crosscut.ledger.store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,11 @@ public final class NameTable implements AutoCloseable {
     void found(int index, int bin, byte[] bytes, int from, int to);
   }
 
+  /** Hears of records. The bytes are good only during the call. */
+  public interface Records {
+    void see(long low, byte[] bytes, int from, int to);
+  }
+
   private final Scratch scratch;
   private final int memtableRecords;
   private final NameFiles files;
@@ -62,7 +68,7 @@ public final class NameTable implements AutoCloseable {
 
   private @Nullable NameFilter filter;
   private long putsSinceSave;
-  private boolean closed;
+  private volatile boolean closed;
 
   /** A record in each of its two memtables takes about 50 bytes of heap more than its value. */
   public NameTable(Scratch scratch, int memtableRecords) {
@@ -99,6 +105,40 @@ public final class NameTable implements AutoCloseable {
       held.forEach(NameFile::release);
     }
     searches.forEach(search -> search.report(gone, finds));
+  }
+
+  /**
+   * Reads all records of those bins, in no order, and with some that a newer one hides. Any thread
+   * may ask.
+   */
+  public void scan(BitSet bins, Records records) {
+    List<NameFile> held;
+    synchronized (this) {
+      scan(memtable.cursor(), bins, records);
+      scan(sealed.cursor(), bins, records);
+      held = new ArrayList<>(files.hold());
+    }
+    try {
+      // Merges wait for their inputs, and the newest files are the first that they want.
+      for (; !held.isEmpty(); held.removeLast().release()) {
+        NameFile file = held.getLast();
+        if (file.layout().bins().stream().noneMatch(bin -> bins.get(bin.number()))) continue;
+        scratch.checked(() -> {
+          scan(file.cursor(), bins, records);
+          return file;
+        });
+      }
+    } finally {
+      held.forEach(NameFile::release);
+    }
+  }
+
+  private void scan(NameCursor cursor, BitSet bins, Records records) {
+    while (cursor.next()) {
+      checkOpen();
+      if (bins.get(cursor.bin))
+        records.see(cursor.lead, cursor.value, cursor.from, cursor.to);
+    }
   }
 
   /**

@@ -1,0 +1,81 @@
+package org.crosscut.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Corrections of non-members' receipts that were saved by the rules of release 0.5. */
+class EarlyReceiptsTest extends OneBank {
+  EarlyReceiptsTest(@TempDir Path folder) {
+    super(folder);
+    bank.mayGuard = false;
+    bank.intake.declare("default", "{\"outsiders\": true}");
+  }
+
+  private static String others(int from, int to) {
+    return changes(
+        IntStream.range(from, to)
+            .mapToObj("YY,p,a,other,0,@0,O%d,,insert"::formatted)
+            .toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 0, ',insert', true",
+    "true, 3000, ',update', false",
+    "true, 300, '2,insert', false",
+    "false, 300, ',update', false"
+  })
+  void aCorrectedPayerIsRefusedUntilTheOldRowIsDeleted(
+      boolean guards, int others, String change, String correct) throws IOException {
+    bank.post(ids("ZZ,wrong,a,q,3.0,@0,1"));
+    bank.post(others(0, others));
+    bank.mayGuard = guards;
+    bank.post(others(others, 2 * others));
+    if (others > 0) bank.restart();
+    String right = changes("ZZ,right,a,q,3,@0,1," + change);
+    assertRefused("renamed", () -> bank.post(right, "Correct", correct));
+    assertRefused(
+        "renamed",
+        () -> bank.intake.preview(right.getBytes(UTF_8), Replica.terms("Correct", correct), false));
+    bank.post(
+        changes("ZZ,right,a,q,3,@0,1," + change, "ZZ,wrong,a,q,3,@0,1,,delete"),
+        "Correct",
+        correct);
+    assertEquals("q<3", bank.outsideTotals());
+    bank.replay();
+  }
+
+  @Test
+  void aReceiptThatIsSavedAfterTheFirstSearchIsFoundToo() {
+    for (int id = 0; id < 2; id++) {
+      bank.post(ids("ZZ,wrong,a,q,3,@0," + id));
+      String right = ids("ZZ,right,a,q,3,," + id);
+      assertRefused("renamed", () -> bank.post(right, CORRECT));
+    }
+  }
+
+  @Test
+  void otherReceiptsWithItsIdAreTaken() {
+    bank.post(changes("ZZ,p,a,q,3,@0,1,1,insert", "YY,r,a,q,3,@0,1,1,insert"));
+    bank.mayGuard = true;
+    String rows =
+        changes(
+            "ZZ,p,a,q,3,@0,1,2,update",
+            "YY,r,a,q,3,@0,1,2,update",
+            "XX,s,a,q,3,@0,1,1,insert",
+            "WW,t,a,q,4,@1,1,,update",
+            "VV,u,a,y,3,@0,1,,update",
+            "UU,v,a,q,3,@2,1,,update");
+    assertCounts("repeated 2 outside 4", bank.post(rows));
+    assertCounts(
+        "outside 1", bank.post(changes("TT,w,a,q,3,@0,1,,update"), "Unchecked", "add"));
+  }
+}
