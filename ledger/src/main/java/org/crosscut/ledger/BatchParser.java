@@ -87,6 +87,7 @@ final class BatchParser {
   private final AccountId from = new AccountId();
   private final AccountId to = new AccountId();
   private boolean hasRow;
+  private boolean hasUpdates;
   private int spelledBytes;
   private int ids;
 
@@ -245,10 +246,11 @@ final class BatchParser {
             terms.correct(),
             terms.unchecked(),
             guarded ? terms.recovery() : Recovery.NONE);
+    boolean afterALoss = sender.recovery().turn() != Recovery.Turn.SURE;
     Batch batch =
         new Batch(
             guarded,
-            streamed || (way.isById() && sender.recovery().turn() != Recovery.Turn.SURE),
+            guarded && way.isById() && (streamed || (ofFile && hasUpdates) || afterALoss),
             RowNames.ofKey(key),
             RowNames.ofBody(csv),
             currencies.one(),
@@ -372,6 +374,7 @@ final class BatchParser {
       transfer.version = facts.version();
       transfer.payment = facts.payment();
       transfer.corrects = facts.corrects();
+      hasUpdates |= facts.corrects();
       transfer.written = written.isEmpty() ? 0 : names.ofWritten(written);
       nameById(facts, payer, payee, payeeIsHere);
       return;

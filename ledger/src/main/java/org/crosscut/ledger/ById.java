@@ -71,11 +71,18 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   private final Transfer earlier = new Transfer();
 
+  /** How many files with updates are older than the batch's rows. */
+  private final int changeFilesBefore;
+
   ById(LedgerState state, Batch batch) {
     super(state, batch);
     slots = new NameSlots(state.names, batch.count());
     rowAt = new int[batch.count()];
     slotOf = new int[batch.count()];
+    // A file that comes again keeps its place, unless its sender says that it is the newest.
+    boolean isNewest =
+        batch.sender().correct() || batch.sender().recovery().turn() == Recovery.Turn.IN_ORDER;
+    changeFilesBefore = state.loads.changeFilesBefore(isNewest ? null : batch.file());
   }
 
   @Override
@@ -151,6 +158,13 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   /** The mark of {@link Turns} that a name had before this batch. */
   final int savedMark(int slot) {
     return slots.shelf(slot) == null ? Turns.IN_TURN : SavedRow.read(slots.value(slot)).mark();
+  }
+
+  /** Whether another sender has saved the name since the batch's file began. */
+  final boolean isNewerThanItsFile(int slot) {
+    return batch.file() != null
+        && slots.shelf(slot) != null
+        && SavedRow.read(slots.value(slot)).changeFiles() > changeFilesBefore;
   }
 
   /** Gives a name that mark, once the row is decided. */
@@ -335,7 +349,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
           int banks = row.role.isOutside() || row.hasAliases() ? banks() : 0;
           SavedRow saved =
               SavedRow.of(row, banks, hasReplaced(row), payer, payee)
-                  .withFollowed(followed.get(row.index))
+                  .withPast(followed.get(row.index), changeFilesBefore)
                   .withMark(markOf(row));
           saved.write(slots.put(slotOf[row.index], postings.shelf(bin, row.role)));
           if (!batch.guarded()) state.earlyReceipts.add(row.low, saved);
@@ -371,6 +385,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     if (revision.replaced) {
       Shelf to = postings.shelf(postings.bin(revision.day), revision.role);
       SavedRow.noPayment(revision.role, banks(), revision.version)
+          .withPast(false, changeFilesBefore)
           .withMark(revision.mark)
           .write(slots.put(slot, to));
     } else {

@@ -65,7 +65,8 @@ final class DryRun {
   }
 
   /**
-   * Refuses a correction that would leave one of the {@link EarlyReceipts} standing. The log cannot.
+   * Refuses a correction that would leave one of the {@link EarlyReceipts} standing. The log
+   * cannot.
    *
    * @param catchUp has the ledger apply all that is acknowledged, which a follower may not have
    */
@@ -95,7 +96,8 @@ final class DryRun {
     LedgerState state = decision.state;
     if (!batch.way().isById() || !state.ways.hasEarlyOutside()) return false;
     decision.earlyPayers.putAll(
-        offTheLog(() -> state.earlyReceipts.payersOf(batch, () -> step(state.names::earlyShelves))));
+        offTheLog(
+            () -> state.earlyReceipts.payersOf(batch, () -> step(state.names::earlyShelves))));
     return !decision.earlyPayers.isEmpty();
   }
 

@@ -56,7 +56,9 @@ final class EarlyReceipts implements AutoCloseable {
 
   private static long key(long digestLow, int payee, int written, Decimal amount) {
     return Hashing.mix(
-        digestLow, payee, written != 0 ? written : amount.toBigDecimal().stripTrailingZeros().hashCode());
+        digestLow,
+        payee,
+        written != 0 ? written : amount.toBigDecimal().stripTrailingZeros().hashCode());
   }
 
   /** Hears of each row with an id that is saved without the guards. */

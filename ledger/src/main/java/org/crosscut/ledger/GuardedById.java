@@ -148,6 +148,9 @@ final class GuardedById extends ById {
       difference += ", and only one of their versions is a time";
     }
     if (row.beforeChangeover && !wouldCorrect(known, row)) succession = Succession.OUTDATED;
+    if (succession == Succession.CORRECTS
+        && row.version <= known.version()
+        && isNewerThanItsFile(found.slot)) succession = Succession.OUTDATED;
     if (succession == Succession.CONFLICTS
         && !stands(found)
         && turns.putsBack(savedMark(found.slot))) succession = Succession.CORRECTS;

@@ -27,7 +27,7 @@ final class LedgerState implements AutoCloseable {
   private static final int VERSION = 7;
   private static final int VERSION_OF_GUARDS = 8;
 
-  /** It reads as the one before does, and has further bits in shelves and saved rows. */
+  /** It numbers the files with updates, and has further bits in shelves and saved rows. */
   private static final int NEWEST = 9;
 
   /** A key takes more heap than a row, and they come far more slowly. */
@@ -61,7 +61,8 @@ final class LedgerState implements AutoCloseable {
     peers = new Peers(members);
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), books.ages());
     names = new SavedNames(scratch, memtableRows, books, () -> guarded);
-    earlyReceipts = new EarlyReceipts(names, books, scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY));
+    earlyReceipts =
+        new EarlyReceipts(names, books, scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY));
   }
 
   /** Takes in the time that an entry proves. This comes before the entry's other effects. */
@@ -218,6 +219,7 @@ final class LedgerState implements AutoCloseable {
     }
     if (batch.file() != null) {
       loads.add(batch.file(), batch.keyDigest(), receipt, decision.shares(), stamp);
+      if (batch.revised() && decision.hasUpdates) loads.addChangeFile(batch.file());
     }
     watermark = watermark.after(batch.keyDigest(), receipt);
     return receipt;
@@ -265,6 +267,7 @@ final class LedgerState implements AutoCloseable {
     sources.write(manifest, guarded);
     ways.write(manifest, guarded);
     loads.write(manifest, guarded);
+    if (guarded) loads.writeChangeFiles(manifest);
     keys.checkpoint(folder, manifest);
     names.checkpoint(folder, manifest);
     int version = guarded ? NEWEST : VERSION;
@@ -276,8 +279,7 @@ final class LedgerState implements AutoCloseable {
     Path file = folder.resolve(MANIFEST_FILE);
     byte[] sealed = Files.readAllBytes(file);
     int version =
-        UnsupportedFormat.at(
-            file, () -> Envelope.version(FORMAT, VERSION, NEWEST, sealed));
+        UnsupportedFormat.at(file, () -> Envelope.version(FORMAT, VERSION, NEWEST, sealed));
     ByteReader manifest = Envelope.read(FORMAT, version, sealed);
     guarded = version >= VERSION_OF_GUARDS;
     books.restore(folder, manifest);
@@ -288,6 +290,7 @@ final class LedgerState implements AutoCloseable {
     sources.read(manifest, guarded);
     ways.read(manifest, guarded);
     loads.read(manifest, guarded);
+    if (version == NEWEST) loads.readChangeFiles(manifest);
     keys.restore(folder, manifest);
     names.restore(folder, manifest);
     manifest.expectEnd();

@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Loads = count:varint Load{count} count:varint File{count} basis:string running:string
  *         [count:varint Outsiders{count}]                                    once guarded
+ *         [changeFiles:varint number:varint{one a File}]                     from version 9 on
  * File  = Load count:varint (day:zigzag rows:varint again:u8){count}
  * Outsiders = stream:string count:varint (banks:varint lastOffset:zigzag){count}
  * </pre>
@@ -68,6 +70,11 @@ final class Loads {
   private final Map<String, Load> streams = new LinkedHashMap<>();
   private final SequencedMap<String, File> files = new LinkedHashMap<>();
   private final Map<String, Outsiders> outsiders = new TreeMap<>();
+
+  /** Those of the files that have updates or deletes are numbered from 1, as they begin. */
+  private final Map<String, Integer> numbers = new HashMap<>();
+
+  private int changeFiles;
   private long weight;
   private long forgottenUpTo;
   private String basis = "0";
@@ -105,6 +112,17 @@ final class Loads {
   /** Whether a batch of that load has been saved. */
   boolean hasBegun(FileLoad file) {
     return files.containsKey(file.id());
+  }
+
+  /** How many files with updates began before that one; or all, if it is none of them. */
+  int changeFilesBefore(@Nullable FileLoad file) {
+    Integer number = file == null ? null : numbers.get(file.id());
+    return number == null ? changeFiles : number - 1;
+  }
+
+  /** A batch of that file has had updates. */
+  void addChangeFile(FileLoad file) {
+    numbers.computeIfAbsent(file.id(), _ -> ++changeFiles);
   }
 
   void addStream(Load stream) {
@@ -185,7 +203,7 @@ final class Loads {
     Rows more = new Rows(before + 1, before + receipt.changes());
     files.put(file.id(), new File(load.with(more, receipt.position()), shares));
     if (files.size() > MOST_FILES) {
-      files.pollFirstEntry();
+      numbers.remove(files.pollFirstEntry().getKey());
     }
     running = run(file);
     // The key tells this history from that of a restored copy, which reaches the same position.
@@ -210,6 +228,20 @@ final class Loads {
       new TreeMap<>(some.lastOffsets)
           .forEach((banks, last) -> out.writeVarInt(banks).writeSignedVarLong(last));
     });
+  }
+
+  void writeChangeFiles(ByteWriter out) {
+    out.writeVarInt(changeFiles);
+    files.keySet().forEach(id -> out.writeVarInt(numbers.getOrDefault(id, 0)));
+  }
+
+  /** Comes after {@link #read}. */
+  void readChangeFiles(ByteReader in) {
+    changeFiles = in.readVarInt();
+    for (String id : files.keySet()) {
+      int number = in.readVarInt();
+      if (number > 0) numbers.put(id, number);
+    }
   }
 
   /** Fills a new one from a checkpoint. */

@@ -106,7 +106,8 @@ final class Renames {
     int receipt = updates || correctsEarlier(row) ? other(row, Alias.BY_OWN_ACCOUNT) : ById.NONE;
     if (updates) {
       suspects.add(
-          new Suspect(row.index, receipt, other(row, Alias.ANY_DAY), other(row, Alias.ANY_ACCOUNT)));
+          new Suspect(
+              row.index, receipt, other(row, Alias.ANY_DAY), other(row, Alias.ANY_ACCOUNT)));
     } else if (receipt != ById.NONE || earlyReceipt(row) != ById.NONE) {
       suspects.add(new Suspect(row.index, receipt, ById.NONE, ById.NONE));
     }

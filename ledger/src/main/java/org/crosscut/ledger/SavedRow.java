@@ -6,26 +6,27 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.rows.Facts;
-import org.jspecify.annotations.Nullable;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Tombstone;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a bank keeps under an id: enough to know the row again, and to take it back. Its day is its
  * shelf's, and a mirror's bank is part of its name.
  *
  * <pre>
- * Value = flags:u8 [banks:varint] [mark:varint] [version:varint] [written:u32]
+ * Value = flags:u8 [past:varint] [mark:varint] [version:varint] [written:u32]
  *         [payer:End payee:End amount:Decimal]
- * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if a payment, 5 if banks,
+ * flags = bits 0-1 the Role; bit 2 set if it has a version, 3 if written, 4 if a payment, 5 if past,
  *         6 if corrected, 7 if marked
- * banks = their number, plus 512 if it is followed
+ * past  = banks, plus 512 if it is followed, plus 1024 times changeFiles
  * End   = number:varint | tag:u32          a tag where the Role keeps no id
  * </pre>
  *
  * @param banks how many had joined when it was saved, if it may be found by another name than its
  *     own; or 0, as in all that release 0.5 saved
  * @param followed whether a change stream has shown the payment from its insert on
+ * @param changeFiles how many {@linkplain Loads#changeFilesBefore files with updates} are older
  * @param corrected whether it took another row's place under the guards
  * @param mark see {@link Turns}
  */
@@ -33,6 +34,7 @@ record SavedRow(
     Role role,
     int banks,
     boolean followed,
+    int changeFiles,
     boolean corrected,
     long version,
     int written,
@@ -44,10 +46,11 @@ record SavedRow(
   private static final int VERSIONED = 4;
   private static final int CONVERTED = 8;
   private static final int PAYMENT = 16;
-  private static final int BANKS = 32;
+  private static final int PAST = 32;
   private static final int CORRECTED = 64;
   private static final int MARKED = 128;
   private static final int FOLLOWED = 2 * Members.MAX_BANKS;
+  private static final long A_CHANGE_FILE = 2 * FOLLOWED;
 
   SavedRow(
       Role role,
@@ -63,6 +66,7 @@ record SavedRow(
         role,
         banks,
         false,
+        0,
         corrected,
         version,
         written,
@@ -85,7 +89,7 @@ record SavedRow(
   /** Of a name that is otherwise unknown. No other value is corrected and no payment. */
   static SavedRow onlyAMark(Role role, int mark) {
     return new SavedRow(
-        role, 0, false, true, Facts.NO_VERSION, 0, false, 0, 0, new Decimal(), mark);
+        role, 0, false, 0, true, Facts.NO_VERSION, 0, false, 0, 0, new Decimal(), mark);
   }
 
   boolean isOnlyAMark() {
@@ -94,16 +98,28 @@ record SavedRow(
 
   SavedRow withVersion(long newVersion) {
     return new SavedRow(
-        role, banks, followed, corrected, newVersion, written, payment, payer, payee, amount, mark);
+        role,
+        banks,
+        followed,
+        changeFiles,
+        corrected,
+        newVersion,
+        written,
+        payment,
+        payer,
+        payee,
+        amount,
+        mark);
   }
 
-  SavedRow withFollowed(boolean isFollowed) {
-    return isFollowed == followed
+  SavedRow withPast(boolean isFollowed, int filesBefore) {
+    return isFollowed == followed && filesBefore == changeFiles
         ? this
         : new SavedRow(
             role,
             banks,
             isFollowed,
+            filesBefore,
             corrected,
             version,
             written,
@@ -118,28 +134,44 @@ record SavedRow(
     return newMark == mark
         ? this
         : new SavedRow(
-            role, banks, followed, corrected, version, written, payment, payer, payee, amount,
+            role,
+            banks,
+            followed,
+            changeFiles,
+            corrected,
+            version,
+            written,
+            payment,
+            payer,
+            payee,
+            amount,
             newMark);
   }
 
   static SavedRow read(ByteReader in) {
     int flags = in.readByte();
     Role role = Role.of(flags);
-    int banks = (flags & BANKS) == 0 ? 0 : in.readVarInt();
+    long past = (flags & PAST) == 0 ? 0 : in.readVarLong();
+    int banks = (int) (past % FOLLOWED);
+    int changeFiles = (int) (past / A_CHANGE_FILE);
     int mark = (flags & MARKED) == 0 ? Turns.IN_TURN : in.readVarInt();
     long version = (flags & VERSIONED) == 0 ? Facts.NO_VERSION : in.readVarLong();
     if ((flags & (PAYMENT | CORRECTED)) == CORRECTED) return onlyAMark(role, mark);
-    if ((flags & PAYMENT) == 0) return noPayment(role, banks, version).withMark(mark);
+    if ((flags & PAYMENT) == 0)
+      return noPayment(role, banks, version).withPast(false, changeFiles).withMark(mark);
     int written = (flags & CONVERTED) == 0 ? 0 : in.readInt();
     int payer = role.knowsPayer() ? in.readVarInt() : in.readInt();
     int payee = role.knowsPayee() ? in.readVarInt() : in.readInt();
     Decimal amount = new Decimal();
     amount.read(in);
+    boolean followed = (past & FOLLOWED) != 0;
+    boolean corrected = (flags & CORRECTED) != 0;
     return new SavedRow(
         role,
-        banks % FOLLOWED,
-        banks >= FOLLOWED,
-        (flags & CORRECTED) != 0,
+        banks,
+        followed,
+        changeFiles,
+        corrected,
         version,
         written,
         true,
@@ -154,7 +186,7 @@ record SavedRow(
    * aliases, whose values are any bytes.
    */
   static @Nullable SavedRow asEarlyReceipt(byte[] value, int from, int to) {
-    if (from == to || (value[from] & (PAYMENT | BANKS)) != PAYMENT) return null;
+    if (from == to || (value[from] & (PAYMENT | PAST)) != PAYMENT) return null;
     if (Role.of(value[from]) != Role.FROM_OUTSIDER) return null;
     try {
       return read(new ByteReader(value, from, to));
@@ -164,16 +196,16 @@ record SavedRow(
   }
 
   void write(ByteWriter out) {
-    int banksAsWritten = banks + (followed ? FOLLOWED : 0);
+    long past = banks + (followed ? FOLLOWED : 0) + A_CHANGE_FILE * changeFiles;
     out.writeByte(
         role.code
             | (version == Facts.NO_VERSION ? 0 : VERSIONED)
             | (written == 0 ? 0 : CONVERTED)
             | (payment ? PAYMENT : 0)
-            | (banksAsWritten == 0 ? 0 : BANKS)
+            | (past == 0 ? 0 : PAST)
             | (corrected ? CORRECTED : 0)
             | (mark == Turns.IN_TURN ? 0 : MARKED));
-    if (banksAsWritten != 0) out.writeVarInt(banksAsWritten);
+    if (past != 0) out.writeVarLong(past);
     if (mark != Turns.IN_TURN) out.writeVarInt(mark);
     if (version != Facts.NO_VERSION) out.writeVarLong(version);
     if (written != 0) out.writeInt(written);

@@ -75,7 +75,6 @@ class EarlyReceiptsTest extends OneBank {
             "VV,u,a,y,3,@0,1,,update",
             "UU,v,a,q,3,@2,1,,update");
     assertCounts("repeated 2 outside 4", bank.post(rows));
-    assertCounts(
-        "outside 1", bank.post(changes("TT,w,a,q,3,@0,1,,update"), "Unchecked", "add"));
+    assertCounts("outside 1", bank.post(changes("TT,w,a,q,3,@0,1,,update"), "Unchecked", "add"));
   }
 }

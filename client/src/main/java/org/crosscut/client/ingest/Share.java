@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.net.URLEncoder;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -202,7 +203,7 @@ final class Share {
 
   /**
    * The first line that the bank leaves out because it was corrected after this file's earlier
-   * load. In a load that the bank has never seen, such a row is a conflict.
+   * load. In a load that the bank has never seen, such a row is a conflict, or else an update.
    */
   OptionalInt firstCorrectedSince() {
     Map<String, String> asFirstLoad = new HashMap<>(headers);
@@ -212,7 +213,9 @@ final class Share {
       if (preview == null || preview.receipt().skipped() == 0) continue;
       Batch batch = batch(index, _ -> true);
       try {
-        var _ = bank.preview(batch.csv(), asFirstLoad, false);
+        BitSet undoing = corrected(bank.preview(batch.csv(), asFirstLoad, false));
+        undoing.andNot(corrected(preview));
+        if (!undoing.isEmpty()) return OptionalInt.of(batch.lines().getInt(undoing.nextSetBit(0)));
       } catch (Refused refused) {
         switch (refused.refusal().cause()) {
           case Refusal.CONFLICT -> {
@@ -224,6 +227,11 @@ final class Share {
       }
     }
     return OptionalInt.empty();
+  }
+
+  private static BitSet corrected(Preview preview) {
+    Preview.Known known = preview.known();
+    return known == null ? new BitSet() : Preview.Known.rows(known.corrected());
   }
 
   /** Returns whether another load has come between. */

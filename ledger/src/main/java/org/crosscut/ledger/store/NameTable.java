@@ -136,8 +136,7 @@ public final class NameTable implements AutoCloseable {
   private void scan(NameCursor cursor, BitSet bins, Records records) {
     while (cursor.next()) {
       checkOpen();
-      if (bins.get(cursor.bin))
-        records.see(cursor.lead, cursor.value, cursor.from, cursor.to);
+      if (bins.get(cursor.bin)) records.see(cursor.lead, cursor.value, cursor.from, cursor.to);
     }
   }
 

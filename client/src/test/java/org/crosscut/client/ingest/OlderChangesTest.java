@@ -1,0 +1,69 @@
+package org.crosscut.client.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.crosscut.client.input.PlainLines;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file with updates that comes again after later changes of its rows. */
+class OlderChangesTest extends Loading {
+  private static final String COLUMNS = ",version,status,op,transaction_id";
+
+  @ParameterizedTest
+  @CsvSource({
+    "'100,,pending,u', '100,,booked,u', 100, 0",
+    "'100,,pending,u', '100,,booked,c', 100, 0",
+    "'100,,booked,u', '250,,booked,u', 250, 100",
+    "'100,2,booked,u', '100,2,booked,d', 0, 100"
+  })
+  void itUndoesThemOnlyIfItIsSaidTo(String older, String newer, long stays, long undone)
+      throws IOException {
+    for (int id = 0; id < 2; id++) {
+      Path monday = file(COLUMNS, "a,1,a,2," + older + ",T" + id);
+      String tuesday = "a,1,a,2," + newer + ",T" + id;
+      load(monday);
+      load(monday);
+      if (id == 0) {
+        load(file(COLUMNS, tuesday));
+      } else {
+        banks.post(0, "feed", PlainLines.HEADER + COLUMNS + "\n" + tuesday + "\n");
+      }
+      Path checkpoint = Files.createTempDirectory(folder, "checkpoint");
+      banks.ledger(0).checkpoint(checkpoint);
+      banks.ledger(0).restore(checkpoint);
+      assertRefused(monday, "", "line 2", "--resume", "--correct");
+      load(monday, "--resume");
+      assertEquals(id * undone + stays, banks.amount().longValueExact());
+      load(monday, "--correct");
+      assertEquals(id * undone + undone, banks.amount().longValueExact());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aKilledLoadIsFinishedAroundThem(int seed) {
+    load(changes("c", 1, 1));
+    Path monday = changes("u", 2, 1);
+    banks.killLoads(seed);
+    load(monday);
+    banks.killLoads(0);
+    load(changes("u", 100, 2));
+    load(monday);
+    assertSaved(40, "2040");
+    assertEquals(2040, banks.totals(1).getFirst().mirroredAmount().intValueExact());
+  }
+
+  private Path changes(String op, int amount, int every) {
+    return file(
+        COLUMNS,
+        IntStream.iterate(0, id -> id < 40, id -> id + every)
+            .mapToObj(id -> "a,1,b,2,%d,,booked,%s,T%d".formatted(amount, op, id))
+            .toArray(String[]::new));
+  }
+}
