@@ -137,7 +137,7 @@ sealed class Decision permits ById, ByContent, ByOffset {
   }
 
   final boolean isAppliedAgain() {
-    return batch.sender().recovery().turn() == Recovery.Turn.AGAIN;
+    return batch.sender().recovery().isSavedAlready();
   }
 
   void decide(Transfer transfer) {

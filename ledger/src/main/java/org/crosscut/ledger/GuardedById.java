@@ -72,7 +72,7 @@ final class GuardedById extends ById {
   @Override
   void leaveOut(Transfer row) {
     super.leaveOut(row);
-    renames.await(row);
+    if (!isAppliedAgain()) renames.await(row);
   }
 
   /** The name of a receipt whose id and account number another non-member has used before it. */
@@ -224,7 +224,7 @@ final class GuardedById extends ById {
                 && formerDays.version(row).isEmpty()
                 && admission.admitsAtSavedOffset(row)
             : version(found.known, row) > found.known.version() || becomesMembers(found.known, row);
-    if (isNew) {
+    if (isNew || (found != null && turns.appliesAtSavedOffset(savedMark(found.slot)))) {
       decide(row);
     } else {
       repeated++;

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.BatchParser.Parsed;
+import org.crosscut.ledger.Recovery.Turn;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.ledger.store.Decimal;
@@ -159,18 +161,18 @@ public final class Intake {
         });
   }
 
-  /**
-   * For a batch that was saved out of turn: once puts back what a replay has since undone of it.
-   */
+  /** For a saved batch that comes in a replay: puts back what that has undone of it. */
   public void putBack(String key, byte[] csv, Terms terms) {
     catchUp.run();
     byte[] second = Turns.outOfTurn(RowNames.ofKey(key));
-    if (ledger.find(second) == null) return;
-    var _ =
-        submit(
-            "\n" + HexFormat.of().formatHex(second),
-            csv,
-            terms.during(new Recovery(Recovery.Turn.AGAIN, false)));
+    String once = "\n" + HexFormat.of().formatHex(second);
+    boolean wasOutOfTurn = ledger.find(second) != null;
+    if (wasOutOfTurn && ledger.find(RowNames.ofKey(once)) == null) {
+      var _ = submit(once, csv, terms.during(new Recovery(Turn.AGAIN, false)));
+    } else if (wasOutOfTurn || ledger.find(Turns.inReplay(RowNames.ofKey(key))) != null) {
+      var _ =
+          submit("\n" + UUID.randomUUID(), csv, terms.during(new Recovery(Turn.ONCE_MORE, false)));
+    }
   }
 
   /** For a new key whose batch may first have been sent before its source's last declaration. */

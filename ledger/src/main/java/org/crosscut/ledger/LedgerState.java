@@ -119,6 +119,9 @@ final class LedgerState implements AutoCloseable {
     if (batch.way().isById() && batch.sender().recovery().mayBeOutOfTurn()) {
       keys.add(Turns.outOfTurn(batch.keyDigest()), saved, position);
     }
+    if (batch.revised() && batch.sender().recovery().turn() == Recovery.Turn.IN_ORDER) {
+      keys.add(Turns.inReplay(batch.keyDigest()), saved, position);
+    }
     return saved;
   }
 

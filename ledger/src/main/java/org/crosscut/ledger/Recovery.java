@@ -22,13 +22,20 @@ public record Recovery(Turn turn, boolean redeclared) {
     /** Its sender says that all are coming again, in their first order. */
     IN_ORDER,
     /** The same, and it was saved out of turn: it puts back what the replay has undone. */
-    AGAIN;
+    AGAIN,
+    /** Any other that has been saved since the loss, and comes in a further replay. */
+    ONCE_MORE;
 
-    private static final List<Turn> BY_CODE = List.of(SURE, UNSURE, LAST_LOST, IN_ORDER, AGAIN);
+    private static final List<Turn> BY_CODE =
+        List.of(SURE, UNSURE, LAST_LOST, IN_ORDER, AGAIN, ONCE_MORE);
   }
 
   boolean mayBeOutOfTurn() {
     return turn == Turn.UNSURE || turn == Turn.LAST_LOST;
+  }
+
+  boolean isSavedAlready() {
+    return turn == Turn.AGAIN || turn == Turn.ONCE_MORE;
   }
 
   static Recovery of(int code) {

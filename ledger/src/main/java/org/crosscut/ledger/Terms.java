@@ -83,7 +83,7 @@ public record Terms(
 
   /** The same terms after a loss. A batch that is applied again has no use for its offsets. */
   public Terms during(Recovery now) {
-    Load.Part place = now.turn() == Recovery.Turn.AGAIN ? null : part;
+    Load.Part place = now.isSavedAlready() ? null : part;
     return new Terms(currency, source, declared, place, file, correct, unchecked, now);
   }
 

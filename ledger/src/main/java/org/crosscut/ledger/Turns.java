@@ -17,7 +17,7 @@ final class Turns {
   /** That of one which a replay in order has changed. */
   private static final int REPLAYED = 1;
 
-  /** The same, where that undid a change that came too soon. */
+  /** The same, where that undid a change that came too soon. Every later replay applies to it. */
   private static final int REWOUND = 2;
 
   private static final int OF_KEYS = 3;
@@ -32,6 +32,7 @@ final class Turns {
   private static final int TAKEN_BACK = ADDED | REPLAYED;
 
   private final Turn turn;
+  private final boolean isSavedAlready;
   private final boolean revised;
   private final boolean ofFile;
   private final int sender;
@@ -39,16 +40,19 @@ final class Turns {
   /** Whether the batch surely comes after all that its own file or stream has saved. */
   private final boolean followsItsOwn;
 
+  private final boolean isBehindItsStream;
+
   Turns(LedgerState state, Batch batch) {
     turn = batch.sender().recovery().turn();
     Load.Part part = batch.part();
     FileLoad file = batch.file();
+    isSavedAlready = batch.sender().recovery().isSavedAlready();
     revised = batch.revised();
     ofFile = file != null;
     sender = part != null ? markOf(part.id()) : file != null ? markOf(file.id()) : OF_KEYS;
     Load stream = part == null ? null : state.loads.stream(part.id());
-    followsItsOwn =
-        file != null || (part != null && stream != null && stream.next() <= part.rows().last());
+    isBehindItsStream = part != null && stream != null && stream.next() > part.rows().last();
+    followsItsOwn = file != null || (stream != null && !isBehindItsStream);
   }
 
   /** A second key, which a batch has if it was saved while its turn was unknown. */
@@ -56,12 +60,17 @@ final class Turns {
     return RowNames.ofKey("\nout of turn " + HexFormat.of().formatHex(keyDigest));
   }
 
+  /** The same for one that was saved in a replay. */
+  static byte[] inReplay(byte[] keyDigest) {
+    return RowNames.ofKey("\nin a replay " + HexFormat.of().formatHex(keyDigest));
+  }
+
   private static int markOf(String load) {
     return OF_KEYS + 1 + (load.hashCode() & 0xffffff);
   }
 
   boolean isReplay() {
-    return turn == Turn.IN_ORDER || turn == Turn.AGAIN;
+    return turn == Turn.IN_ORDER || isSavedAlready;
   }
 
   /** What the batch leaves on each name that it updates, and a replay on each that it adds. */
@@ -72,8 +81,8 @@ final class Turns {
     return switch (turn) {
       case SURE, LAST_LOST -> IN_TURN;
       case IN_ORDER -> rewinds(before) ? REWOUND : REPLAYED;
-      case AGAIN -> REPLAYED;
-      case UNSURE -> sender;
+      case AGAIN, ONCE_MORE -> revised ? REWOUND : REPLAYED;
+      case UNSURE -> revised && isBehindItsStream && before == REWOUND ? REWOUND : sender;
     };
   }
 
@@ -95,12 +104,19 @@ final class Turns {
 
   /** Whether the batch sets such a name back to where it stood in the batch's own time. */
   boolean rewinds(int mark) {
-    return turn == Turn.AGAIN || (turn == Turn.IN_ORDER && mark > REPLAYED && mark < ADDED);
+    return isSavedAlready || (turn == Turn.IN_ORDER && mark > REPLAYED && mark < ADDED);
   }
 
   /** A saved batch that comes again in its turn only restores what the replay has changed. */
   boolean leavesAlone(int mark) {
-    return turn == Turn.AGAIN && mark != REPLAYED && mark != REWOUND && mark != TAKEN_BACK;
+    if (turn == Turn.ONCE_MORE) return mark != REWOUND;
+    if (revised) return turn == Turn.AGAIN && (mark == IN_TURN || mark > TAKEN_BACK);
+    return turn == Turn.AGAIN && mark != REPLAYED && mark != REWOUND;
+  }
+
+  /** The same for a stream's row at a saved offset, which may come under a new key. */
+  boolean appliesAtSavedOffset(int mark) {
+    return revised && turn == Turn.IN_ORDER && mark == REWOUND;
   }
 
   /**

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches that come while a restored bank lacks others. */
 class RecoveryTest extends OneBank {
@@ -71,6 +72,37 @@ class RecoveryTest extends OneBank {
     bank.replay();
   }
 
+  /** A batch that was refused for its order may be tried with the header before the full replay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFullReplayEndsWithItsLastChangeWhateverCameBefore(boolean byOffsets) throws IOException {
+    for (int id = 0; id < 3 * 3 * 3; id++) {
+      sendChange(Turn.SURE, id, 0, byOffsets);
+      for (int at : List.of(id % 3 + 1, id / 3 % 3 + 1, id / 9 + 1)) {
+        try {
+          sendChange(Turn.UNSURE, id, at, byOffsets);
+        } catch (Refused _) {
+          sendChange(Turn.IN_ORDER, id, at, byOffsets);
+        }
+      }
+      for (int from : List.of(1, 0)) {
+        for (int at = from; at <= 3; at++) sendChange(Turn.IN_ORDER, id, at, byOffsets);
+        assertEquals(4f, bank.graph().get("x" + id + ">a:y"), "id " + id);
+      }
+    }
+    bank.replay();
+  }
+
+  /** With offsets, each try has a new key. */
+  private void sendChange(Turn turn, int id, int at, boolean byOffsets) {
+    String csv = change(at == 0 ? "insert" : "update", id, at + 1);
+    if (byOffsets) {
+      send(turn, csv, "Load", "s%d %d %2$d".formatted(id, at));
+    } else {
+      sendUnder(id + " " + at, turn, csv.getBytes(UTF_8));
+    }
+  }
+
   private boolean isRefused(int id, List<String> kinds, int kept, int lost) {
     IntStream.range(0, kept).forEach(at -> send(Turn.SURE, id, kinds, at));
     try {
@@ -83,10 +115,13 @@ class RecoveryTest extends OneBank {
   }
 
   private void send(Turn turn, int id, List<String> kinds, int at) {
+    sendUnder(id + " " + at, turn, batch(id, kinds.get(at)));
+  }
+
+  private void sendUnder(String key, Turn turn, byte[] csv) {
     Terms terms = Terms.NONE.during(new Recovery(turn, false));
-    byte[] csv = batch(id, kinds.get(at));
-    if (bank.intake.submit(id + " " + at, csv, terms).replayed())
-      bank.intake.putBack(id + " " + at, csv, terms);
+    if (bank.intake.submit(key, csv, terms).replayed() && turn == Turn.IN_ORDER)
+      bank.intake.putBack(key, csv, terms);
   }
 
   private static byte[] batch(int id, String kind) {

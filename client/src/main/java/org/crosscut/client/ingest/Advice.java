@@ -28,7 +28,7 @@ final class Advice {
       case Refusal.ORDER ->
           ("another load has changed this id since %s was restored, and no version says which is"
                   + " newer. Load all files since the backup again with --resume, in their first order,"
-                  + " up to the very latest.")
+                  + " up to the very latest. Keep each one's other options, such as --correct.")
               .formatted(bank);
       case Refusal.OTHER_WAY -> otherWay(refusal, bank);
       default -> bank + " refused it: " + refusal.detail().replaceFirst("^line \\d+: ", "") + ".";
