@@ -250,7 +250,7 @@ final class BatchParser {
     Batch batch =
         new Batch(
             guarded,
-            guarded && way.isById() && (streamed || (ofFile && hasUpdates) || afterALoss),
+            guarded && way.isById() && (streamed || (ofFile ? hasUpdates : correct) || afterALoss),
             RowNames.ofKey(key),
             RowNames.ofBody(csv),
             currencies.one(),

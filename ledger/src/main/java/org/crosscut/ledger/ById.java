@@ -363,6 +363,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   private boolean hasReplaced(Transfer row) {
     Revision revision = revisionOf(row);
+    // A feed's correction may come just before the file that has the row which it corrects.
+    if (batch.revised() && batch.file() == null && corrects(row)) return true;
     return batch.guarded() && revision != null && revision.replaced;
   }
 

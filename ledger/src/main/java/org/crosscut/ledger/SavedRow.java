@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     own; or 0, as in all that release 0.5 saved
  * @param followed whether a change stream has shown the payment from its insert on
  * @param changeFiles how many {@linkplain Loads#changeFilesBefore files with updates} are older
- * @param corrected whether it took another row's place under the guards
+ * @param corrected whether it took another row's place under the guards, or a feed meant it to
  * @param mark see {@link Turns}
  */
 record SavedRow(

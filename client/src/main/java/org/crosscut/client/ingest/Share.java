@@ -334,12 +334,17 @@ final class Share {
       if (line == 0 || !refused.refusal().cause().equals(Refusal.CONFLICT)) {
         throw explained(batch, refused);
       }
-      contested.add(line);
       int end = batch.lines().getInt(batch.lines().size() - 1) + 1;
+      if (batch.lines().getInt(0) == end - 1) {
+        contested.add(line);
+        return;
+      }
       int middle = line + 1 + (end - line - 1) / 2;
       saveBetween(index, batch.lines().getInt(0), line, onSaved);
       saveBetween(index, line + 1, middle, onSaved);
       saveBetween(index, middle, end, onSaved);
+      // Once the load has begun, the bank takes a feed's correction for the later word.
+      saveBetween(index, line, line + 1, onSaved);
     }
   }
 

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.InputFile;
@@ -255,6 +256,20 @@ class WithIdsTest extends Loading {
     assertSaved(100, "104");
     load(file, "--correct");
     assertSaved(100);
+  }
+
+  @Test
+  void aFeedsCorrectionDuringALoadCountsAsIfItCameAfterIt() {
+    String header = PlainLines.HEADER + WITH_IDS;
+    load(
+        file(WITH_IDS, named(0, 10)),
+        "",
+        _ -> {
+          banks.post(0, "update", header + ",op\na,x,b,y,3,2027-03-01,T7,u\n");
+          banks.post(
+              0, "correct", header + "\na,x,b,y,5,2027-03-01,T9\n", Map.of("Correct", "true"));
+        });
+    assertSaved(10, "16");
   }
 
   @Test
