@@ -16,12 +16,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.ledger.Watermark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A nightly job with drawn habits and options. Its files have standing orders, which are often all
  * that b pays, and payments with x, which is no member, and with c, which joins and leaves. Its
  * operator follows each refusal's advice, and runs a load that has begun again with any option.
- * Loads are killed, and a window erases dated rows and has their names forgotten.
+ * Loads are killed, and a window erases dated rows and has their names forgotten. A {@link Feeder}
+ * may send its nights in place of files.
  */
 final class JobStory extends Loading {
   private static final int NIGHTS = 7;
@@ -66,6 +68,11 @@ final class JobStory extends Loading {
   private final List<Export> exports = new ArrayList<>();
   private final Set<Payment> held = new HashSet<>();
 
+  /** Beside the usual ones, for files. */
+  String options = "";
+
+  private @Nullable Feeder feeder;
+
   JobStory(
       Columns columns, LoadIds loadIds, boolean grows, boolean saysSo, SplittableRandom random) {
     this.columns = columns;
@@ -76,6 +83,11 @@ final class JobStory extends Loading {
     // By itself, a new load id says that an undated file's rows are further transfers.
     usualWord =
         saysSo || (grows && columns == Columns.PLAIN && loadIds == LoadIds.NIGHTLY) ? trueWord : "";
+  }
+
+  void runAsFeed(boolean withOffsets) {
+    feeder = new Feeder(banks, header(), "{\"outsiders\": true}", withOffsets, random.split());
+    run();
   }
 
   void run() {
@@ -108,7 +120,7 @@ final class JobStory extends Loading {
     banks.seatThird(joins);
     exports.forEach(export -> finish(export, usualWord));
     check();
-    if (joins) {
+    if (joins && (feeder == null || feeder.mayStartAgain())) {
       assertEquals(
           sum(ends -> ends.equals("a,p,c,q")),
           banks.pairs(0).getOrDefault("p,c,q", BigDecimal.ZERO).longValueExact());
@@ -148,6 +160,10 @@ final class JobStory extends Loading {
 
   private void submit(Export export, String word) {
     steps.append(" file").append(export.night).append(word);
+    if (feeder != null) {
+      feeder.send(export.night, export.rows.stream().map(this::line).toList());
+      return;
+    }
     List<Watermark> before = marks();
     try {
       send(export, word);
@@ -165,10 +181,15 @@ final class JobStory extends Loading {
   private void send(Export export, String word) {
     List<String> lines = new ArrayList<>(export.rows.stream().map(this::line).toList());
     Collections.shuffle(lines, random);
-    String header = List.of("", ",booking_date", WITH_IDS).get(columns.ordinal());
     String loadId =
         List.of("", " --load-id night" + export.night, " --load-id job").get(loadIds.ordinal());
-    load(file(header, lines.toArray(String[]::new)), "--outsiders" + loadId + " " + word);
+    load(
+        file(header(), lines.toArray(String[]::new)),
+        "--outsiders" + options + loadId + " " + word);
+  }
+
+  private String header() {
+    return List.of("", ",booking_date", WITH_IDS).get(columns.ordinal());
   }
 
   private String line(Payment row) {

@@ -17,6 +17,9 @@ import org.crosscut.client.ingest.Payments.Reach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Sends true payments night after night, as files, batches and streams, with corrections, change
@@ -69,6 +72,50 @@ class NightsModelTest {
           stories.add(() -> tell(title, story, JobStory::run));
         }
       }
+    }
+    assertAll(stories);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobsNightsMayComeAsBatchesOrAsAStream(JobStory.Columns columns) throws IOException {
+    for (int seed = 0; seed < 8 * SEEDS; seed++) {
+      boolean withOffsets = seed % 2 == 0;
+      JobStory story =
+          new JobStory(
+              columns, JobStory.LoadIds.NONE, false, false, new SplittableRandom(seed / 2));
+      tell("seed " + seed, story, job -> job.runAsFeed(withOffsets));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --id-scope day", " --id-scope account", " --id-scope source"})
+  void aJobWithIdsMayHaveAnyScopeSourceAndCorrect(String scope) throws IOException {
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      SplittableRandom random = new SplittableRandom(seed + scope.hashCode());
+      JobStory.LoadIds loadIds = JobStory.LoadIds.values()[random.nextInt(3)];
+      JobStory story =
+          new JobStory(
+              JobStory.Columns.IDS, loadIds, random.nextBoolean(), random.nextBoolean(), random);
+      story.options =
+          scope + (seed % 2 == 0 ? " --correct" : "") + (seed % 4 < 2 ? " --source s" : "");
+      tell("seed " + seed, story, JobStory::run);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "day", "account"})
+  void oneTablesChangesEndAlikeAsFilesAsBatchesAndAsAStream(String scope) {
+    List<Executable> stories = new ArrayList<>();
+    Map<String, Plot<TableStory>> plots =
+        Map.of(
+            "files", TableStory::asFiles,
+            "batches", story -> story.asFeed(false),
+            "stream", story -> story.asFeed(true));
+    for (int each = 0; each < 2 * SEEDS; each++) {
+      int seed = each;
+      plots.forEach((way, plot) ->
+          stories.add(() -> tell(way + ", seed " + seed, new TableStory(scope, seed), plot)));
     }
     assertAll(stories);
   }
