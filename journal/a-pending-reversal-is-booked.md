@@ -9,7 +9,8 @@
 **What failed.** The first try kept a mark for each new name that came as no payment. It changed nothing for pending rows, since the readers drop those before they are named.
 Keeping them would have their dates and accounts checked, and could refuse feeds that load today. Rows that were pending before an upgrade would still be unknown.
 
-**Cost.** In such a feed, an update that truly changes the sign or the direction, with no old image, leaves the old row, as in 0.5.
-Booking a pending receipt is still refused if another payer's has the same id, payee and amount.
+**Cost.** In such a feed, a true change of the sign left the old row. Booking a pending receipt was still refused if another payer's had the same id, payee and amount.
 
-**Tests.** `OtherNamesTest.anUpdateThatBooksAPendingReversalOrReturnRenamesNothing`, with the cost as a known bug beside it. `NamesModelTest` has the new rule.
+**Second fix.** A row that is dropped now [leaves a mark](updates-that-rename-a-payment.md) made from its cells as they are written, so nothing of it is checked. The exception above holds only beside a row that its stream did not show from the start.
+
+**Tests.** `OtherNamesTest.anUpdateThatBooksAPendingReversalOrReturnRenamesNothing` and `pendingRowsThatAreAlikeAreAllBooked`. `NamesModelTest` has the rule.

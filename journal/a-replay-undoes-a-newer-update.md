@@ -17,6 +17,9 @@ and a second pass applied a delete that the first had skipped. A deleted unknown
 Its test drew only histories that began with an insert, and replayed them once.
 
 **Cost.** A replay that is in order, and changes one id twice with no version or offsets, needs the header too. A voter that has just started catches up before it takes a batch.
-The marks are in the log, so they wait for level 3. An insert leaves no mark, so a lost update from before its own row's insert can still undo that.
+The marks are in the log, so they wait for level 3. Release 0.5 applies every update that is logged, and has no way to put one back.
+
+**Inserts** at first left no mark, so a lost delete or pending row took back a newer insert. Now an added row is marked against just those. Any other update from before it would have made the insert a conflict, so an insert and its update still need no header.
+An insert and its delete do. A file has no key to come again by, so the name records that a replay took it back.
 
 **Tests.** `RecoveryTest` has the histories of three changes, with the backup and the loss at each place, and follows the advice twice; `AfterALossTest`.

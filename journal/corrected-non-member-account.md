@@ -8,6 +8,10 @@
 
 **First try.** It missed a correction that came after the bank had joined, which the model found.
 
-**Cost and limit.** Two names for each receipt. One that was saved before level 3 has no record of its bank, and still doubles.
+**Cost.** Two names for each receipt.
 
-**Test.** `GuardsTest.aCorrectionOfANonMembersAccountReplacesTheReceiptInAnyOrder`, `RolesModelTest`.
+**Receipts from before level 3** have no second name. A voter now finds them by id, payee and amount, in a table of its own that it fills from its names (`EarlyReceipts`). It refuses the correction before it is logged, so this works at any level.
+It cannot replace the old row: that has no record of its bank, and may be another non-member's payment. The table takes one scan of the older names after each start, which the first correction for such a day waits for.
+With ids by account the payer is inside the digest, so those are not found.
+
+**Test.** `GuardsTest.aCorrectionOfANonMembersAccountReplacesTheReceiptInAnyOrder`, `RolesModelTest`, `EarlyReceiptsTest`.

@@ -8,4 +8,6 @@
 
 **Cost.** Until the loss is accepted, `--resume` also leaves out another payment under an id that was updated since the restore.
 
+**Its advice lost a correction (OE2),** as a tester of restores found. "Again with `--resume`" was read as in place of `--correct`, and the row then passed for such an insert. Without that option the two have the same bytes, so the advice now says to keep it.
+
 **Test.** `RecoveryTest.aLostFileWhoseInsertALaterOneHasUpdatedLoadsAsItsRefusalAdvises`.

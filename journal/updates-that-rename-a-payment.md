@@ -2,16 +2,20 @@
 
 **Found by** the fixers of the same fault in files, and of J10.
 
-**Cause.** The sign and the payer's bank are part of a name, and with ids by account the payer's account is too. The update was an unknown name, and was added.
+**Cause.** The sign, the payer's bank and the parts of the `id_scope` are in a name. The update was an unknown name, and was added.
 
-**Fix.** It is refused if the same id stands with the other sign, or with the same account here and the same amount. It cannot simply replace that row: a refund under its original's id, which was pending until this update, has the same bytes.
-Refusing every update of an unknown name would stop each feed that books pending rows. The check comes after the batch's last row, since a delete may follow.
+**First fix.** It is refused if the same id stands with the other sign, or with the same account here, amount and day. It cannot simply replace that row: a refund under its original's id, which was pending until this update, has the same bytes.
+The check comes after the batch's last row, since a delete may follow. This missed a change of both payer and amount, a change of the scope's day or account, and [any sign in a feed with a status and no versions](a-pending-reversal-is-booked.md).
 
-**Cost.** A third name for a non-member's receipt, in change feeds and with ids by account.
+**Second fix.** The bank now keeps two things about a change stream's batches. A row that is no payment leaves a mark, which the update that books it uses up (`AwaitedUpdates`). And a saved row records that its stream showed it from its insert on.
+Beside such a row, an update with neither a name nor a mark is refused more widely: for any other sign, and for another payer with the same amount or the same day. Under a scope, further names lead to the row with the same accounts on another day, or with the same other end, day and amount in another statement.
 
-**What stays.** With a status and no version, a change of sign [is not refused](a-pending-reversal-is-booked.md). An update that changes the payer and the amount at once looks like another bank's payment with the same id. A mirror that is renamed stays, and `reconcile` shows it.
+**Wrong guesses.** A mark that stayed would have excused every later rename of a row that was once pending. Applying the wider rule to all saved rows would have refused the reversals that were pending at an upgrade or in a snapshot file, and feeds that call every row an update.
 
-A receipt from before level 3 has only the name that its payer's account is hashed into. Finding it from another account takes 2³² lookups, or a scan of all names in the thread that applies the log. Neither was built.
-Refusing each correction of an unknown receipt on such a day would stop ordinary feeds at the upgrade.
+**Cost.** In a change stream, one more name for a non-member's receipt, for each pending or deleted row with no version, and for each of the scopes `day` and `account`.
+A stream that starts with no snapshot may be asked about an older payment's update, if a new payment has its id and account, and its amount or day.
 
-**Tests.** `OtherNamesTest`. `NamesModelTest` now follows the refusal's advice. `GuardsTest` has the early receipt as a known bug.
+**What stays.** A row from a file, or from before level 3, has only the first fix. The bank did not see what was pending beside it, so a changed sign and a booked reversal come with the same history and the same bytes. Refusing both was the first fix's own bug.
+An update that changes more at once, such as payer, amount and day, shares nothing but the id with its old row, as other banks' payments do. A mirror that is renamed stays, and `reconcile` shows it.
+
+**Tests.** `OtherNamesTest`, `NamesModelTest`. `NightsModelTest` checks that a table with look-alike pending rows is never refused as batches or as a stream.

@@ -1,0 +1,16 @@
+# An older file with updates undid later ones (KE1, OE1)
+
+**Found by** a tester of clients, and a tester of restores. Monday's change file was loaded again after Tuesday's, or for another bank that had been restored. Its updates applied again with exit 0, also under `--resume`.
+
+**Cause.** Only a row that conflicted was [checked for later corrections](file-again-after-corrections.md). An update never conflicts.
+
+**Fix.** A bank numbers the files that have updates, as they begin. Each saved row records how many of those are older than it, and a file's update leaves a newer row alone unless its version is higher.
+`ingest` then [refuses or notes it](a-file-that-undoes-a-correction.md), as for other rows. Under `--correct`, or in a replay after a loss, the file counts as the newest.
+
+**Not taken.** Skipping every corrected row of a known file would drop the updates of a killed load. A record that the load had ended would not help one that is finished after the next night's.
+
+**Cost.** Two or three bytes a name, once a bank has had such a file. It needs level 3, and a file that was first loaded at that level.
+
+**What stays.** A bank goes by the order in which files first reached it. If it missed all of Monday's and then got Tuesday's, Monday's counts as the newer there. Tuesday's then needs `--correct`.
+
+**Tests.** `OlderChangesTest`, and the table's changes in `NightsModelTest`.
