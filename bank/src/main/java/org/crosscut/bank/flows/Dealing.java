@@ -7,7 +7,7 @@ import java.util.Comparator;
  *
  * @param peer the place of the other end's bank, which may be this one
  * @param other that end's number in the ledger, unless this is a mirror
- * @param date its day, since 1970
+ * @param date its spell's first day, since 1970, by which both banks name it
  * @param payments as {@link PairDays#writePayments}
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -18,6 +18,7 @@ record Dealing(
     int other,
     int otherTag,
     int date,
+    Bulk bulk,
     int size,
     byte[] payments) {
   /** It follows from the cut alone. */
@@ -29,6 +30,13 @@ record Dealing(
           .thenComparingInt(Dealing::other)
           .thenComparing(Dealing::isIncoming);
 
+  /** The first and last date on which a good part of the money moved, unlike a test payment. */
+  record Bulk(int first, int last) {
+    int daysFrom(Bulk other) {
+      return Math.max(0, Math.max(first - other.last, other.first - last));
+    }
+  }
+
   /** What the links of one pair have in common. */
   record Pair(int account, boolean isIncoming, int peer, int other) {}
 
@@ -39,7 +47,7 @@ record Dealing(
   /** As the other end has it, if that is this bank's too. */
   Dealing turned(Directory directory) {
     return new Dealing(
-        other, !isIncoming, peer, account, directory.tag(account), date, size, payments);
+        other, !isIncoming, peer, account, directory.tag(account), date, bulk, size, payments);
   }
 
   /** A hash that both its banks compute alike. */

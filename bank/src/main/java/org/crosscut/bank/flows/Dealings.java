@@ -150,6 +150,7 @@ record Dealings(ShardSource cut, Directory directory, int newestDay) {
               other,
               isMirror ? other : directory.tag(other),
               days.firstDay() + days.day(link),
+              days.bulk(sums, link),
               days.size(link),
               payments.toArray());
       if (near) visitor.accept(dealing, isLast);

@@ -3,9 +3,9 @@ package org.crosscut.bank.flows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.protocol.outcome.Flow;
 
 /**
  * What the flow around a watched account leaves out.
@@ -13,9 +13,9 @@ import org.crosscut.protocol.outcome.Flow;
  * @param links the account's, of which the largest are {@code shown}
  * @param overQuota those shown that were not followed, for want of quota
  * @param unanswered those that were not followed, since the other bank did not or could not answer
- * @param isCutShort whether it had no room for more accounts, or a peer no quota for more links
+ * @param gaps what is missing further on
  */
-record Omissions(int links, int shown, int overQuota, int unanswered, boolean isCutShort) {
+record Omissions(int links, int shown, int overQuota, int unanswered, Set<Gap> gaps) {
   /** Empty if nothing is left out. */
   Optional<String> inWords() {
     List<String> sentences = new ArrayList<>();
@@ -33,20 +33,21 @@ record Omissions(int links, int shown, int overQuota, int unanswered, boolean is
           "Not followed further, since the other bank has no such payment under that date, or could not be asked: %d of the %d payments shown."
               .formatted(unanswered, shown));
     }
-    if (isCutShort)
-      sentences.add(
-          "The flow is cut off, since another bank's quota for answers is used up or the flow has %d accounts."
-              .formatted(Flow.MOST_ACCOUNTS));
+    gaps.forEach(gap -> sentences.add(gap.sentence()));
     return sentences.stream().reduce((first, second) -> first + " " + second);
   }
 
   void write(ByteWriter out) {
     out.writeVarInt(links).writeVarInt(shown).writeVarInt(overQuota).writeVarInt(unanswered);
-    out.writeBoolean(isCutShort);
+    out.writeByte(Gap.toBits(gaps));
   }
 
   static Omissions read(ByteReader in) {
     return new Omissions(
-        in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readBoolean());
+        in.readVarInt(),
+        in.readVarInt(),
+        in.readVarInt(),
+        in.readVarInt(),
+        Gap.ofBits(in.readByte()));
   }
 }

@@ -147,6 +147,20 @@ final class PairDays {
     return spellDays[links[link]] - firstDay;
   }
 
+  Dealing.Bulk bulk(DaySums batch, int link) {
+    int start = spellDays[links[link]];
+    int first = start + SPELL_DAYS - 1;
+    int last = start;
+    for (int at = batch.firstSum(pair(link)); at < batch.firstSum(pair(link) + 1); at++) {
+      int day = batch.day(at);
+      if (day < start || day >= start + SPELL_DAYS) continue;
+      if (JUMP * batch.amount(at).doubleValue() < amounts[links[link]]) continue;
+      first = Math.min(first, day);
+      last = day;
+    }
+    return new Dealing.Bulk(first, last);
+  }
+
   int size(int link) {
     return Sizes.of(amounts[links[link]]);
   }

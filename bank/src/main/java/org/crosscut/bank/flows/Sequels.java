@@ -3,142 +3,166 @@ package org.crosscut.bank.flows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import org.crosscut.bank.flows.Crowds.Crowd;
+import org.crosscut.bank.flows.Crowds.Kind;
+import org.crosscut.base.Parallel;
 
 /**
- * The links that best continue one, each of another pair. It sees all links of the account twice,
- * first to count them, so that none is dropped before it has been judged.
+ * The links that best continue one, each of another pair. The account's links are read twice: to
+ * count their kinds, which are then judged, and to fetch a few of the best kinds. So no question
+ * costs anything for each link.
  */
 final class Sequels {
   /** Added to each joint, since near a watched account less is reason enough. */
   private static final int LENT_POINTS = Scoring.points(1);
 
-  private static final int COARSE_STEP = Sizes.STEPS_A_DOUBLING / 4;
+  private static final int NO_JOINT = Integer.MIN_VALUE;
 
-  private record Claim(Dealing link, int points) {}
+  /** The pairs that lead back, one in each direction. They continue nothing. */
+  private static final int PAIRS_BACK = 2;
 
-  private record Kind(boolean isIncoming, int date, int size) {}
+  private record Claim(Kind kind, Crowds.Count count, int points) {
+    static final Comparator<Claim> BEST_FIRST =
+        Comparator.comparingInt((Claim one) -> -one.points)
+            .thenComparingInt(one -> -one.kind.size())
+            .thenComparingInt(one -> -one.kind.bulk().first())
+            .thenComparingInt(one -> -one.kind.bulk().last())
+            .thenComparing(one -> one.kind.isIncoming());
+  }
 
-  /**
-   * The links in one direction near a day.
-   *
-   * @param alike those of roughly one size that could pass on, or have brought, that day's money
-   * @param equal those of them whose sizes are close
-   */
-  private record Crowd(int near, int alike, int equal) {}
+  private record Place(int account, Kind kind) {}
 
   private final Dealing from;
   private final int most;
-  private final boolean standsForItsPair;
-  private final List<Dealing> starts = new ArrayList<>();
-  private final Map<Kind, Integer> counts = new HashMap<>();
-  private final Map<Kind, Crowd> crowds = new HashMap<>();
-  private final NavigableSet<Claim> best =
-      new TreeSet<>(
-          Comparator.comparingInt((Claim claim) -> -claim.points)
-              .thenComparing(Claim::link, Dealing.LARGEST_FIRST));
+  private final Set<Kind> starts = ConcurrentHashMap.newKeySet();
 
-  /** A watched account's link stands for all of its pair's. */
-  Sequels(Dealing from, int most, boolean standsForItsPair) {
+  /** The links of each of the best kinds, which questions share. */
+  private final List<NavigableSet<Dealing>> best = new ArrayList<>();
+
+  private boolean hasUnaskable;
+
+  private Sequels(Dealing from, int most) {
     this.from = from;
     this.most = most;
-    this.standsForItsPair = standsForItsPair;
-    starts.add(from);
+    starts.add(Kind.of(from));
   }
 
-  /** Each one's links, the best first. */
-  static List<List<Dealing>> find(Dealings dealings, List<Sequels> all, Predicate<Dealing> canAsk) {
-    Map<Integer, List<Sequels>> at =
-        all.stream()
-            .filter(one -> one.most > 0)
-            .collect(Collectors.groupingBy(one -> one.from.account()));
-    dealings.visit(
+  /**
+   * Those of each link.
+   *
+   * @param cut as {@link Dealings#visit}
+   * @param standForPairs whether each stands for all links of its pair, as a watched account's does
+   */
+  static List<Sequels> find(
+      BiConsumer<Set<Integer>, Dealings.Visitor> cut,
+      List<Dealing> links,
+      int most,
+      boolean standForPairs,
+      Predicate<Dealing> canAsk) {
+    List<Sequels> all = links.stream().map(link -> new Sequels(link, most)).toList();
+    Map<Integer, Crowds> at = new HashMap<>();
+    Map<Dealing.Pair, List<Sequels>> ofPair = new HashMap<>();
+    for (Sequels one : all) {
+      at.computeIfAbsent(one.from.account(), _ -> new Crowds());
+      if (standForPairs) ofPair.computeIfAbsent(one.from.pair(), _ -> new ArrayList<>()).add(one);
+    }
+    cut.accept(
         at.keySet(),
-        (link, _) -> at.getOrDefault(link.account(), List.of()).forEach(one -> one.count(link)));
-    dealings.visit(
+        (link, isLast) -> {
+          Objects.requireNonNull(at.get(link.account())).add(link, isLast, canAsk.test(link));
+          ofPair.getOrDefault(link.pair(), List.of()).forEach(one -> one.starts.add(Kind.of(link)));
+        });
+    Map<Place, NavigableSet<Dealing>> wanted = new ConcurrentHashMap<>();
+    Parallel.forEach(
+        all.size(),
+        i -> all.get(i).choose(Objects.requireNonNull(at.get(links.get(i).account())), wanted));
+    cut.accept(
         at.keySet(),
         (link, _) -> {
-          if (canAsk.test(link))
-            at.getOrDefault(link.account(), List.of()).forEach(one -> one.judge(link));
+          NavigableSet<Dealing> kept = wanted.get(new Place(link.account(), Kind.of(link)));
+          if (kept == null || !canAsk.test(link)) return;
+          synchronized (kept) {
+            kept.add(link);
+            if (kept.size() > most + 1 + PAIRS_BACK) kept.pollLast();
+          }
         });
-    return all.stream().map(Sequels::links).toList();
+    return all;
   }
 
-  private synchronized List<Dealing> links() {
-    return best.stream().map(Claim::link).toList();
+  /** The best first. One over the most says that some are left out. */
+  List<Dealing> links() {
+    Set<Dealing.Pair> seen = new HashSet<>();
+    return best.stream()
+        .flatMap(Set::stream)
+        .filter(link -> link.peer() != from.peer() || link.otherTag() != from.otherTag())
+        .filter(link -> seen.add(link.pair()))
+        .limit(most + 1L)
+        .toList();
   }
 
-  private synchronized void count(Dealing link) {
-    counts.merge(new Kind(link.isIncoming(), link.date(), coarse(link.size())), 1, Integer::sum);
-    if (standsForItsPair && link.pair().equals(from.pair()) && link.date() != from.date()) {
-      starts.add(link);
+  /** Whether a link continues it whose other bank cannot be asked. */
+  boolean hasUnaskable() {
+    return hasUnaskable;
+  }
+
+  private void choose(Crowds crowds, Map<Place, NavigableSet<Dealing>> wanted) {
+    List<Claim> claims = new ArrayList<>();
+    for (Map.Entry<Kind, Crowds.Count> kind : crowds.kinds()) {
+      int points = NO_JOINT;
+      for (Kind start : starts) points = Math.max(points, points(start, kind.getKey(), crowds));
+      if (points == NO_JOINT) continue;
+      claims.add(new Claim(kind.getKey(), kind.getValue(), points));
+      hasUnaskable |= kind.getValue().unaskable() > 0;
+    }
+    claims.sort(Claim.BEST_FIRST);
+    int pairs = 0;
+    for (Claim claim : claims) {
+      if (pairs > most + PAIRS_BACK) break;
+      pairs += claim.count.pairs();
+      best.add(
+          wanted.computeIfAbsent(
+              new Place(from.account(), claim.kind), _ -> new TreeSet<>(Dealing.LARGEST_FIRST)));
     }
   }
 
-  private static int coarse(int size) {
-    return size - size % COARSE_STEP;
-  }
-
-  private synchronized void judge(Dealing link) {
-    if (link.peer() == from.peer() && link.otherTag() == from.otherTag()) return;
-    int points = starts.stream().mapToInt(start -> points(start, link)).max().orElseThrow();
-    if (points <= 0) return;
-    best.add(new Claim(link, points));
-    best.stream()
-        .filter(claim -> claim.link.pair().equals(link.pair()))
-        .skip(1)
-        .toList()
-        .forEach(best::remove);
-    if (best.size() > most) best.pollLast();
-  }
-
-  /** For their joint. Money that is passed on in a like amount always has some. */
-  private int points(Dealing start, Dealing next) {
-    int days = next.date() - start.date();
-    if (Math.abs(days) > Scoring.MOST_DAYS_APART) return 0;
-    Crowd crowd =
-        crowds.computeIfAbsent(
-            new Kind(next.isIncoming(), start.date(), coarse(next.size())), this::crowd);
+  /** For their joint. Money that is passed on in a like amount always makes one, even with none. */
+  private int points(Kind start, Kind next, Crowds crowds) {
+    int days = next.bulk().daysFrom(start.bulk());
+    if (days > Scoring.MOST_DAYS_APART) return NO_JOINT;
+    Crowd crowd = crowds.like(next, start.bulk());
     int apart = apart(start, next, 1);
     int turn = 0;
     if (start.isIncoming() != next.isIncoming()) {
-      turn = (start.isIncoming() ? days : -days) < 0 ? -1 : 1;
+      turn = next.isInTurnWith(start.bulk()) ? 1 : -1;
       // The money may have been split among them, or gathered from them.
       apart =
           Math.min(
-              apart, Math.min(apart(start, next, crowd.equal), apart(start, next, crowd.alike)));
+              apart,
+              Math.min(apart(start, next, crowd.equal()), apart(start, next, crowd.alike())));
     }
-    if (!Scoring.areRoughlyAlike(apart)) return 0;
+    // Or among only some, while the others carry other money. That is at best a rough match.
+    for (int parts = 2; turn == 1 && parts <= Math.min(crowd.alike(), most); parts++) {
+      apart = Math.min(apart, Math.max(apart(start, next, parts), Scoring.ROUGHLY_ALIKE));
+    }
+    if (!Scoring.areRoughlyAlike(apart)) return NO_JOINT;
     int points =
-        Scoring.MAIN.joint(turn, apart, Math.abs(days))
+        Scoring.MAIN.joint(turn, apart, days)
             + LENT_POINTS
-            - Scoring.points(Scoring.MAIN.crowding(crowd.near));
-    return turn == 1 ? Math.max(points, 1) : points;
+            - Scoring.points(Scoring.MAIN.crowding(crowd.near()));
+    return turn == 1 || points > 0 ? points : NO_JOINT;
   }
 
-  private static int apart(Dealing whole, Dealing part, int parts) {
+  private static int apart(Kind whole, Kind part, int parts) {
     return Math.abs(part.size() + Sizes.of(parts) - Sizes.of(1) - whole.size());
-  }
-
-  private Crowd crowd(Kind around) {
-    int near = 0;
-    int alike = 0;
-    int equal = 0;
-    for (Map.Entry<Kind, Integer> count : counts.entrySet()) {
-      Kind kind = count.getKey();
-      if (kind.isIncoming != around.isIncoming
-          || Math.abs(kind.date - around.date) > Scoring.MOST_DAYS_APART) continue;
-      near += count.getValue();
-      if (kind.isIncoming ? kind.date > around.date : kind.date < around.date) continue;
-      int apart = Math.abs(kind.size - around.size);
-      if (Scoring.areRoughlyAlike(apart)) alike += count.getValue();
-      if (apart <= COARSE_STEP) equal += count.getValue();
-    }
-    return new Crowd(near, Math.max(1, alike), Math.max(1, equal));
   }
 }

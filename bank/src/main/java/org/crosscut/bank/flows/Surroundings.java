@@ -1,17 +1,17 @@
 package org.crosscut.bank.flows;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
@@ -47,7 +47,7 @@ final class Surroundings {
   /** Every {@link Tracing.Step#pair} of each account that the tracing reached. */
   private final Map<Key, List<Integer>> ways = new HashMap<>();
 
-  private boolean isCutShort;
+  private final Set<Gap> gaps = EnumSet.noneOf(Gap.class);
 
   /** {@code links} are the account's, the largest first. */
   Surroundings(
@@ -108,13 +108,13 @@ final class Surroundings {
   }
 
   private void goOn(Tracing.Step step, Queue<Tracing.Step> open) {
-    isCutShort |= step.isCutShort();
+    gaps.addAll(step.gaps());
     ways.computeIfAbsent(keyOf(step), _ -> new ArrayList<>()).add(step.pair());
     Tracing.Visit here = tracing.visit(step);
     for (int i = 0; i < step.onward().size(); i++) {
       Tracing.Branch branch = step.onward().get(i);
       if (nodes.size() == Flow.MOST_ACCOUNTS && !nodes.containsKey(keyOf(branch.next()))) {
-        isCutShort = true;
+        gaps.add(Gap.QUOTA);
         continue;
       }
       int next = node(keyOf(branch.next()));
@@ -144,8 +144,8 @@ final class Surroundings {
         Optional.ofNullable(link));
   }
 
-  boolean isCutShort() {
-    return isCutShort;
+  Set<Gap> gaps() {
+    return gaps;
   }
 
   Collection<Integer> ownAccounts() {
@@ -156,26 +156,17 @@ final class Surroundings {
     return nodes.keySet().stream().map(Key::bank).toList();
   }
 
-  /**
-   * A lasting hash for each account. One with no tag here goes by a pair that leads to it: that
-   * which it went by before, if it can.
-   */
-  long[] members(LongSet before) {
-    return nodes.keySet().stream()
-        .mapToLong(key -> {
-          int bank = spec.numberOf(key.bank);
-          Integer tag = tags.get(key);
-          if (tag != null) return Hashing.mix(bank, 1, tag);
-          List<Long> names =
-              Objects.requireNonNull(ways.get(key)).stream()
-                  .map(way -> Hashing.mix(bank, 0, way))
-                  .toList();
-          return names.stream()
-              .filter(name -> before.contains((long) name))
-              .findFirst()
-              .orElse(names.getFirst());
-        })
-        .toArray();
+  /** Lasting hashes for each account: of its tag, if known here, and each pair that leads to it. */
+  List<List<Long>> names() {
+    return nodes.keySet().stream().map(this::names).toList();
+  }
+
+  private List<Long> names(Key key) {
+    int bank = spec.numberOf(key.bank);
+    List<Long> names = new ArrayList<>();
+    if (tags.get(key) instanceof Integer tag) names.add(Hashing.mix(bank, 1, tag));
+    ways.getOrDefault(key, List.of()).forEach(way -> names.add(Hashing.mix(bank, 0, way)));
+    return names.stream().distinct().toList();
   }
 
   /** Its score is the logarithm of its account's largest link. */

@@ -88,13 +88,14 @@ final class WatchedAccounts {
               one.shown.size(),
               overQuota,
               one.shown.size() - followed - overQuota,
-              flow.isCutShort());
+              flow.gaps());
       long account = RingMemory.hash(one.id);
       found.add(
           new WatchedFlows.Found(
               flow.asFlow(),
               flow.asCase(ids, days),
-              new WatchedFlows.Entry(account, flow.members(past.membersAround(account)), omitted)));
+              new WatchedFlows.Entry(
+                  account, past.rosterAround(account).next(flow.names()), omitted)));
     }
     return found;
   }

@@ -1,7 +1,6 @@
 package org.crosscut.bank.flows;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Flows = ranksBefore:varint {@link FlowTable table}:bytes (account:zigzag members:longs {@link Omissions})*
+ *         [(aliases:longs)*]       each list has one for each entry
  * </pre>
  *
  * @param ranksBefore how many flows the hub lists
@@ -35,7 +35,7 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
 
   /** The account, by {@link org.crosscut.bank.rings.RingMemory#hash}, and its flow's members. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Entry(long account, long[] members, Omissions omitted) {}
+  record Entry(long account, Roster roster, Omissions omitted) {}
 
   /** One of tonight's. */
   record Found(Flow flow, FlowCase evidence, Entry entry) {}
@@ -55,11 +55,12 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
         entries.subList(0, listings.size()));
   }
 
-  LongSet membersAround(long account) {
-    return LongOpenHashSet.toSet(
-        entries.stream()
-            .filter(one -> one.account == account)
-            .flatMapToLong(one -> Arrays.stream(one.members)));
+  Roster rosterAround(long account) {
+    return entries.stream()
+        .filter(one -> one.account == account)
+        .map(Entry::roster)
+        .findFirst()
+        .orElse(Roster.EMPTY);
   }
 
   /** What follows from those that were {@link #remembered} after the round {@code since}. */
@@ -74,7 +75,10 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
           at < 0
               ? Trail.begin(new Trail.Night(round, null), number)
               : continued(
-                  unlisted.remove(at), earlier.remove(at).members, one.entry.members, since));
+                  unlisted.remove(at),
+                  earlier.remove(at).roster.members(),
+                  one.entry.roster.members(),
+                  since));
     }
     return new WatchedFlows(
         ranksAtHub,
@@ -94,8 +98,9 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
     if (entries.isEmpty()) return new byte[0];
     ByteWriter out = new ByteWriter().writeVarInt(ranksBefore).writeBytes(table.encode());
     for (Entry entry : entries) {
-      entry.omitted.write(out.writeSignedVarLong(entry.account).writeLongs(entry.members));
+      entry.omitted.write(out.writeSignedVarLong(entry.account).writeLongs(entry.roster.members()));
     }
+    entries.forEach(entry -> out.writeLongs(entry.roster.aliases()));
     return out.toArray();
   }
 
@@ -104,8 +109,14 @@ record WatchedFlows(int ranksBefore, FlowTable table, List<Entry> entries) {
     ByteReader in = new ByteReader(bytes);
     WatchedFlows flows =
         new WatchedFlows(in.readVarInt(), FlowTable.decode(in.readBytes()), new ArrayList<>());
-    while (in.remaining() > 0) {
-      flows.entries.add(new Entry(in.readSignedVarLong(), in.readLongs(), Omissions.read(in)));
+    for (int left = flows.table.known(0).size(); left > 0; left--) {
+      flows.entries.add(
+          new Entry(
+              in.readSignedVarLong(), new Roster(in.readLongs(), new long[0]), Omissions.read(in)));
+    }
+    if (in.remaining() > 0) {
+      flows.entries.replaceAll(one ->
+          new Entry(one.account, new Roster(one.roster.members(), in.readLongs()), one.omitted));
     }
     return flows;
   }

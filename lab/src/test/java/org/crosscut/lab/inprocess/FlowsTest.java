@@ -43,6 +43,7 @@ import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.protocol.outcome.FlowTable;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -400,6 +401,140 @@ class FlowsTest extends Rounds {
     weeks.pay(at(2, 1 - first), at(2, 2), 1e10, LAST_DAY - 1);
     round();
     assertEquals(0, file(0).watchedFlows().trails().getFirst().joined());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aMulesRunsForOthersHideNoSplit(int daysBetween) {
+    for (int run = 0; run < 4; run++) {
+      int day = LAST_DAY - 10 + run * daysBetween;
+      weeks.pay(run == 0 ? at(0, 0) : at(3, run), at(1, 0), 4e10, day);
+      for (int n = 1; n <= 4; n++)
+        weeks.pay(at(1, 0), at(run == 0 ? 0 : 2, 4 * run + n), 1e10, day + 1);
+    }
+    watchlists = _ -> ids(List.of(at(0, 0)));
+    assertEquals(4, paymentsOf(1e10, around(at(0, 0), round())));
+  }
+
+  @Test
+  void testPaymentsHideNoSplitAndNoGather() {
+    int day = LAST_DAY - 10;
+    weeks.pay(at(0, 0), at(1, 0), 4e10, day);
+    weeks.pay(at(1, 1), at(0, 1), 1, day - 1);
+    weeks.pay(at(1, 1), at(0, 1), 4e10, day + 1);
+    for (int n = 0; n < 4; n++) {
+      weeks.pay(at(1, 0), at(0, 10 + n), 1, day - 1);
+      weeks.pay(at(1, 0), at(0, 10 + n), 1e10, day + 1);
+      weeks.pay(at(0, 20 + n), at(1, 1), 1e10, day);
+    }
+    watchlists = _ -> ids(List.of(at(0, 0), at(0, 1)));
+    FlowTable atHub = round();
+    assertEquals(4, paymentsOf(1e10, around(at(0, 0), atHub)));
+    assertEquals(4, paymentsOf(1e10, around(at(0, 1), atHub)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void deadEndsLeaveTheirAllowanceToOthersAndAFlowSaysWhenItIsUsedUp(int mulesBank) {
+    int day = LAST_DAY - 10;
+    int mule = at(mulesBank, 50);
+    weeks.pay(at(0, 0), mule, 4e10, day);
+    IntStream.range(0, 4).forEach(n -> weeks.pay(mule, at(2 + n % 2, n), 1e10, day + 1));
+    IntStream.range(0, 20)
+        .forEach(n -> weeks.pay(n < 6 ? at(2, 0) : at(3, 1), at(0, 100 + n), 1e9, day + 2));
+    followOnlyTheLargestPayment();
+    assertEquals(20, paymentsOf(1e9, around(at(0, 0), round())));
+    assertFalse(omitted().contains("at most 24"), omitted());
+
+    weeks.pay(at(3, 1), at(0, 120), 1e9, day + 2);
+    assertEquals(20, paymentsOf(1e9, around(at(0, 0), round())));
+    assertTrue(omitted().contains("at most 24"), omitted());
+  }
+
+  @Test
+  void aFlowSaysThatAnAccountHasMoreOnwardPaymentsThanItShows() {
+    weeks.pay(at(0, 0), at(1, 0), 17e9, LAST_DAY - 5);
+    IntStream.range(0, 17).forEach(n -> weeks.pay(at(1, 0), at(2, n), 1e9, LAST_DAY - 4));
+    followOnlyTheLargestPayment();
+    assertEquals(16, paidByLargestPayee(around(at(0, 0), round())));
+    assertTrue(omitted().contains("16 at one account"), omitted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlowSaysThatTheNextBankDidNotConfirmAnOnwardPayment(boolean takesPart) {
+    int payee = at(2, 0);
+    weeks.pay(at(0, 0), at(1, 0), 1e10, LAST_DAY - 5);
+    weeks.pay(at(1, 0), payee, 1e10, LAST_DAY - 4);
+    followOnlyTheLargestPayment();
+    List<String> watched = watchlists.apply(0);
+    if (takesPart) isSent = (bank, p) -> bank != 2 || p.payee() != payee;
+    else watchlists = bank -> bank == 2 ? null : watched;
+    assertEquals(0, paidByLargestPayee(around(at(0, 0), round())));
+    assertTrue(omitted().contains("the next bank"), omitted());
+  }
+
+  @Test
+  void aChainThatClosesIntoACycleOrOpensKeepsItsMembers() {
+    for (int n = 0; n < 2; n++) {
+      weeks.pay(at(0, n), at(1, n), 1e10, LAST_DAY - 5);
+      weeks.pay(at(1, n), at(2, n), 1e10, LAST_DAY - 4);
+    }
+    weeks.pay(at(2, 1), at(0, 1), 9e9, LAST_DAY - 3);
+    followOnlyTheLargestPayment();
+    round();
+    weeks.pay(at(2, 0), at(0, 0), 9e9, LAST_DAY - 3);
+    weeks.pay(at(2, 1), at(0, 1), -9e9, LAST_DAY - 3);
+    round();
+    assertEquals(
+        List.of(0, 0),
+        file(0).watchedFlows().trails().stream().limit(2).map(t -> t.joined() + t.left()).toList());
+  }
+
+  @Test
+  @KnownBug("a distant account that only other pairs now reach counts as left and joined")
+  void aDistantAccountStaysAMemberWhenOnlyAnotherPairLeadsToIt() {
+    weeks.pay(at(0, 0), at(1, 0), 2e10, LAST_DAY - 5);
+    IntStream.range(0, 2).forEach(n -> weeks.pay(at(1, 0), at(2, n), 1e10, LAST_DAY - 4));
+    weeks.pay(at(2, 0), at(3, 0), 1e10, LAST_DAY - 3);
+    followOnlyTheLargestPayment();
+    round();
+    weeks.pay(at(2, 0), at(3, 0), -1e10, LAST_DAY - 3);
+    weeks.pay(at(2, 1), at(3, 0), 1e10, LAST_DAY - 3);
+    round();
+    assertEquals(0, file(0).watchedFlows().trails().getFirst().joined());
+  }
+
+  @Test
+  @KnownBug("the banks that a watched account deals with can tell that it is watched")
+  void aCounterpartysBankHearsTheSameWhetherOrNotAnAccountIsWatched() {
+    weeks.pay(at(0, 0), at(1, 0), 1e10, LAST_DAY - 5);
+    Predicate<Switchboard.Message> isHeard = m -> isOfFlows(m) && m.from() == 0 && m.to() == 1;
+    round();
+    Map<String, ByteBuffer> unwatched = bodies(links, isHeard);
+    last = null;
+    rounds = 0;
+    watchlists = _ -> ids(List.of(at(0, 0)));
+    round();
+    assertEquals(unwatched, bodies(links, isHeard));
+  }
+
+  /** Of each of the first bank's first accounts, since together they use up its quota. */
+  private void followOnlyTheLargestPayment() {
+    IntStream.range(2, 40).forEach(n -> weeks.pay(at(0, n), at(1, 200 + n), 1e7, LAST_DAY - 5));
+    List<String> watched = ids(IntStream.range(0, 40).mapToObj(n -> at(0, n)).toList());
+    watchlists = _ -> watched;
+  }
+
+  private String omitted() {
+    return file(0).omittedAround(Dataset.accountName(at(0, 0))).orElse("");
+  }
+
+  private static long paymentsOf(double amount, FlowCase flow) {
+    return flow.arrows().stream()
+        .flatMap(arrow -> arrow.payments().stream())
+        .filter(paid -> paid.amount().doubleValue() == amount)
+        .count();
   }
 
   private static long paidByLargestPayee(FlowCase flow) {
