@@ -14,3 +14,10 @@ Keeping them would have their dates and accounts checked, and could refuse feeds
 **Second fix.** A row that is dropped now [leaves a mark](updates-that-rename-a-payment.md) made from its cells as they are written, so nothing of it is checked. The exception above holds only beside a row that its stream did not show from the start.
 
 **Tests.** `OtherNamesTest.anUpdateThatBooksAPendingReversalOrReturnRenamesNothing` and `pendingRowsThatAreAlikeAreAllBooked`. `NamesModelTest` has the rule.
+**Tests.** `OtherNamesTest.anUpdateThatBooksAPendingReversalOrReturnRenamesNothing`, with the cost as a known bug beside it. `NamesModelTest` has the new rule.
+
+## In a file (KE4)
+
+A tester of clients found three such refusals in `ingest`. Two are fixed: an update renames no row that is inserted after it, and the `D` of a failed row is no debit.
+A file that books an earlier file's pending reversal is still refused, until `--as-new`. The bank and the file hold just what they would if the update had changed the payment's sign, so to accept it would trade a refusal for a wrong sum.
+A fix needs files to send their pending rows, and was not built. `ChangeFeedsTest` has all three.

@@ -7,3 +7,9 @@
 **Fix.** The feed has the members, and names a row by `NameParts`, as the bank does. A late image deletes nothing if only a non-member's account differs, and no such delete is sent as a correction.
 
 **Test.** `RecordsTest.aLateOldImageDeletesNoRowThatHasKeptItsName`.
+
+## In a file (KE7)
+
+A tester of clients corrected the paying account of a non-member's receipt. The reader saw two names and sent a delete, which the bank followed to the updated row, by the payer's bank.
+Leaving the delete out would keep both rows where the receipt is from before level 3. So it is sent under a bank's name that leads nowhere, and takes back only what its own account paid, in any order.
+The test is `ChangeFeedsTest.aReceiptsOldImageTakesBackOnlyWhatItsOwnAccountPaid`.

@@ -38,7 +38,7 @@ final class Images {
    * @param unsaved the records just before it
    */
   void pair(Item item, List<Item> unsaved, Rules rules) {
-    if (!isImage(item)) return;
+    if (!isChange(item)) return;
     Updates updates = open.get(item.record.partition());
     if (updates == null) {
       updates = readBefore(item.record, rules);
@@ -47,8 +47,8 @@ final class Images {
     updates.see(item, unsaved);
   }
 
-  private static boolean isImage(Item item) {
-    return item.oldImage != null || item.facts().change() == Change.UPDATE;
+  private static boolean isChange(Item item) {
+    return item.oldImage != null || item.facts().change() != Change.NONE;
   }
 
   /**
@@ -68,7 +68,7 @@ final class Images {
               new Stretch(new OffsetAndMetadata(from), first.offset())),
           record -> {
             Item item = reader.read(record);
-            if (isImage(item)) updates.see(item, List.of());
+            if (isChange(item)) updates.see(item, List.of());
           });
     }
     return updates;

@@ -2,6 +2,7 @@ package org.crosscut.kafka;
 
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.LoneRows.Judged;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,10 @@ final class Item {
   boolean dependsOnOrder(boolean allCorrect) {
     return hasId()
         && (facts().version() == Facts.NO_VERSION || mayBeDebit)
-        && (allCorrect || facts().corrects() || !facts().payment());
+        && (allCorrect
+            || facts().corrects()
+            || !facts().payment()
+            || facts().change() == Change.INSERT);
   }
 
   Facts facts() {

@@ -5,10 +5,13 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.LoneRows.Judged;
+import org.crosscut.ledger.rows.RowVersions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Updates {
   static final int MOST_OFFSETS_APART = 10_000;
 
+  private static final int MOST_VERSIONS = 64;
+
   private record Key(String id, long version) {}
+
+  /** One id's images, of which the latest is at this offset. */
+  private record Versions(long offset, RowVersions<List<String>, Item> images) {}
 
   /** What the images of one name have shown. */
   private static final class Name {
@@ -52,14 +60,7 @@ final class Updates {
       balance = Math.max(balance - 1, isLate ? 0 : -1);
       tookOver &= balance > 0 || !isLate;
       unpaired = false;
-      if (balance < (tookOver ? 1 : 0)) {
-        // Without the record's bytes, since it may be kept.
-        delete =
-            new Item(
-                new ConsumerRecord<>(
-                    record.topic(), record.partition(), record.offset(), new byte[0], new byte[0]));
-        delete.row = image;
-      }
+      if (balance < (tookOver ? 1 : 0)) delete = deleteOf(image, record);
     }
 
     private static List<String> contentOf(Judged image) {
@@ -72,15 +73,65 @@ final class Updates {
   /** Both are in the order of their latest images. */
   private final SequencedMap<Key, SequencedMap<List<String>, Name>> open = new LinkedHashMap<>();
 
+  private final SequencedMap<String, Versions> versionsById = new LinkedHashMap<>();
+  private final Overwrites overwrites = new Overwrites();
+
+  /** Without the record's bytes, since it may be kept. */
+  private static Item deleteOf(Judged image, ConsumerRecord<?, ?> record) {
+    Item delete =
+        new Item(
+            new ConsumerRecord<>(
+                record.topic(), record.partition(), record.offset(), new byte[0], new byte[0]));
+    delete.row = image;
+    return delete;
+  }
+
   /** See {@link Images#pair}. */
   void see(Item item, List<Item> unsaved) {
     Judged image = item.oldImage == null ? item.row : item.oldImage;
     if (image == null || image.facts() == null) return;
+    Facts facts = image.facts();
+    if (facts.change() != Change.UPDATE && facts.change() != Change.OLD_IMAGE) {
+      overwrites.see(item);
+      return;
+    }
+    pairInOneVersion(item, image, facts, unsaved);
+    if (facts.version() != Facts.NO_VERSION && item.problem == null)
+      pairAcrossVersions(item, image, facts, unsaved);
+  }
+
+  private void pairAcrossVersions(Item item, Judged image, Facts facts, List<Item> unsaved) {
+    long offset = item.record.offset();
+    while (!versionsById.isEmpty()
+        && versionsById.firstEntry().getValue().offset < offset - MOST_OFFSETS_APART) {
+      versionsById.pollFirstEntry();
+    }
+    Versions known = versionsById.get(facts.id());
+    RowVersions<List<String>, Item> versions = known == null ? new RowVersions<>() : known.images;
+    versionsById.putLast(facts.id(), new Versions(offset, versions));
+    if (item.oldImage == null) {
+      versions.addNew(image.name(), facts.version());
+    } else {
+      versions.addOld(image.name(), facts.version(), deleteOf(image, item.record));
+    }
+    List<Item> deletes = versions.takeRenamed();
+    versions.keepHighest(MOST_VERSIONS);
+    if (deletes.isEmpty()) return;
+    Item first =
+        unsaved.reversed().stream()
+            .filter(each -> item.oldImage != null && each.facts().id().equals(facts.id()))
+            .findFirst()
+            .filter(each -> each.facts().version() > facts.version())
+            .orElse(item);
+    first.renamed = Stream.concat(deletes.stream(), first.renamed.stream()).toList();
+  }
+
+  private void pairInOneVersion(Item item, Judged image, Facts facts, List<Item> unsaved) {
     long oldest = item.record.offset() - MOST_OFFSETS_APART;
     while (!open.isEmpty() && open.firstEntry().getValue().lastEntry().getValue().offset < oldest) {
       open.pollFirstEntry();
     }
-    Key key = new Key(image.facts().id(), image.facts().version());
+    Key key = new Key(facts.id(), facts.version());
     SequencedMap<List<String>, Name> names = open.getOrDefault(key, new LinkedHashMap<>(2));
     open.putLast(key, names);
     names.values().removeIf(each -> each.offset < oldest);

@@ -332,6 +332,55 @@ class RecordsTest extends OnABroker {
   }
 
   @Test
+  void anOldImageMayHaveALowerVersionThanItsUpdate() {
+    Command command = new Command(scene, "bumped", 1);
+    command.header = "from_bank,from_account,to_bank,to_account,amount,tx_id,version,__$operation";
+    command.send(
+        "a,x,b,y,100,bumped,1,2",
+        "a,x,b,y,100,bumped,1,3",
+        "a,x,b,y,101,bumped,2,4",
+        "a,x,b,y,101,bumped,2,3");
+    command.once();
+    command.send("b,y,a,x,90,bumped,3,4");
+    command.once();
+    assertEquals(before.cents(), scene.books().cents());
+    command.send("a,x,b,y,7,bumped,4,4", "b,y,a,x,90,bumped,3,3");
+    command.once();
+    assertEquals(Map.of(), scene.deadLetters("bumped"));
+    assertEquals(before.cents() + 700, scene.books().cents());
+  }
+
+  @Test
+  void anInsertBeatsTheDeleteOfItsCommitInATableWithVersionsOfItsOwn() {
+    Command command = new Command(scene, "overwritten", 1);
+    String row = "'amount':1,'tx_id':'over','version':1,'_change_type':'%s','_commit_version':%d";
+    command.send(json(row.formatted("insert", 5)), json(row.formatted("insert", 6)));
+    command.once();
+    command.send(json(row.formatted("delete", 6)));
+    command.once();
+    assertEquals(before.plus(1, 100), scene.books());
+    command.send(json(row.formatted("delete", 7)), json(row.formatted("insert", 7)));
+    command.once();
+    assertEquals(before.plus(1, 100), scene.books());
+    command.send(json(row.formatted("delete", 8)));
+    command.once();
+    assertEquals(before, scene.books());
+  }
+
+  @Test
+  void aRowStartsAnewAfterItsDelete() {
+    Command command = new Command(scene, "anew", 1);
+    String row = "'amount':%d,'tx_id':'anew','op':'%s'";
+    command.send(json(row.formatted(1, "c")), json(row.formatted(1, "d")));
+    command.send(json(row.formatted(2, "c")), json(row.formatted(2, "d")));
+    command.once();
+    command.send(json(row.formatted(3, "c")), json(row.formatted(4, "c")));
+    command.once();
+    assertEquals(Set.of("anew-0@5"), scene.deadLetters("anew").keySet());
+    assertEquals(before.cents() + 300, scene.books().cents());
+  }
+
+  @Test
   void aLateOldImageDeletesNoRowThatHasKeptItsName() {
     Command command = new Command(scene, "late", 1);
     command.profile = "{\"outsiders\": true, \"bank_names\": {\"BIC\": \"a\"}}";

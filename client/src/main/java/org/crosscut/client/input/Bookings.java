@@ -88,8 +88,7 @@ final class Bookings {
     End other = kind == Kind.PAYMENT ? detail.far() : partyOfUndone(detail);
     if (dossier.filling != null) tell(dossier.filling, detail, kind, other);
     if (other.account().isEmpty() && kind != Kind.PAYMENT && !detail.isFee()) {
-      Optional<End> found =
-          referencesOf(detail).flatMap(ref -> dossier.survey().partyOf(ref).stream()).findFirst();
+      Optional<End> found = partyByReference(detail);
       // The deposit of a cheque seldom names its drawer, and then was no transfer.
       boolean returnsTransfer = detail.returned() && !detail.family().equals("RCHQ");
       if (found.isEmpty()
@@ -170,10 +169,31 @@ final class Bookings {
 
   /** The parties should keep the roles of the original, but some banks turn them round. */
   private End partyOfUndone(Detail detail) {
-    if (isOther(detail.near()) || (isOwn(detail.near()) && isOwn(detail.far()))) {
+    if (hasOtherNear(detail) || (isOwn(detail.near()) && isOwn(detail.far()))) {
       return detail.near();
     }
     return isOther(detail.far()) ? detail.far() : End.NONE;
+  }
+
+  /**
+   * Whether the other party stands on the account's side. If neither is the account itself, one may
+   * be its virtual IBAN, and then their banks tell, or the payment that is undone.
+   */
+  private boolean hasOtherNear(Detail detail) {
+    if (!namesTwoOthers(detail)) return isOther(detail.near());
+    if (isAtOwnBank(detail.near()) != isAtOwnBank(detail.far())) return isAtOwnBank(detail.far());
+    String far = Ids.canonical(detail.far().account());
+    return partyByReference(detail)
+        .filter(party -> Ids.canonical(party.account()).equals(far))
+        .isEmpty();
+  }
+
+  private boolean namesTwoOthers(Detail detail) {
+    return isOther(detail.near()) && isOther(detail.far());
+  }
+
+  private Optional<End> partyByReference(Detail detail) {
+    return referencesOf(detail).flatMap(ref -> dossier.survey().partyOf(ref).stream()).findFirst();
   }
 
   /**
@@ -186,9 +206,9 @@ final class Bookings {
     boolean hasPayment =
         dossier.seen.contains(Kind.PAYMENT, opposite, pair, "")
             || (detail.debit() ? RECEIVING : PAYING).contains(detail.family());
-    if (isOther(detail.near()) && hasPayment && !codedSo && !detail.returned()) return false;
+    if (hasOtherNear(detail) && hasPayment && !codedSo && !detail.returned()) return false;
     if (dossier.seen.contains(Kind.RETURN, opposite, pair, value)) return true;
-    if (isOther(detail.near())) return false;
+    if (hasOtherNear(detail)) return false;
     if (dossier.seen.contains(Kind.REVERSAL, opposite, pair, value)) return true;
     if (hasPayment) return false;
     boolean inDoubt = detail.debit() ? codedSo || detail.returned() : codedSo && detail.returned();
@@ -213,7 +233,7 @@ final class Bookings {
   private void tell(Survey survey, Detail detail, Kind kind, End other) {
     if (kind == Kind.PAYMENT) {
       referencesOf(detail).forEach(reference -> survey.seeParty(reference, other));
-    } else if (other.account().isEmpty() || !headedByIban) {
+    } else if (other.account().isEmpty() || !headedByIban || namesTwoOthers(detail)) {
       referencesOf(detail).forEach(survey::want);
     }
     if (headedByIban) return;

@@ -23,6 +23,8 @@ import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.FeedOrder;
 import org.crosscut.ledger.rows.FeedOrder.By;
 import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.RowVersions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings together a file's rows of one id, before {@link Namesakes} takes each name's in the order
@@ -159,16 +161,27 @@ final class Changes implements AutoCloseable {
   private void settleId(List<Event> events, Notes notes) {
     Map<Long, Set<Long>> updated = new HashMap<>();
     Set<Integer> reversing = new HashSet<>();
+    RowVersions<Long, Event> versions = new RowVersions<>();
     for (Event event : events) {
       if (event.change == Change.UPDATE) {
         updated.computeIfAbsent(event.version, _ -> new HashSet<>()).add(event.name);
+        versions.addNew(event.name, event.version);
       }
+      if (event.change == Change.OLD_IMAGE) versions.addOld(event.name, event.version, event);
       if (event.sign < 0) reversing.add(event.payer);
     }
+    Map<Long, Event> renamed = new HashMap<>();
+    versions.takeRenamed().forEach(old -> renamed.put(old.name, old));
     Map<Long, List<Event>> byName = new LinkedHashMap<>();
     for (Event event : events) {
+      Event last = renamed.get(event.name);
+      if (last != null && last.version == event.version && !last.equals(event)) {
+        notes.leaveOut(event.line, Notes.Reason.REPLACED);
+        continue;
+      }
       Set<Long> names = updated.getOrDefault(event.version, Set.of());
       if (event.change == Change.OLD_IMAGE
+          && !event.equals(last)
           && names.size() <= (names.contains(event.name) ? 1 : 0)) {
         notes.leaveOut(event.line, Notes.Reason.OLD_IMAGE);
         continue;
@@ -201,7 +214,7 @@ final class Changes implements AutoCloseable {
   /** An old image or a delete would show what an update replaces. */
   private void findOrphans(List<Event> events, Collection<List<Event>> byName) {
     boolean isShown = events.stream().anyMatch(Changes::removes);
-    Set<Long> earlier = new HashSet<>();
+    Map<Long, Event> others = new HashMap<>();
     for (List<Event> namesakes : byName) {
       Event first = namesakes.getFirst();
       if (namesakes.stream().anyMatch(event -> event.change == Change.DELETE)) {
@@ -209,17 +222,28 @@ final class Changes implements AutoCloseable {
             first.line, namesakes.stream().anyMatch(event -> event.change != Change.DELETE));
       }
       if (namesakes.stream().anyMatch(event -> event.change != Change.UPDATE)) {
-        earlier.add(first.likeness);
-        if (file.profile().idScope().isEmpty()) earlier.add((long) first.payer);
+        others.putIfAbsent(first.likeness, first);
+        if (file.profile().idScope().isEmpty()) others.putIfAbsent((long) first.payer, first);
       }
     }
     for (List<Event> namesakes : byName) {
       Event first = namesakes.getFirst();
       if (!isShown && namesakes.stream().allMatch(event -> event.change == Change.UPDATE)) {
         orphans.addUpdate(
-            first.line, earlier.contains(first.likeness) || earlier.contains((long) first.payer));
+            first.line,
+            mayPrecede(others.get(first.likeness), namesakes.getLast())
+                || mayPrecede(others.get((long) first.payer), namesakes.getLast()));
       }
     }
+  }
+
+  private boolean mayPrecede(@Nullable Event other, Event update) {
+    if (other == null) return false;
+    boolean byRows = order.by() == By.ROWS || order.by() == By.DECLARATION;
+    return !(byRows
+        && other.change == Change.INSERT
+        && other.version == Facts.NO_VERSION
+        && file.isEarlier(update.line, other.line));
   }
 
   private static boolean removes(Event event) {

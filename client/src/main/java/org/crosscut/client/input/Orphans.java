@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.crosscut.client.Failure;
 import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Layout;
+import org.crosscut.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,11 +69,12 @@ final class Orphans {
     }
   }
 
-  /** Debezium's letters are small, and a statement's are not. */
+  /** Debezium's letters are small, and a statement's are not. No reading saves an unpaid row. */
   private boolean hasCapitalD(Table table) throws IOException {
     int field = table.layout().header().indexOf(doubted);
+    Predicate<Row> isUnpaid = table.layout().saysUnpaid();
     for (TableRow row = table.next(); row != null; row = table.next()) {
-      if (row.text(field).equals("D")) return true;
+      if (row.bare(field).strip().equals("D") && !isUnpaid.test(row)) return true;
     }
     return false;
   }

@@ -229,6 +229,8 @@ final class RowReader {
             ? new Transfer(to, payee, from, payer, value)
             : new Transfer(from, payer, to, payee, value);
     String compared = shortest(foreign.isEmpty() ? value : written);
+    if (transfer.fromBank() == OUTSIDER && meaning.mayComeLate(facts) && pays(OUTSIDER, outsider))
+      outsider = Posting.ANY_PAYERS_BANK;
     return new Posting(
         transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
   }

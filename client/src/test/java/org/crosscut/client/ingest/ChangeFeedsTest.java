@@ -1,6 +1,8 @@
 package org.crosscut.client.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
@@ -15,12 +17,14 @@ import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.PlainLines;
 import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Change streams as their databases write them. */
 class ChangeFeedsTest extends Loading {
   private static final String OP = WITH_IDS + ",op";
   private static final String DELTA = WITH_IDS + ",_change_type,_commit_version";
+  private static final String SNOWFLAKE = "METADATA$ACTION,METADATA$ISUPDATE";
 
   private static String row(int amount, String id, String rest) {
     return "a,x,b,y,%d,2027-03-01,%s,%s".formatted(amount, id, rest);
@@ -150,6 +154,108 @@ class ChangeFeedsTest extends Loading {
             images[1],
             row(30, "T2", "update_preimage,2")));
     assertSaved(3, "532");
+  }
+
+  @Test
+  void anOldImageMayHaveALowerVersionThanItsUpdate() {
+    int ids = 0;
+    for (String feed : List.of("__$operation 2 3 4", SNOWFLAKE + " INSERT,0 DELETE,1 INSERT,1")) {
+      String[] words = feed.split(" ");
+      String columns = WITH_IDS + ",version," + words[0];
+      String id = "T" + ++ids;
+      String turned = "b,y,a,x,90,2027-03-01," + id;
+      load(file(columns, row(100, id, "1," + words[1])));
+      String[] rows = {
+        row(100, id, "1," + words[2]),
+        row(101, id, "2," + words[3]),
+        row(101, id, "2," + words[2]),
+        turned + ",3," + words[3],
+        turned + ",3," + words[2],
+        row(7, id, "4," + words[3])
+      };
+      String[] untilTurned = Arrays.copyOf(rows, 4);
+      assertThrows(BadBatch.class, () -> post(columns, untilTurned));
+      load(file(columns, untilTurned));
+      assertSaved(ids, String.valueOf(7 * ids + 83));
+      load(file(columns, rows));
+      assertSaved(ids, String.valueOf(7 * ids));
+    }
+  }
+
+  @Test
+  void aLaterCommitsUpdateOfARefundLeavesItsPayment() {
+    load(file(DELTA, row(100, "T", "insert,1"), row(-30, "T", "insert,1")));
+    String[] rows = {
+      row(100, "T", "update_postimage,2"),
+      row(100, "T", "update_preimage,2"),
+      row(100, "T", "update_preimage,2"),
+      row(-20, "T", "update_postimage,3")
+    };
+    load(file(DELTA, rows));
+    post(DELTA, rows);
+    assertSaved(2, "80");
+  }
+
+  @Test
+  void anInsertBeatsTheDeleteOfItsCommitInATableWithVersionsOfItsOwn() {
+    post(DELTA + ",version", row(1, "T", "insert,6,1"), row(1, "T", "delete,6,1"));
+    assertSaved(1, "1");
+    post(DELTA + ",version", row(1, "T", "insert,6,1"), row(1, "T", "delete,7,1"));
+    assertSaved(0, "0");
+  }
+
+  @Test
+  @KnownBug("under a row's own version, an overwrite's late delete looks like a plain one")
+  void alsoIfTheDeleteComesInALaterBatch() {
+    post(DELTA + ",version", row(1, "T", "insert,6,1"));
+    post(DELTA + ",version", row(1, "T", "delete,6,1"));
+    assertSaved(1, "1");
+  }
+
+  @Test
+  void aSnowflakeDeleteCarriesItsRowsOwnVersion() {
+    String columns = WITH_IDS + ",version," + SNOWFLAKE;
+    load(file(columns, row(1, "T1", "1,INSERT,0"), row(2, "T2", "1,INSERT,0")));
+    load(file(columns, row(1, "T1", "1,DELETE,0")));
+    post(columns, row(2, "T2", "1,DELETE,0"));
+    assertSaved(0, "0");
+  }
+
+  @Test
+  void aReceiptsOldImageTakesBackOnlyWhatItsOwnAccountPaid() {
+    String columns = WITH_IDS + "," + SNOWFLAKE;
+    for (int way = 0; way < 4; way++) {
+      String receipt = "ZZ,%s,a,x,1,2027-03-01,T" + way + ",%s";
+      load(file(columns, receipt.formatted("p", "INSERT,0")), "--outsiders");
+      String[] rows = {
+        receipt.formatted("q", "INSERT," + way / 2), receipt.formatted("p", "DELETE," + way / 2)
+      };
+      Collections.rotate(Arrays.asList(rows), way);
+      for (int time = 0; time < 2; time++) {
+        load(file(columns, rows), "--outsiders");
+        assertEquals(way + 1, banks.outside(0, true).intValueExact());
+      }
+    }
+  }
+
+  @Test
+  void anUpdateRenamesNoRowThatIsInsertedAfterIt() {
+    assertRefused(file(OP, row(-30, "T", "c"), row(100, "T", "u")), "", "the other sign");
+    load(file(OP, row(100, "T", "u"), row(-30, "T", "c")));
+    assertSaved(2, "70");
+  }
+
+  @Test
+  void aDeleteOfAFailedPaymentIsNoDebit() {
+    load(file(OP + ",status", row(100, "T1", "D,failed"), row(20, "T2", "I,booked")));
+    assertSaved(1, "20");
+  }
+
+  @Test
+  @KnownBug("a file's pending row leaves no trace, so its booking looks like a change of sign")
+  void aFileMayBookAPendingReversal() {
+    load(file(OP + ",status", row(100, "T", "c,booked"), row(-30, "T", "c,pending")));
+    assertDoesNotThrow(() -> load(file(OP + ",status", row(-30, "T", "u,booked"))));
   }
 
   @Test

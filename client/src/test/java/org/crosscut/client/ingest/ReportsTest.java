@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -192,6 +193,29 @@ class ReportsTest extends Loading {
     for (String number : List.of("7654321", "0000000013")) {
       load(paidFromIban(number), NAMES);
       assertEquals(new BigDecimal(3), banks.pairs(0).get(number + ",b,y"));
+    }
+  }
+
+  @Test
+  void aReturnToAVirtualIbanUndoesItsPaymentWhicheverWayItsPartiesStand() throws IOException {
+    int way = 0;
+    for (String parties : List.of(X_TO_Y, Y_TO_X)) {
+      for (boolean hasAgents : List.of(true, false)) {
+        String refs = in("UETR", "u" + ++way);
+        String back = hasAgents ? parties : parties.replaceFirst("<RltdAgts>.*", "");
+        List<String> both =
+            Stream.of(
+                    entry(1, "P" + way, -3, detail(refs, X_TO_Y)),
+                    entry(2, "R" + way, 2, detail(refs, back, RETURN)))
+                .map(entry -> entry.replace(in("Othr/Id", "x"), in("IBAN", IBAN)))
+                .map(entry -> entry.replace(in("Othr/Id", "y"), in("IBAN", "NL91ABNA0417164300")))
+                .map(entry -> camt(String.valueOf(entry.hashCode()), entry))
+                .toList();
+        String options = NAMES + " --iban-banks NLABNA=b,DE37040044=a";
+        load(messages(both.get(0)), options);
+        load(hasAgents ? messages(both.get(1)) : messages(both.get(0), both.get(1)), options);
+        assertEquals(Map.of("x,b,NL91ABNA0417164300", new BigDecimal(way)), banks.pairs(0));
+      }
     }
   }
 

@@ -158,6 +158,41 @@ class BanksTest {
   }
 
   @Test
+  void norIsASwissFrenchOrItalianOne() throws IOException {
+    for (String bic : List.of("RAIFCH22005", "CMCIFRP1LYB", "ICRAITR1D1B")) {
+      String names = "'bank_names': {'" + bic.substring(0, 8) + "': 'b'}";
+      assertRefused(file(FIVE, "a,x," + bic + ",y,1"), withOutsiders(names), bic + "=outsider");
+    }
+  }
+
+  @Test
+  @KnownBug("in a group that is not listed, another bank's BIC looks like a branch's")
+  void norIsOneOfAnUnknownGroup() throws IOException {
+    assertRefused(
+        file(FIVE, "a,x,COOPDEFF500,y,1"),
+        withOutsiders("'bank_names': {'COOPDEFF': 'b'}"),
+        "COOPDEFF500=outsider");
+  }
+
+  @Test
+  void aDeclaredBankCodeOutweighsABicThatOtherBanksMayHave() throws IOException {
+    InputOptions options =
+        withOutsiders(
+            "'iban_banks': {'DE37040044': 'outsider'}, 'bank_names':"
+                + " {'COOPDEFF': 'b', 'POLUPLPR': 'b', 'GENODEF1S04': 'b'}");
+    for (String bic : List.of("COOPDEFF500", "POLUPLPR", "POLUPLPRXXX")) {
+      assertEquals(
+          List.of("~a/x>?/" + GERMAN + " 1", "a/x>b/" + OWN + " 1"),
+          rows(file(FIVE, "a,x,%s,%s,1\na,x,%1$s,%s,1".formatted(bic, GERMAN, OWN)), options));
+    }
+    for (String bic : List.of("COOPDEFFXXX", "GENODEF1S04")) {
+      assertEquals(
+          List.of("a/x>b/" + GERMAN + " 1"),
+          rows(file(FIVE, "a,x,%s,%s,1".formatted(bic, GERMAN)), options));
+    }
+  }
+
+  @Test
   void aBranchMayBeDeclaredAnOutsider() throws IOException {
     assertEquals(
         List.of("~a/x>?/y 1"),

@@ -5,6 +5,7 @@ import static org.crosscut.ledger.rows.Misread.show;
 import java.text.Normalizer;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -57,6 +58,9 @@ public final class BankNames {
   private final Map<String, Bank> byName = new HashMap<>();
   private final Map<String, Bank> byCode = new HashMap<>();
 
+  /** The BICs that several banks have, or that are not declared by themselves. */
+  private final Set<String> loose = new HashSet<>();
+
   /**
    * @param members with those that have left; empty while they are still to be found in the text
    */
@@ -88,15 +92,19 @@ public final class BankNames {
   }
 
   public Bank named(String name) {
-    if (byName.size() == MOST_REMEMBERED) byName.clear();
+    if (byName.size() == MOST_REMEMBERED) {
+      byName.clear();
+      loose.clear();
+    }
     return byName.computeIfAbsent(name, this::resolve);
   }
 
   private Bank resolve(String name) {
+    String bic = bic(name.replace(" ", "").toUpperCase(Locale.ROOT));
+    if (BicGroups.isShared(bic)) loose.add(name);
     if (profile.bankNames().containsKey(name) || members.contains(name)) return known(name);
     Set<String> spellings = new LinkedHashSet<>(profile.bankNames().keySet());
     spellings.addAll(members);
-    String bic = bic(name.replace(" ", "").toUpperCase(Locale.ROOT));
     String institution = bic.isEmpty() ? "" : bic.substring(0, BIC_WITHOUT_BRANCH);
     Bank byBic = bic.isEmpty() ? null : ofBic(name, bic, spellings);
     if (byBic != null) return byBic;
@@ -121,6 +129,7 @@ public final class BankNames {
       if (declared.equals(bic)) return known(spelling);
       if (head == null && declared.equals(institution)) head = known(spelling);
     }
+    loose.add(name);
     String others = institution + ALL_OTHERS;
     if (profile.bankNames().containsKey(others)) {
       Bank all = known(others);
@@ -193,11 +202,17 @@ public final class BankNames {
 
   /**
    * The bank of an account, unless neither its name nor an IBAN says. A member's IBAN outweighs a
-   * name that is no member's, such as a correspondent's.
+   * name that is no member's, such as a correspondent's. And a declared bank code outweighs a
+   * {@link #loose} BIC.
    */
   public Optional<Bank> of(String name, String account) {
     Bank named = isMissing(name) ? null : named(name);
-    if (named != null && named.kind == Kind.MEMBER) return Optional.of(named);
+    if (named != null && named.kind == Kind.MEMBER) {
+      String iban =
+          ibanKeys.isEmpty() || !loose.contains(name) ? null : Ibans.withoutCheckDigits(account);
+      Bank declared = iban == null ? null : ofDeclaredStart(iban, Ibans.bankOf(iban).length());
+      return Optional.of(declared == null ? named : declared);
+    }
     Bank byIban = ofIban(account, named != null);
     boolean prevails = named == null || (byIban != null && byIban.kind == Kind.MEMBER);
     return Optional.ofNullable(prevails ? byIban : named);
@@ -208,14 +223,20 @@ public final class BankNames {
     String iban = ibanKeys.isEmpty() ? null : Ibans.withoutCheckDigits(id);
     if (iban == null) return null;
     String code = Ibans.bankOf(iban);
-    for (int length = iban.length(); length >= (onlyByWholeCode ? code.length() : 2); length--) {
+    Bank declared = ofDeclaredStart(iban, onlyByWholeCode ? code.length() : 2);
+    if (declared != null) return declared;
+    if (byCode.size() == MOST_REMEMBERED) byCode.clear();
+    return byCode.computeIfAbsent(code, this::ofUndeclaredCode);
+  }
+
+  private @Nullable Bank ofDeclaredStart(String iban, int shortest) {
+    for (int length = iban.length(); length >= shortest; length--) {
       String key = ibanKeys.get(iban.substring(0, length));
       if (key != null) {
         return declared("iban_banks", key, profile.ibanBanks().getOrDefault(key, ""));
       }
     }
-    if (byCode.size() == MOST_REMEMBERED) byCode.clear();
-    return byCode.computeIfAbsent(code, this::ofUndeclaredCode);
+    return null;
   }
 
   /** In some countries the code is the start of the bank's BIC. */

@@ -2,8 +2,10 @@ package org.crosscut.ledger.rows;
 
 import static org.crosscut.ledger.rows.Misread.show;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,9 +45,13 @@ final class Feed {
   private final Set<Image> deleted = new HashSet<>();
   private final Set<String> updated = new HashSet<>();
   private final Map<Image, Long> oldImages = new LinkedHashMap<>();
+  private final Map<String, List<Versioned>> imagesById = new LinkedHashMap<>();
+  private final Map<Image, BigInteger> commitsOfInserts = new HashMap<>();
 
   /** A row of a batch: its version and id, and the rest of its name. */
   private record Image(String key, String name) {}
+
+  private record Versioned(String name, long version, boolean isOld, long line) {}
 
   /** A column that nobody has explained, as long as all its values may be operations. */
   private final class Suspect {
@@ -152,33 +158,65 @@ final class Feed {
   @Nullable Facts inBatch(Row row, Facts facts, Supplier<String> name) {
     Change change = facts.change();
     boolean isNet = order.by() == FeedOrder.By.NET;
-    if (change == Change.NONE || (change == Change.INSERT && !isNet && deleted.isEmpty()))
-      return facts;
+    BigInteger commit = facts.position();
+    if (change == Change.NONE
+        || (change == Change.INSERT && !isNet && commit == null && deleted.isEmpty())) return facts;
     Image image = new Image(facts.version() + " " + facts.id(), name.get());
-    if (change == Change.OLD_IMAGE) {
+    boolean isOld = change == Change.OLD_IMAGE;
+    if ((isOld || change == Change.UPDATE) && facts.version() != Facts.NO_VERSION) {
+      imagesById
+          .computeIfAbsent(facts.id(), _ -> new ArrayList<>(2))
+          .add(new Versioned(image.name, facts.version(), isOld, row.line()));
+    }
+    if (isOld) {
       oldImages.putIfAbsent(image, row.line());
       return null;
     }
     if (change == Change.DELETE) {
       deleted.add(image);
-      return isNet && staying.contains(image) ? null : facts;
+      boolean isOverwritten =
+          isNet
+              ? staying.contains(image)
+              : commit != null && commit.equals(commitsOfInserts.get(image));
+      return isOverwritten ? null : facts;
     }
-    if (change == Change.UPDATE) updated.add(image.key);
+    if (change == Change.UPDATE) {
+      updated.add(image.key);
+    } else if (commit != null) {
+      commitsOfInserts.put(image, commit);
+    }
     staying.add(image);
     return deleted.remove(image) ? facts.correcting() : facts;
+  }
+
+  private static Misread renamedAt(long line) {
+    return new Misread(
+        Doubt.SHAPE,
+        line,
+        "this row's update changes what names it, such as its sign or its payer's bank. Send"
+            + " this row as a delete");
+  }
+
+  private static void requireSameNames(List<Versioned> ofOneId) {
+    if (ofOneId.size() == 1) return;
+    RowVersions<String, Long> versions = new RowVersions<>();
+    for (Versioned image : ofOneId) {
+      if (image.isOld) {
+        versions.addOld(image.name, image.version, image.line);
+      } else {
+        versions.addNew(image.name, image.version);
+      }
+    }
+    List<Long> lines = versions.takeRenamed();
+    if (!lines.isEmpty()) throw renamedAt(lines.getFirst());
   }
 
   /** After the last row. */
   void finish() {
     oldImages.forEach((old, line) -> {
-      if (updated.contains(old.key) && !staying.contains(old)) {
-        throw new Misread(
-            Doubt.SHAPE,
-            line,
-            "this row's update changes what names it, such as its sign or its payer's bank. Send"
-                + " this row as a delete");
-      }
+      if (updated.contains(old.key) && !staying.contains(old)) throw renamedAt(line);
     });
+    imagesById.values().forEach(Feed::requireSameNames);
     for (Suspect suspect : suspects) {
       if (suspect.firstDelete > 0 && suspect.plain) {
         throw new Misread(

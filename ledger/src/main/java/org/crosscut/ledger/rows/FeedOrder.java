@@ -29,6 +29,11 @@ public final class FeedOrder {
               "(cdc|change|event)?(seq|sequence)(no|num|number)?"
                   + "|(last)?(updated?|modified|changed?|event|commit|cdc)(at|ts|time|timestamp)")
           .asMatchPredicate();
+  private static final Predicate<String> OF_THE_ROW =
+      Pattern.compile(
+              "(row|record|lock)?(version|rev|revision)(no|num|number)?"
+                  + "|(last)?(updated?|modified|changed)(at|on|ts|time|timestamp|date)?")
+          .asMatchPredicate();
   private static final Predicate<String> HEX =
       Pattern.compile("(0x)?\\p{XDigit}{1,30}").asMatchPredicate();
   private static final Predicate<String> DIGITS = Pattern.compile("\\d{1,37}").asMatchPredicate();
@@ -47,7 +52,7 @@ public final class FeedOrder {
     IMAGES,
     /** They have none: they are a commit's net effect, so a row that stays beats its delete. */
     NET,
-    /** They may be of several commits, in any order. */
+    /** They may be of several commits, in any order. A {@link #position} is its commit's. */
     UNKNOWN
   }
 
@@ -55,6 +60,10 @@ public final class FeedOrder {
   private final By by;
   private final int field;
   private final boolean isHex;
+
+  /** Whether the version is plainly the table's own, which a delete carries unchanged. */
+  final boolean hasRowVersions;
+
   private final Times times;
 
   public FeedOrder(Layout layout) {
@@ -71,6 +80,7 @@ public final class FeedOrder {
     int[] hints = operations.isEmpty() ? new int[0] : layout.unusedNamed(MAY_ORDER);
     field = position != Layout.ABSENT || hints.length == 0 ? position : hints[0];
     isHex = nameOf(field).equals("startlsn");
+    hasRowVersions = OF_THE_ROW.test(nameOf(layout.field(Column.VERSION)));
     boolean byCommit = COMMITS.contains(nameOf(layout.field(Column.VERSION)));
     boolean isDelta =
         operations.contains("changetype")
@@ -101,7 +111,8 @@ public final class FeedOrder {
 
   /** Below 2^127, or null if the row gives none that can be read. */
   public @Nullable BigInteger position(Row row) {
-    String text = by == By.POSITION || by == By.HINT ? row.bare(field).strip() : "";
+    String text =
+        by == By.POSITION || by == By.HINT || by == By.UNKNOWN ? row.bare(field).strip() : "";
     if (text.isEmpty()) return null;
     if (isHex && HEX.test(text)) return new BigInteger(text.replace("0x", ""), 16);
     if (DIGITS.test(text)) return new BigInteger(text);

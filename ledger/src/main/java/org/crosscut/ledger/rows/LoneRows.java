@@ -60,15 +60,16 @@ public final class LoneRows {
    * The fields that are kept.
    *
    * @param roles what each says, in the same words for all layouts
+   * @param operations the places of a change stream's operations
    */
-  public record Form(List<String> names, List<String> roles) {}
+  public record Form(List<String> names, List<String> roles, List<Integer> operations) {}
 
   /**
    * @param values one for each field of the form. An old image has those of its row's delete.
    * @param kind rows of one kind may share a batch, with empty cells for each other's fields
    * @param currency the one that the row names anywhere, or ""
    * @param facts null if the bank will leave it out or refuse it
-   * @param name of an update's image: what names its row beside the id. The last part is a
+   * @param name of a change stream's row: what names its row beside the id. The last part is a
    *     non-member's account, which a bank may do without.
    * @param isInAnyOrder whether the rows of one commit come in any order
    */
@@ -83,6 +84,13 @@ public final class LoneRows {
     public String valueOf(String role) {
       int at = form.roles.indexOf(role);
       return at < 0 ? "" : values.get(at);
+    }
+
+    /** An insert that takes the place of whatever has its name. */
+    public Judged asUpsert() {
+      List<String> cells = new ArrayList<>(values);
+      form.operations.forEach(at -> cells.set(at, "upsert"));
+      return new Judged(form, cells, kind, currency, facts, name, isInAnyOrder);
     }
   }
 
@@ -176,7 +184,11 @@ public final class LoneRows {
     form =
         new Form(
             IntStream.of(kept).mapToObj(names::get).toList(),
-            IntStream.of(kept).mapToObj(this::roleOf).toList());
+            IntStream.of(kept).mapToObj(this::roleOf).toList(),
+            layout
+                .fieldsOf(Column.OPERATION)
+                .mapToObj(field -> Arrays.binarySearch(kept, field))
+                .toList());
     isNet = new FeedOrder(layout).by() == FeedOrder.By.NET;
     standings = Standing.of(layout);
     Layout flagged = standings.size() == 1 ? widen(layout, "is_voided_flag") : null;
@@ -266,7 +278,7 @@ public final class LoneRows {
         mayShareFlags(row) ? kind : kind + form.roles,
         currency,
         facts,
-        facts != null && (isOld || facts.change() == Change.UPDATE) ? name(row, facts) : List.of(),
+        facts != null && facts.change() != Change.NONE ? name(row, facts) : List.of(),
         isNet);
   }
 

@@ -1,0 +1,46 @@
+package org.crosscut.kafka;
+
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.crosscut.ledger.rows.Change;
+import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.LoneRows.Judged;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's latest inserts and deletes. As in a batch, a row starts anew after its delete,
+ * and an insert beats a delete of its own commit.
+ */
+final class Overwrites {
+  private record Key(String id, long version, List<String> name) {}
+
+  private record Seen(long offset, boolean isDelete, @Nullable BigInteger commit) {}
+
+  private final SequencedMap<Key, Seen> latest = new LinkedHashMap<>();
+
+  /** Takes the next insert or delete. */
+  void see(Item item) {
+    Judged row = item.row;
+    if (row == null) return;
+    long offset = item.record.offset();
+    while (!latest.isEmpty()
+        && latest.firstEntry().getValue().offset < offset - Updates.MOST_OFFSETS_APART) {
+      latest.pollFirstEntry();
+    }
+    Facts facts = item.facts();
+    Key key = new Key(facts.id(), facts.version(), row.name());
+    Seen now = new Seen(offset, facts.change() == Change.DELETE, facts.position());
+    Seen before = latest.get(key);
+    if (before != null && before.isDelete != now.isDelete) {
+      if (before.isDelete) {
+        item.row = row.asUpsert();
+      } else if (now.commit != null && now.commit.equals(before.commit)) {
+        item.row = null;
+        return;
+      }
+    }
+    latest.putLast(key, now);
+  }
+}
