@@ -14,7 +14,6 @@ Keeping them would have their dates and accounts checked, and could refuse feeds
 **Second fix.** A row that is dropped now [leaves a mark](updates-that-rename-a-payment.md) made from its cells as they are written, so nothing of it is checked. The exception above holds only beside a row that its stream did not show from the start.
 
 **Tests.** `OtherNamesTest.anUpdateThatBooksAPendingReversalOrReturnRenamesNothing` and `pendingRowsThatAreAlikeAreAllBooked`. `NamesModelTest` has the rule.
-**Tests.** `OtherNamesTest.anUpdateThatBooksAPendingReversalOrReturnRenamesNothing`, with the cost as a known bug beside it. `NamesModelTest` has the new rule.
 
 ## In a file (KE4)
 

@@ -5,6 +5,8 @@
 **Cause.** A bank that knew no stream passed for a first start.
 
 **Fix.** A start is the first only if the group has no offsets in this topic either. Brokers drop an idle group's offsets, after seven days by default, and the two cases
-then look alike again.
+then look alike at the brokers. So it also asks the bank, whose list of loads has the header `Crosscut-Restored` until its loss is accepted.
 
-**Test.** `HistoryTest.aRestoredBankGetsWhatItHadAndNothingElse`.
+**What stays.** After `accept-loss`, with no offsets left, a start passes deleted records with a note, as any first start does.
+
+**Test.** `HistoryTest.aRestoredBankGetsWhatItHadAndNothingElse` and `aRestoredBankNoticesAGapThoughAllOffsetsHaveExpired`.

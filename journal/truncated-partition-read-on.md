@@ -12,3 +12,8 @@ landmark until its next batch.
 **Cost.** One more fetch for each poll. A position of 0.5 in a quiet partition still misses a loss that has grown over while no consumer ran.
 
 **Test.** `HistoryTest.aTruncatedPartitionStaysStoppedThoughItHasGrownAgain`.
+
+## A quiet partition of 0.5
+
+Its position got a landmark only in memory, so each start believed whatever it found. The first start now keeps that in the trail. A partition that was cut and grew back before then cannot be noticed, since 0.5 kept only an offset.
+`HistoryTest.aTrailShowsALostTailThatTheBankCannot` has the case.

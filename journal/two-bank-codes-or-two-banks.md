@@ -6,4 +6,6 @@
 Two rules were weighed: to accept a code of the same country, or any payer if `to_bank` also names other banks. Both misread a statement with receipts. Only a directory of bank codes could tell.
 The file is refused only if no row shows the code to be north's, as a payee or as the payer to another bank. `--columns from_bank=` settles it.
 
+A directory would not settle it either: the registries give one name to many banks, and many names to one. The two codes in the test really are two banks'. So the same bytes need both readings, and only a declaration can choose.
+
 **Test.** `BanksTest.aPayerOfAnotherBankCodeIsWhatItsSourceDeclares` reads one file in both ways. `aBankMayHaveTwoBankCodes` is the known bug.

@@ -110,6 +110,15 @@ final class Bank {
         .toList();
   }
 
+  /** Whether it may lack batches, and no operator has accepted that yet. */
+  boolean isRestored() {
+    return send(Request.get("/v1/loads"))
+        .orFail()
+        .headers()
+        .firstValue("Crosscut-Restored")
+        .isPresent();
+  }
+
   Rules rules() {
     String source = reading.source();
     Reply reply = send(Request.get("/v1/sources/" + URLEncoder.encode(source, UTF_8)));
@@ -152,10 +161,14 @@ final class Bank {
 
   /**
    * @param onTop goes on top of the options
+   * @param readBy its members must still be the bank's
    * @throws Refused if nothing was saved
    */
-  Receipt save(Load.Part offsets, Batch batch, Profile onTop) {
-    return post(request(batch, onTop).withHeader("Load", offsets.toString())).as(Receipt.class);
+  Receipt save(Load.Part offsets, Batch batch, Profile onTop, Rules readBy) {
+    return post(request(batch, onTop)
+            .withHeader("Load", offsets.toString())
+            .withHeader("Banks", String.valueOf(readBy.banks().size())))
+        .as(Receipt.class);
   }
 
   /** The same, for deletes with no offsets. None beats a row that its own commit has left. */
@@ -171,7 +184,8 @@ final class Bank {
   /** Moves a stream on with no rows, and returns false if it was not at {@code from}. */
   boolean pass(String stream, long from, long to, String note) {
     try {
-      save(new Load.Part(stream, new Load.Rows(from, to - 1), note), Batch.EMPTY, Profile.NONE);
+      Load.Part offsets = new Load.Part(stream, new Load.Rows(from, to - 1), note);
+      post(request(Batch.EMPTY, Profile.NONE).withHeader("Load", offsets.toString()));
       return true;
     } catch (Refused refused) {
       if (refused.refusal().cause().equals(Refusal.OFFSET)) return false;
@@ -197,7 +211,7 @@ final class Bank {
     turns.acquireUninterruptibly();
     try {
       Reply reply = send(request);
-      if ((reply.status() == 400 || reply.status() == 409) && reply.json().has("cause")) {
+      if (List.of(400, 409, 412).contains(reply.status()) && reply.json().has("cause")) {
         throw new Refused(reply.as(Refusal.class));
       }
       return reply.orFail();

@@ -114,8 +114,8 @@ final class History implements AutoCloseable {
               || withoutId.values().stream().anyMatch(load -> load.note().equals(topic.name));
       if (wasRead && !withoutId.isEmpty() && !isNew) {
         carryOver(streams, withoutId, commits);
-      } else if (commits.isEmpty() && trails.all().isEmpty()) {
-        // Otherwise the feed is older than the bank's backup, and what is gone is a loss.
+      } else if (commits.isEmpty() && trails.all().isEmpty() && !bank.isRestored()) {
+        // Otherwise the feed may be older than the bank's backup, and what is gone is a loss.
         topic
             .everywhere(topic.starts())
             .forEach((partition, start) -> skip(streams, partition, start));
@@ -237,6 +237,19 @@ final class History implements AutoCloseable {
       }
     });
     askBank();
+  }
+
+  /** Has the trails keep the landmarks that a survey has found for positions of release 0.5. */
+  void keepLandmarks() {
+    positions.forEach((partition, at) -> {
+      Trail trail = trails.of(partition);
+      if (at.last() != null
+          && at.era() == null
+          && trail.reached().last() == null
+          && trail.end() <= at.next()) {
+        trails.change(partition, _ -> new Trail(at, trail.lastLetter(), trail.eras()));
+      }
+    });
   }
 
   /** The partitions that no longer have what the bank had saved before it was restored. */

@@ -78,6 +78,7 @@ final class Pump implements AutoCloseable {
     trails.recall();
     history.begin();
     history.survey(settings.consent().loss());
+    history.keepLandmarks();
     if (settings.consent().profile()) {
       trails.all().keySet().forEach(each -> trails.change(each, trail -> trail.before(next(each))));
     }

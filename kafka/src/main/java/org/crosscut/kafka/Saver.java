@@ -181,6 +181,8 @@ final class Saver {
       } catch (Refused refused) {
         if (refused.refusal().cause().equals(Refusal.OFFSET) || !bank.rules().equals(rules))
           return false;
+        if (refused.refusal().cause().equals(Refusal.STALE_BASIS))
+          throw new Unavailable(bank.name() + "'s voters list different members.");
         mostRows.put(
             partition, Math.max(blame(batch, refused.refusal()), Math.min(rows, ROWS_NEAR_BAD)));
       }
@@ -226,7 +228,7 @@ final class Saver {
 
   private void saveBatch(int partition, Batch batch, List<Item> bad, long end, Rules rules) {
     Position from = history.of(partition);
-    Position to = after(from, batch, end);
+    Position to = after(from, batch, end, rules);
     Load.Part offsets = offsets(partition, to);
     Profile onTop = onTop(partition, batch, rules);
     if (!bad.isEmpty()) {
@@ -235,20 +237,20 @@ final class Saver {
       deadLetters.send(bad);
     }
     tally.add(
-        bank.save(offsets, batch, onTop),
+        bank.save(offsets, batch, onTop, rules),
         bad.size(),
         batch.items.size() - batch.rows.size() - bad.size());
     history.advance(partition, to);
     if (!bad.isEmpty() || !batch.rows.isEmpty()) badInAll = to.badInAll();
     deadLetters.passed(bad);
     long lastLetter = bad.isEmpty() ? -1 : bad.getLast().record.offset();
-    history.trails.change(partition, trail -> trail.with(from.next(), to, lastLetter, rules));
+    history.trails.change(partition, trail -> trail.with(from, to, lastLetter, rules));
   }
 
   /**
    * @throws Failure if too many records in a row are bad. No profile would mend a tombstone.
    */
-  private Position after(Position from, Batch batch, long end) {
+  private Position after(Position from, Batch batch, long end, Rules rules) {
     int here = from.badHere();
     int inAll = badInAll;
     for (Item item : batch.items) {
@@ -269,7 +271,7 @@ final class Saver {
         batch.items.isEmpty()
             ? from.last()
             : Landmark.of(history.cluster, batch.items.getLast().record);
-    return new Position(end, last, here, inAll);
+    return new Position(end, last, here, inAll, from.eraBy(rules));
   }
 
   /** Makes a bad record of the row that the bank has refused, and returns its index. */

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a partition has been read: {@code POSITION LAST_LETTER (FROM:MEANING:ADMISSION:BANKS)…}.
@@ -21,7 +23,7 @@ record Trail(Position reached, long lastLetter, List<Era> eras) {
   private static final int MOST_ERAS = 60;
 
   private static final Pattern HEAD = Pattern.compile("(\\S+) (-?\\d{1,18})");
-  private static final Pattern ERA = Pattern.compile(" (\\d{1,18}):(\\w+):(\\w+):(\\d{1,9})");
+  private static final Pattern ERA = Pattern.compile("(\\d{1,18}):(\\w+):(\\w+):(\\d{1,9})");
 
   /**
    * From this offset on, records were read by {@link Rules} with these digests and so many banks.
@@ -29,6 +31,29 @@ record Trail(Position reached, long lastLetter, List<Era> eras) {
   record Era(long from, String meaning, String admission, int banks) {
     static Era of(long from, Rules rules) {
       return new Era(from, rules.meaning(), rules.admission(), rules.banks().size());
+    }
+
+    static @Nullable Era parse(String text) {
+      Matcher era = ERA.matcher(text);
+      return era.matches()
+          ? new Era(
+              Long.parseLong(era.group(1)),
+              era.group(2),
+              era.group(3),
+              Integer.parseInt(era.group(4)))
+          : null;
+    }
+
+    String text() {
+      return from + ":" + meaning + ":" + admission + ":" + banks;
+    }
+
+    boolean isOf(Rules rules) {
+      return equals(of(from, rules));
+    }
+
+    Era startingAt(long offset) {
+      return new Era(offset, meaning, admission, banks);
     }
   }
 
@@ -41,15 +66,7 @@ record Trail(Position reached, long lastLetter, List<Era> eras) {
     Matcher head = HEAD.matcher(text);
     if (!head.lookingAt()) return NONE;
     List<Era> eras =
-        ERA.matcher(text)
-            .results()
-            .map(era ->
-                new Era(
-                    Long.parseLong(era.group(1)),
-                    era.group(2),
-                    era.group(3),
-                    Integer.parseInt(era.group(4))))
-            .toList();
+        Stream.of(text.split(" ")).flatMap(word -> Stream.ofNullable(Era.parse(word))).toList();
     return new Trail(Position.parse(head.group(1)), Long.parseLong(head.group(2)), eras);
   }
 
@@ -57,9 +74,7 @@ record Trail(Position reached, long lastLetter, List<Era> eras) {
     return reached.note("")
         + " "
         + lastLetter
-        + eras.stream()
-            .map(era -> " " + era.from + ":" + era.meaning + ":" + era.admission + ":" + era.banks)
-            .collect(joining());
+        + eras.stream().map(era -> " " + era.text()).collect(joining());
   }
 
   long end() {
@@ -72,7 +87,7 @@ record Trail(Position reached, long lastLetter, List<Era> eras) {
   }
 
   boolean wasLastReadBy(Rules rules) {
-    return !eras.isEmpty() && eras.getLast().equals(Era.of(eras.getLast().from, rules));
+    return !eras.isEmpty() && eras.getLast().isOf(rules);
   }
 
   /** How many banks had joined when this offset was first read, or more than ever will. */
@@ -94,12 +109,18 @@ record Trail(Position reached, long lastLetter, List<Era> eras) {
   }
 
   /** After the offsets from {@code from} up to {@code to} have been saved. */
-  Trail with(long from, Position to, long letter, Rules rules) {
+  Trail with(Position from, Position to, long letter, Rules rules) {
     if (to.next() <= end()) return this;
     List<Era> all = new ArrayList<>(eras);
-    if (!wasLastReadBy(rules)) all.add(Era.of(Math.max(end(), from), rules));
-    if (all.size() > MOST_ERAS) all.removeFirst();
+    if (from.era() != null && from.next() > end()) extend(all, from.era());
+    extend(all, Era.of(from.next(), rules));
     return new Trail(to, Math.max(lastLetter, letter), List.copyOf(all));
+  }
+
+  private void extend(List<Era> all, Era era) {
+    if (!all.isEmpty() && all.getLast().startingAt(era.from).equals(era)) return;
+    all.add(era.startingAt(Math.max(end(), era.from)));
+    if (all.size() > MOST_ERAS) all.removeFirst();
   }
 
   /** As if nothing had been read from {@code next} on. */

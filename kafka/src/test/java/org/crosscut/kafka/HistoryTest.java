@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -18,6 +19,7 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
 import org.crosscut.kafka.Scene.Books;
 import org.crosscut.ledger.Load;
+import org.crosscut.ledger.rows.Profile;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
@@ -123,8 +125,14 @@ class HistoryTest extends OnABroker {
     scene.restoreBank();
     // Below level 3, the bank keeps no more of a position than this.
     saveAsBefore("low", idOf(low) + ":0", 0);
-    scene.lose("both-0", "low-0");
+    Command quiet = new Command(scene, "quiet", 1);
+    quiet.send(EURO);
+    saveAsBefore("quiet", idOf(quiet) + ":0", 0);
+    quiet.once();
+    scene.lose("both-0", "low-0", "quiet-0");
 
+    quiet.send("a,x,a,y,2", EURO);
+    quiet.refused("quiet-0 has lost records");
     low.send(EURO, EURO);
     low.refused("low-0 has lost records");
     both.send(EURO, "other junk", EURO, EURO);
@@ -162,8 +170,6 @@ class HistoryTest extends OnABroker {
   }
 
   @Test
-  @KnownBug(
-      "once all groups' offsets have expired, a bank from before its feed passes deleted records")
   void aRestoredBankNoticesAGapThoughAllOffsetsHaveExpired() throws Exception {
     Command command = new Command(scene, "forgotten", 1);
     scene.backUpBank();
@@ -173,6 +179,35 @@ class HistoryTest extends OnABroker {
     scene.restoreBank();
     command.group = "-with-no-offsets";
     command.refused("has deleted the offsets");
+    command.acceptLoss = true;
+    assertTrue(command.once().startsWith("1 records saved"));
+  }
+
+  @Test
+  @KnownBug("under new keys, a bank from before its first feed takes its letters for a namesake's")
+  void aLetterOfKeysThatTheBackupNeverNotedHolds() {
+    Command command = new Command(scene, "unnoted", 1);
+    sendWithLetter(command, digest -> "unnoted-0@0/" + idOf(command) + "/" + digest, "a/unnoted");
+    command.once();
+    assertEquals(before, scene.books());
+  }
+
+  @Test
+  void noBatchIsSavedByMembersThatItsTrailWouldNotNote() {
+    FeedSettings settings = new Command(scene, "joining", 1).settings();
+    Bank bank = new Bank(scene.bank(), settings.reading());
+    Rules beforeB = Rules.of(Profile.NONE, settings.reading(), List.of("a"));
+    var record = new ConsumerRecord<>("joining", 0, 0, new byte[0], "a,x,b,y,1".getBytes(UTF_8));
+    try (Topic topic = new Topic("joining", settings);
+        History history = new History(bank, topic, settings, Reporter.SILENT);
+        DeadLetters letters = new DeadLetters(settings, topic, history, bank, Reporter.SILENT);
+        Order order = new Order(settings, topic, history, "a")) {
+      order.expire(beforeB);
+      var _ =
+          new Saver(settings, bank, topic, history, letters, order, new Tally(), Reporter.SILENT)
+              .save(new Fetcher.Run(0, List.of(record), 1), beforeB);
+    }
+    assertEquals(before, scene.books());
   }
 
   @Test

@@ -147,7 +147,8 @@ class RecordsTest extends OnABroker {
         new Batch(
             List.of(new RecordReader(earlier, command.settings().reading(), "a").read(record)), 1);
     scene.declare("marks", "{'decimal':'comma'}");
-    bank.save(Load.Part.parse("marks 0 0"), batch, Bank.amountsAsIn(earlier.profile()));
+    bank.save(
+        Load.Part.parse("marks 0 0"), batch, Bank.amountsAsIn(earlier.profile()), bank.rules());
     assertEquals(before.plus(1, 125), scene.books());
   }
 

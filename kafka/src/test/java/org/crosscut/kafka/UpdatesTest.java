@@ -15,6 +15,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.crosscut.ledger.Terms.Unchecked;
 import org.crosscut.ledger.rows.Profile;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A Snowflake stream has no versions, and a commit's images come in any order. */
@@ -88,6 +89,15 @@ class UpdatesTest {
       if (!mayBeInDoubt || !got.equals(A_DEAD_LETTER)) {
         assertEquals(Set.of(amounts[0], amounts[1]), got, commits::toString);
       }
+    }
+  }
+
+  @Test
+  @KnownBug("with no versions, these are also the images of two rows that one commit updates")
+  void aSignMayChangeAndChangeBack() {
+    for (int seed = 0; seed < 20; seed++) {
+      var commits = List.of(update(100, -100), update(-100, 100));
+      assertEquals(Set.of(100), apply(Set.of(100), commits, new Random(seed * 7919L)));
     }
   }
 

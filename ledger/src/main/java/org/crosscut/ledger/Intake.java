@@ -324,7 +324,13 @@ public final class Intake {
               .formatted(terms.source()));
     }
     if (source.profile().outsiders() || terms.declared().outsiders()) confirmMembers.run();
+    if (terms.banks() > ledger.members().names().size()) catchUp.run();
     Members members = ledger.members();
+    if (terms.banks() > 0 && terms.banks() != members.names().size()) {
+      throw new Refused(
+          Refusal.of(
+              Refusal.STALE_BASIS, "this batch was read by other members than the bank has"));
+    }
     return coldStart.parse(
         csv.length, () -> BatchParser.parse(members, guarded, key, csv, terms, source, known));
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param part its place in a stream, if it has one
  * @param file the file that it is part of, if it is
  * @param correct whether a row takes the place of a saved one that has its name
+ * @param banks how many the sender takes ever to have joined, or 0 if that does not matter
  * @param recovery what the bank itself adds to that
  */
 public record Terms(
@@ -29,6 +30,7 @@ public record Terms(
     @Nullable FileLoad file,
     boolean correct,
     Unchecked unchecked,
+    int banks,
     Recovery recovery) {
 
   /** The source of a batch that names none. */
@@ -78,13 +80,14 @@ public record Terms(
         file == null ? null : FileLoad.parse(file),
         flag(headers, "Correct"),
         unchecked(headers.apply("Unchecked")),
+        banks(headers.apply("Banks")),
         Recovery.NONE);
   }
 
   /** The same terms after a loss. A batch that is applied again has no use for its offsets. */
   public Terms during(Recovery now) {
     Load.Part place = now.isSavedAlready() ? null : part;
-    return new Terms(currency, source, declared, place, file, correct, unchecked, now);
+    return new Terms(currency, source, declared, place, file, correct, unchecked, banks, now);
   }
 
   /**
@@ -133,6 +136,12 @@ public record Terms(
     } catch (IllegalArgumentException _) {
       throw new BadBatch("the header " + name + " has a % that is no percent-encoding");
     }
+  }
+
+  private static int banks(@Nullable String value) {
+    if (value == null) return 0;
+    if (!value.matches("[1-9]\\d{0,8}")) throw new BadBatch("the header Banks is a number above 0");
+    return Integer.parseInt(value);
   }
 
   private static Unchecked unchecked(@Nullable String value) {

@@ -39,6 +39,11 @@ record LostProfiles(
     return source + " is declared after loss " + loss.id();
   }
 
+  boolean mayLackBatches() {
+    return marks.isUnexamined()
+        || voter.state().unacceptedLoss().filter(loss -> !loss.isErasure()).isPresent();
+  }
+
   boolean isDeclaredSince(String source, BankState.Loss loss) {
     return intake.isNoted(answer(source, loss));
   }

@@ -23,8 +23,14 @@ import tools.jackson.databind.JsonNode;
 record SourceRoutes(Voter<?, ?, ?> voter, Ledger ledger, Intake intake, LostProfiles profiles) {
   private static final Set<Role> INGEST_OR_ADMIN = Set.of(Role.INGEST, Role.ADMIN);
 
+  private void loads(Context request) {
+    var holdings = current().holdings();
+    if (profiles.mayLackBatches()) request.header("Crosscut-Restored", "true");
+    Api.json(request, holdings);
+  }
+
   void add(Api api) {
-    api.get("/v1/loads", Api.INGEST, request -> Api.json(request, current().holdings()));
+    api.get("/v1/loads", Api.INGEST, this::loads);
     api.get("/v1/sources", INGEST_OR_ADMIN, this::list);
     api.get("/v1/sources/{source}", INGEST_OR_ADMIN, this::show);
     api.put(
