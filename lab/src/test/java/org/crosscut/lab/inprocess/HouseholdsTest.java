@@ -129,6 +129,33 @@ class HouseholdsTest {
   }
 
   @Test
+  void norDoSmallPayersWhoHaveLessOutsideThanAMemberHas() {
+    for (int n = 0; n < RINGS; n++) {
+      int first = RING + 6 * n;
+      cycle(first, 20_000);
+      payOutside(first + random.nextInt(6), random.nextInt(100_000, 170_000));
+      for (int payer = 0; payer <= n % 8; payer++) {
+        int bystander = HOUSEHOLD + 16 * n + 2 * payer;
+        pay(bystander, first + random.nextInt(6), random.nextInt(100, 2000));
+        payOutside(bystander, random.nextInt(20_000, 150_000));
+        if (random.nextBoolean()) pay(bystander, bystander + 1, random.nextInt(100, 30_000));
+      }
+    }
+    assertEquals(List.of(), unlisted(round(), 6 * RINGS));
+  }
+
+  @Test
+  void norDoesTheBystanderOfALinkedRing() {
+    for (int n = 0; n < 12; n++) pay(RING + n, RING + n / 6 * 6 + (n + 1) % 6, 20_000);
+    pay(RING, RING + 6, 10_000);
+    pay(HOUSEHOLD, RING + 3, 100);
+    payOutside(HOUSEHOLD, 2_000_000);
+    pay(HOUSEHOLD + 1, RING + 9, 30_000);
+    payOutside(HOUSEHOLD + 1, 1_000_000);
+    assertEquals(List.of(), unlisted(round(), 12));
+  }
+
+  @Test
   void norDoManyTimesMoreHouseholdsThanTheListHasPlaces() {
     for (int first = 100_000; first < 100_000 + 3 * 14_000; first += 3) {
       pay(first, first + 2, 20_000);
@@ -203,6 +230,13 @@ class HouseholdsTest {
             .filter(n -> isListed(outcome, HOUSEHOLD + 4 * n + 2))
             .count(),
         IntStream.range(0, RINGS).filter(n -> isListed(outcome, RING + 6 * n)).count());
+  }
+
+  private List<Integer> unlisted(Outcome outcome, int members) {
+    return IntStream.range(RING, RING + members)
+        .filter(member -> !isListed(outcome, member))
+        .boxed()
+        .toList();
   }
 
   private boolean isListed(Outcome outcome, int account) {

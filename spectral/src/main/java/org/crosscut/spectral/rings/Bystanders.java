@@ -1,48 +1,65 @@
 package org.crosscut.spectral.rings;
 
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 
 /**
  * Counts what groups leak outside the graph. Where that is too much it may be a bystander's, so the
  * group is searched again, without more and more of those who have most of their weight outside.
+ * They go by that share, since a member that cashes out may have the larger sum.
  *
  * @param leak by global id
  */
-record Bystanders(HeavyEdges heavy, Int2DoubleMap leak, Function<HeavyEdges, List<Group>> search) {
-  /** A ring passes its money on, but the rest of a family only spends what its earner pays in. */
-  private static final double LEAST_TURNOVER = 3;
-
+record Bystanders(HeavyEdges heavy, Int2DoubleMap leak, Partition banks, int mostAccounts) {
   /** Those that still qualify, and such parts of the others. */
   List<Group> qualifying(List<Group> found) {
     List<Group> kept = new ArrayList<>();
     List<int[]> open = new ArrayList<>();
+    List<Group> parts = new ArrayList<>();
     for (Group group : found) {
-      Group leaking = group.leaking(Arrays.stream(group.members()).mapToDouble(leak).sum());
-      if (leaking.qualifies()) {
+      double outside = Arrays.stream(group.members()).mapToDouble(leak).sum();
+      Group leaking = group.leaking(outside);
+      if (outside == 0 ? leaking.qualifies() : leaking.outlastsRounding()) {
         kept.add(leaking);
       } else {
+        if (leaking.qualifies()) parts.add(leaking);
         open.add(leakiestFirst(group));
       }
     }
     if (open.isEmpty()) return kept;
-    int[] origin = numbered(open);
-    for (int dropped = 1; !open.isEmpty(); dropped += Math.ceilDiv(dropped, 4)) {
+    double[] tied = tied(open);
+    for (int dropped = 0; !open.isEmpty(); dropped += 1 + dropped / 5) {
       int most = dropped;
-      List<Group> parts = selfFed(search.apply(without(open, most)), origin);
-      kept.addAll(parts);
-      int[] taken = numbered(parts.stream().map(this::places).toList());
-      open.removeIf(
-          group -> !isOutward(group, most) || Arrays.stream(group).anyMatch(v -> taken[v] > 0));
+      parts.addAll(Dendrogram.parts(without(open, most), tied, banks, mostAccounts));
+      open.removeIf(group -> !isOutward(group, most));
     }
+    kept.addAll(disjoint(parts));
     return kept;
+  }
+
+  /** Of parts that meet, the first stays, unless it is a piece of the other or less safe. */
+  private static List<Group> disjoint(List<Group> parts) {
+    Int2ObjectMap<Group> partOf = new Int2ObjectLinkedOpenHashMap<>();
+    parts.sort(Comparator.comparing(part -> !part.outlastsRounding()));
+    for (Group part : parts) {
+      if (Arrays.stream(part.members())
+          .filter(partOf::containsKey)
+          .mapToObj(partOf::get)
+          .distinct()
+          .allMatch(other -> part.outlastsRounding() && part.contains(other))) {
+        for (int member : part.members()) partOf.put(member, part);
+      }
+    }
+    return partOf.values().stream().distinct().toList();
   }
 
   /** Its members that have heavy edges. */
@@ -56,26 +73,17 @@ record Bystanders(HeavyEdges heavy, Int2DoubleMap leak, Function<HeavyEdges, Lis
   private int[] leakiestFirst(Group group) {
     return Arrays.stream(places(group))
         .boxed()
-        .sorted(Comparator.comparingDouble(v -> -excess(v)))
+        .sorted(Comparator.comparingDouble(v -> -outsideToInside(v)))
         .mapToInt(v -> v)
         .toArray();
   }
 
-  private double excess(int place) {
-    return leak.get(heavy.ids()[place]) - heavy.degree()[place];
+  private double outsideToInside(int place) {
+    return leak.get(heavy.ids()[place]) / heavy.degree()[place];
   }
 
   private boolean isOutward(int[] group, int member) {
-    return member < group.length && excess(group[member]) > 0;
-  }
-
-  /** By place, its set's number from 1 on, or 0. */
-  private int[] numbered(List<int[]> sets) {
-    int[] number = new int[heavy.ids().length];
-    for (int set = 0; set < sets.size(); set++) {
-      for (int place : sets.get(set)) number[place] = set + 1;
-    }
-    return number;
+    return member < group.length && outsideToInside(group[member]) > 1;
   }
 
   private HeavyEdges without(List<int[]> groups, int most) {
@@ -97,22 +105,20 @@ record Bystanders(HeavyEdges heavy, Int2DoubleMap leak, Function<HeavyEdges, Lis
     return new HeavyEdges(heavy.ids(), degree, edges);
   }
 
-  /** The parts that move several times as much as they exchange with the rest of their groups. */
-  private List<Group> selfFed(List<Group> parts, int[] origin) {
-    int[] part = numbered(parts.stream().map(this::places).toList());
-    double[] fed = new double[parts.size() + 1];
+  /** By place, the weight of its edges inside its group. */
+  private double[] tied(List<int[]> groups) {
+    int[] origin = new int[heavy.ids().length];
+    for (int group = 0; group < groups.size(); group++) {
+      for (int place : groups.get(group)) origin[place] = group + 1;
+    }
+    double[] tied = new double[origin.length];
     EdgeList all = heavy.edges();
     for (int e = 0; e < all.size(); e++) {
-      int u = all.from()[e];
-      int v = all.to()[e];
-      if (origin[u] == origin[v] && part[u] != part[v]) {
-        fed[part[u]] += all.weight()[e];
-        fed[part[v]] += all.weight()[e];
+      if (origin[all.from()[e]] == origin[all.to()[e]]) {
+        tied[all.from()[e]] += all.weight()[e];
+        tied[all.to()[e]] += all.weight()[e];
       }
     }
-    return IntStream.range(0, parts.size())
-        .filter(n -> parts.get(n).inside() >= LEAST_TURNOVER * fed[n + 1])
-        .mapToObj(parts::get)
-        .toList();
+    return tied;
   }
 }

@@ -26,6 +26,9 @@ final class Dendrogram {
   /** Sets grow to this many times a candidate's size, to show which do not end within it. */
   private static final int OVERGROWTH = 2;
 
+  /** A ring passes its money on, but the rest of a family only spends what its earner pays in. */
+  private static final double LEAST_TURNOVER = 3;
+
   private static final int NONE = -1;
 
   private final HeavyEdges heavy;
@@ -43,13 +46,16 @@ final class Dendrogram {
   private final double[] acrossBanks;
   private final double[] squares;
 
+  /** The weight of its members' edges inside the group of which it is a part, or 0. */
+  private final double[] tied;
+
   /** The sum, and the sum of squares, of the links that made the joins below a node. */
   private final double[] joins;
 
   private final double[] joinSquares;
   private int nodes;
 
-  private Dendrogram(HeavyEdges heavy, Partition banks, int mostAccounts) {
+  private Dendrogram(HeavyEdges heavy, double[] tied, Partition banks, int mostAccounts) {
     this.heavy = heavy;
     this.nodes = heavy.ids().length;
     int most = nodes + Math.min(nodes, heavy.edges().size());
@@ -63,6 +69,7 @@ final class Dendrogram {
     this.inside = new double[most];
     this.acrossBanks = new double[most];
     this.squares = new double[most];
+    this.tied = Arrays.copyOf(tied, most);
     this.joins = new double[most];
     this.joinSquares = new double[most];
     Arrays.setAll(nodeOfRoot, v -> v);
@@ -72,7 +79,16 @@ final class Dendrogram {
 
   /** The chosen groups, by their lowest member. {@code banks} gives each global id's bank. */
   static List<Group> groups(HeavyEdges heavy, Partition banks, int mostAccounts) {
-    Dendrogram tree = new Dendrogram(heavy, banks, mostAccounts);
+    return parts(heavy, new double[0], banks, mostAccounts);
+  }
+
+  /**
+   * Chooses only parts that move several times as much as they exchange with the rest of a group.
+   *
+   * @param tied by place, the weight of its edges inside its group
+   */
+  static List<Group> parts(HeavyEdges heavy, double[] tied, Partition banks, int mostAccounts) {
+    Dendrogram tree = new Dendrogram(heavy, tied, banks, mostAccounts);
     for (int edge : heavy.heaviestFirst()) {
       tree.add(edge);
     }
@@ -117,6 +133,7 @@ final class Dendrogram {
     inside[node] = inside[a] + inside[b];
     acrossBanks[node] = acrossBanks[a] + acrossBanks[b];
     squares[node] = squares[a] + squares[b];
+    tied[node] = tied[a] + tied[b];
     joins[node] = joins[a] + joins[b] + link;
     joinSquares[node] = joinSquares[a] + joinSquares[b] + link * link;
     return node;
@@ -124,6 +141,7 @@ final class Dendrogram {
 
   private boolean isGroup(int node) {
     return size[node] >= Group.FEWEST_ACCOUNTS
+        && inside[node] >= LEAST_TURNOVER * (tied[node] - 2 * inside[node])
         && Group.isTight(volume[node], inside[node], acrossBanks[node], squares[node]);
   }
 

@@ -1,5 +1,8 @@
 package org.crosscut.spectral.rings;
 
+import java.util.Arrays;
+import org.crosscut.base.codec.WeightCode;
+
 /**
  * A ring candidate as the sparsifier shows it, and the rules for being one.
  *
@@ -18,6 +21,9 @@ public record Group(
 
   /** A few large payments meet by chance, so a group of few links must be the tighter. */
   private static final double LEAK_A_LINK = 0.15;
+
+  /** Weights reach the hub in steps of this factor. */
+  private static final double ROUNDING = StrictMath.pow(1 + WeightCode.MAX_ERROR, 2);
 
   /** A cut below this share of the volume is rounding noise. */
   private static final double NO_LEAK = 1e-9;
@@ -44,6 +50,10 @@ public record Group(
     return isTight(volume, inside, acrossBanks, squares);
   }
 
+  boolean contains(Group other) {
+    return Arrays.stream(other.members).allMatch(id -> Arrays.binarySearch(members, id) >= 0);
+  }
+
   /** Most of a graph is no ring in it, however small the graph. */
   static int mostAccounts(long accountsInGraph) {
     return (int) Math.min(MOST_ACCOUNTS, accountsInGraph / 2);
@@ -52,6 +62,11 @@ public record Group(
   /** Whether it would qualify even if the sparsifier showed only half of its cut. */
   boolean isSure() {
     return qualifies(inside, 2 * (volume - 2 * inside), acrossBanks, links());
+  }
+
+  /** Whether it would qualify even if its weights were rounded the other way. */
+  boolean outlastsRounding() {
+    return qualifies(inside, ROUNDING * (volume - 2 * inside), acrossBanks, links());
   }
 
   static boolean isComponent(double volume, double inside) {

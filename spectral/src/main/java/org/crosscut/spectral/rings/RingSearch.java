@@ -57,7 +57,7 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
     int[] members =
         found.stream().flatMapToInt(one -> Arrays.stream(one.members())).sorted().toArray();
     Int2DoubleMap leak = new Int2DoubleOpenHashMap(members, leaks.of(members));
-    return new Bystanders(heavy, leak, edges -> Dendrogram.groups(edges, banks, mostAccounts))
+    return new Bystanders(heavy, leak, banks, mostAccounts)
         .qualifying(found).stream().sorted(Comparator.comparingDouble(score).reversed()).toList();
   }
 
