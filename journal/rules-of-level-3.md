@@ -3,6 +3,8 @@
 A bank's log holds batches, and no verdicts, so a changed verdict would make a replay end elsewhere. A *guarded* batch therefore has a tag of its own, in an entry of version 6, and
 the others keep their rules in `EarlyById` and `EarlyByContent`. The first such entry also changes what cuts forget, and takes the checkpoint to version 8. The leader of an idle bank logs one for that alone.
 
+Later fixes changed some rules again. A *revised* batch has a third tag, in an entry of version 7, and guarded checkpoints now have version 9. Only batches with ids need it: a change stream's, a feed's corrections, a file's with updates, and those after a loss.
+
 ## Before the level rises
 
 A site may hold level 2 for days, and the old rules lose rows in silence. So an upgraded voter catches up, decides each batch by both rules, and logs it only if they agree on all but mirrors.

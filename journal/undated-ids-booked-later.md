@@ -9,6 +9,6 @@
 **Cost and limit.** An undated feed may hold ten days of names beyond the limit. A payment that is booked over a week after it came can still double: closing all later days would refuse every later file.
 
 No fix keeps the limit. With bounded room, two histories that differ in one old id leave the same state, and that id's next row must be left out after one and saved after the other.
-So a bank can only refuse every unknown id of a known pair for ever, or keep undated names without bound.
+So a bank can only refuse every unknown id of a known pair for ever, or keep undated names without bound. A filter of forgotten ids is no way out: one of fixed size fills up, and then refuses them all.
 
 **Test.** `GuardsTest.anUndatedIdIsKnownOrRefusedOnTheDaysOnWhichItMayBeBooked`.
