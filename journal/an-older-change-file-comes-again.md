@@ -7,9 +7,12 @@
 **Fix.** A bank numbers the files that have updates, as they begin. Each saved row records how many of those are older than it, and a file's update leaves a newer row alone unless its version is higher.
 `ingest` then [refuses or notes it](a-file-that-undoes-a-correction.md), as for other rows. Under `--correct`, or in a replay after a loss, the file counts as the newest.
 
+**The first fix had three faults (FE3 to FE5),** which a tester of the changes found. A file got its number only with its first saved update, so one that was killed sooner, or changed nothing, had none. Now a header tells each batch, and all are sent.
+And a late feed's insert passed for newer than a running load's update. Such an insert now counts as older, unless a file's delete has already left a mark under its name.
+
 **Not taken.** Skipping every corrected row of a known file would drop the updates of a killed load. A record that the load had ended would not help one that is finished after the next night's.
 
-**Cost.** Two or three bytes a name, once a bank has had such a file. It needs level 3, and a file that was first loaded at that level.
+**Cost.** Two or three bytes a name, once a bank has had such a file, and a name for each unknown id that it deletes. It needs level 3, and a file that was first loaded at that level.
 
 **What stays.** A bank goes by the order in which files first reached it. If it missed all of Monday's and then got Tuesday's, Monday's counts as the newer there. Tuesday's then needs `--correct`.
 

@@ -12,10 +12,12 @@ Beside such a row, an update with neither a name nor a mark is refused more wide
 
 **Wrong guesses.** A mark that stayed would have excused every later rename of a row that was once pending. Applying the wider rule to all saved rows would have refused the reversals that were pending at an upgrade or in a snapshot file, and feeds that call every row an update.
 
+A tester of the changes found that the marks were miscounted (FE1, FE2). Two pending rows with no `from_bank` shared one, a refund that was pending with 0 had the wrong sign, and a row that was pending twice had two. Now each insert adds one, and only an update uses one up.
+
 **Cost.** In a change stream, one more name for a non-member's receipt, for each pending or deleted row with no version, and for each of the scopes `day` and `account`.
 A stream that starts with no snapshot may be asked about an older payment's update, if a new payment has its id and account, and its amount or day.
 
 **What stays.** A row from a file, or from before level 3, has only the first fix. The bank did not see what was pending beside it, so a changed sign and a booked reversal come with the same history and the same bytes. Refusing both was the first fix's own bug.
-An update that changes more at once, such as payer, amount and day, shares nothing but the id with its old row, as other banks' payments do. A mirror that is renamed stays, and `reconcile` shows it.
+An update that changes more at once, such as payer, amount and day, shares nothing but the id with its old row, as other banks' payments do. A row that is deleted or never booked leaves a spare mark, which excuses one rename to its own sign and payer. A mirror that is renamed stays, and `reconcile` shows it.
 
 **Tests.** `OtherNamesTest`, `NamesModelTest`. `NightsModelTest` checks that a table with look-alike pending rows is never refused as batches or as a stream.

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.io.IOException;
+import java.util.function.IntConsumer;
 import org.crosscut.ledger.SavedNames.Shelf;
 import org.crosscut.ledger.Transfer.Alias;
 
@@ -18,23 +19,22 @@ final class AwaitedUpdates {
   private final NameSlots slots;
   private final Int2IntMap changed = new Int2IntLinkedOpenHashMap();
 
-  /** With ids by day, several rows that wait may be written alike. */
-  private final boolean byDay;
-
-  AwaitedUpdates(SavedNames names, Way way) {
-    byDay = way.isByDay();
+  AwaitedUpdates(SavedNames names) {
     slots = new NameSlots(names, 0);
   }
 
-  private int slot(Transfer row) {
-    return slots.add(row.high(Alias.AS_WRITTEN), row.low(Alias.AS_WRITTEN), 0);
+  private int slot(Transfer row, Alias alias) {
+    return slots.add(row.high(alias), row.low(alias), 0);
+  }
+
+  private void forEachSlot(Transfer row, IntConsumer action) {
+    if (row.has(Alias.AS_WRITTEN)) action.accept(slot(row, Alias.AS_WRITTEN));
+    if (row.isVoid && row.has(Alias.REVERSAL)) action.accept(slot(row, Alias.REVERSAL));
   }
 
   /** Every row comes here before {@link #find}. */
   void add(Transfer row) {
-    if (row.has(Alias.AS_WRITTEN)) {
-      var _ = slot(row);
-    }
+    forEachSlot(row, _ -> {});
   }
 
   void find() throws IOException {
@@ -46,15 +46,19 @@ final class AwaitedUpdates {
     return slots.shelf(slot) == null ? 0 : slots.value(slot).readVarInt();
   }
 
-  /** Hears of a row that is no payment. */
+  /** Hears of a row that is no payment. Several may be written alike, but each has one insert. */
   void await(Transfer row) {
-    if (row.has(Alias.AS_WRITTEN)) changed.put(slot(row), byDay ? waiting(slot(row)) + 1 : 1);
+    forEachSlot(
+        row,
+        slot -> changed.put(slot, row.corrects ? Math.max(1, waiting(slot)) : waiting(slot) + 1));
   }
 
-  /** Hears of a row that has become a payment, and says whether it was awaited. */
+  /** Hears of a row that has become a payment, and says whether it is an awaited update. */
   boolean settle(Transfer row) {
-    int rows = row.has(Alias.AS_WRITTEN) ? waiting(slot(row)) : 0;
-    if (rows > 0) changed.put(slot(row), rows - 1);
+    if (!row.corrects || !row.has(Alias.AS_WRITTEN)) return false;
+    int slot = slot(row, Alias.AS_WRITTEN);
+    int rows = waiting(slot);
+    if (rows > 0) changed.put(slot, rows - 1);
     return rows > 0;
   }
 

@@ -87,7 +87,6 @@ final class BatchParser {
   private final AccountId from = new AccountId();
   private final AccountId to = new AccountId();
   private boolean hasRow;
-  private boolean hasUpdates;
   private int spelledBytes;
   private int ids;
 
@@ -211,7 +210,7 @@ final class BatchParser {
   private void leaveOut() {
     transfer.clearAliases();
     if (streamed && meaning.hasStatus()) {
-      names.addAsWritten(transfer, row, layout);
+      names.addAsLeftOut(transfer, row, layout);
       ids++;
     }
     transfer.writeVoid(rows);
@@ -246,11 +245,14 @@ final class BatchParser {
             terms.correct(),
             terms.unchecked(),
             guarded ? terms.recovery() : Recovery.NONE);
+    FileLoad file = terms.file();
     boolean afterALoss = sender.recovery().turn() != Recovery.Turn.SURE;
     Batch batch =
         new Batch(
             guarded,
-            guarded && way.isById() && (streamed || (ofFile ? hasUpdates : correct) || afterALoss),
+            guarded
+                && way.isById()
+                && (streamed || (file == null ? correct : file.hasUpdates()) || afterALoss),
             RowNames.ofKey(key),
             RowNames.ofBody(csv),
             currencies.one(),
@@ -293,6 +295,7 @@ final class BatchParser {
     from.read(row, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
     to.read(row, layout.field(Column.TO_ACCOUNT), profile.literalIds());
     if (skips || from.isEmpty()) meaning.requireWholeIfChange(row);
+    transfer.corrects = false;
     if (skips && isDeclaredSkipped()) return false;
     int fromBank = readBank(Column.FROM_BANK);
     int toBank = readBank(Column.TO_BANK);
@@ -308,7 +311,10 @@ final class BatchParser {
                 transfer.amount.signum(),
                 fromBank == members.self() || fromBank == OUTSIDER,
                 toBank == members.self() || toBank == OUTSIDER);
-    if (facts == null) return false;
+    if (facts == null) {
+      transfer.corrects = meaning.lastChange().compareTo(Change.UPDATE) >= 0;
+      return false;
+    }
     transfer.beforeChangeover = meaning.isBeforeChangeover(facts.day());
     from.check(row, Column.FROM_ACCOUNT, layout.field(Column.FROM_ACCOUNT), profile.literalIds());
     to.check(row, Column.TO_ACCOUNT, layout.field(Column.TO_ACCOUNT), profile.literalIds());
@@ -374,7 +380,6 @@ final class BatchParser {
       transfer.version = facts.version();
       transfer.payment = facts.payment();
       transfer.corrects = facts.corrects();
-      hasUpdates |= facts.corrects();
       transfer.written = written.isEmpty() ? 0 : names.ofWritten(written);
       nameById(facts, payer, payee, payeeIsHere);
       return;

@@ -66,7 +66,7 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
 
   private final Int2ObjectMap<Revision> revisions = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** Unknown names that are deleted out of turn, since their rows may be lost and yet to come. */
+  /** Unknown names that are deleted out of turn or by a file, since their rows may yet come. */
   private final Int2ObjectMap<Revision> onlyMarked = new Int2ObjectLinkedOpenHashMap<>(0);
 
   private final Transfer earlier = new Transfer();
@@ -174,11 +174,15 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     if (known != null) {
       revise(slot, row, known).mark = mark;
     } else if (!row.payment && batch.sender().recovery().turn() == Recovery.Turn.UNSURE) {
-      Revision revision = onlyMarked.computeIfAbsent(slot, _ -> new Revision());
-      revision.day = row.day;
-      revision.role = row.role;
-      revision.mark = mark;
+      markUnknown(slot, row, mark);
     }
+  }
+
+  final void markUnknown(int slot, Transfer row, int mark) {
+    Revision revision = onlyMarked.computeIfAbsent(slot, _ -> new Revision());
+    revision.day = row.day;
+    revision.role = row.role;
+    revision.mark = mark;
   }
 
   /**
@@ -349,11 +353,19 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
           int banks = row.role.isOutside() || row.hasAliases() ? banks() : 0;
           SavedRow saved =
               SavedRow.of(row, banks, hasReplaced(row), payer, payee)
-                  .withPast(followed.get(row.index), changeFilesBefore)
+                  .withPast(followed.get(row.index), mayBeLate(row) ? 0 : changeFilesBefore)
                   .withMark(markOf(row));
           saved.write(slots.put(slotOf[row.index], postings.shelf(bin, row.role)));
           if (!batch.guarded()) state.earlyReceipts.add(row.low, saved);
         });
+  }
+
+  /** A feed's insert comes before any file's update, unless that has been applied already. */
+  private boolean mayBeLate(Transfer row) {
+    return changeFilesBefore > 0
+        && batch.file() == null
+        && !hasReplaced(row)
+        && slots.shelf(slotOf[row.index]) == null;
   }
 
   private int markOf(Transfer row) {

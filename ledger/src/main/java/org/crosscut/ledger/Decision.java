@@ -35,9 +35,6 @@ sealed class Decision permits ById, ByContent, ByOffset {
   int corrected;
   int skipped;
 
-  /** Whether any row is an update or a delete. */
-  boolean hasUpdates;
-
   /** How many saved payments its rows take the place of, unless both are mirrors. */
   int takenBack;
 
@@ -117,7 +114,6 @@ sealed class Decision permits ById, ByContent, ByOffset {
       } else if (row.isVoid) {
         leaveOut(row);
       } else {
-        hasUpdates |= row.corrects;
         int repeatedBefore = repeated;
         int correctedBefore = corrected;
         decide(row);

@@ -203,6 +203,8 @@ final class GuardedById extends ById {
     } else if (decideNew(slotOf[row.index], row)) {
       if (row.payment) renames.added(row);
       point(row, row.day);
+    } else if (row.corrects && !row.payment && batch.revised() && batch.file() != null) {
+      markUnknown(slotOf[row.index], row, savedMark(slotOf[row.index]));
     }
   }
 

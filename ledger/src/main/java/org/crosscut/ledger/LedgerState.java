@@ -222,7 +222,7 @@ final class LedgerState implements AutoCloseable {
     }
     if (batch.file() != null) {
       loads.add(batch.file(), batch.keyDigest(), receipt, decision.shares(), stamp);
-      if (batch.revised() && decision.hasUpdates) loads.addChangeFile(batch.file());
+      if (batch.revised()) loads.addChangeFile(batch.file());
     }
     watermark = watermark.after(batch.keyDigest(), receipt);
     return receipt;

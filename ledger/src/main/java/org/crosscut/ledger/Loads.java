@@ -120,7 +120,7 @@ final class Loads {
     return number == null ? changeFiles : number - 1;
   }
 
-  /** A batch of that file has had updates. */
+  /** That file has updates, or has come after a loss. */
   void addChangeFile(FileLoad file) {
     numbers.computeIfAbsent(file.id(), _ -> ++changeFiles);
   }

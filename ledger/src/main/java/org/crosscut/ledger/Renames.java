@@ -46,7 +46,7 @@ final class Renames {
   Renames(ById decision) {
     this.decision = decision;
     slots = decision.slots;
-    awaited = new AwaitedUpdates(decision.state.names, decision.batch.way());
+    awaited = new AwaitedUpdates(decision.state.names);
     payments.defaultReturnValue(ById.NONE);
   }
 

@@ -174,17 +174,30 @@ final class RowNames {
 
   /** It reads no meaning into the cells, since those of a row that is left out may have none. */
   void addAsWritten(Transfer row, Row cells, Layout layout) {
+    boolean minus = cells.bare(layout.field(Column.AMOUNT)).startsWith("-");
+    addAsWritten(row, cells, layout, minus, Alias.AS_WRITTEN);
+  }
+
+  /** A row that is pending with no amount may be booked with either sign. */
+  void addAsLeftOut(Transfer row, Row cells, Layout layout) {
+    addAsWritten(row, cells, layout);
+    String written = cells.bare(layout.field(Column.AMOUNT));
+    if (written.chars().noneMatch(each -> each == '-' || (each >= '1' && each <= '9')))
+      addAsWritten(row, cells, layout, true, Alias.REVERSAL);
+  }
+
+  private void addAsWritten(Transfer row, Row cells, Layout layout, boolean minus, Alias alias) {
     String id = cells.bare(layout.field(Column.TRANSACTION_ID));
     if (id.isBlank()) return;
     message.clear().writeByte(way | AS_WRITTEN);
-    message.writeBoolean(cells.bare(layout.field(Column.AMOUNT)).startsWith("-"));
+    message.writeBoolean(minus);
     List<Column> telling =
         ofPayer.day() || ofPayer.payer()
             ? List.of(Column.FROM_BANK, Column.DIRECTION, Column.FROM_ACCOUNT, Column.TO_ACCOUNT)
             : List.of(Column.FROM_BANK, Column.DIRECTION);
     telling.forEach(column -> message.writeString(cells.bare(layout.field(column))));
     endWith(id);
-    name(row, Alias.AS_WRITTEN);
+    name(row, alias);
   }
 
   /** Names a receipt among rows with ids by its content, and by how many equal ones precede it. */

@@ -77,7 +77,7 @@ public record Terms(
         sourceName(Objects.requireNonNullElse(headers.apply("Source"), DEFAULT_SOURCE)),
         flag(headers, "Outsiders") ? declared.with(OUTSIDERS) : declared,
         part == null ? null : Load.Part.parse(part),
-        file == null ? null : FileLoad.parse(file),
+        file == null ? null : FileLoad.parse(file).withUpdates(flag(headers, "File-Updates")),
         flag(headers, "Correct"),
         unchecked(headers.apply("Unchecked")),
         banks(headers.apply("Banks")),

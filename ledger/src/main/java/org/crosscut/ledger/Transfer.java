@@ -13,6 +13,7 @@ import org.crosscut.ledger.store.Decimal;
  * <pre>
  * Transfer = 255:u8                                        a row that only takes up an offset
  *          | 254:u8 Aliases                                such a row that an update may follow
+ *          | 253:u8 Aliases                                the same, if it is an update itself
  *          | flags:u8 [day:zigzag] [leftBank:u8] [Named] payer:Account payee:Account amount:Decimal
  * flags    = bits 0-1 the Role, bit 2 set if it has a day, 3 if it is Named, 4 if leftBank,
  *            5 if it may book a pending row, 6 if it is of a change stream
@@ -31,6 +32,7 @@ import org.crosscut.ledger.store.Decimal;
 final class Transfer {
   private static final int VOID = 255;
   private static final int ALIASED_VOID = 254;
+  private static final int VOID_UPDATE = 253;
 
   /** Added to an account's length if it is a number. No id is as long. */
   private static final int NUMBERED = 240;
@@ -90,7 +92,7 @@ final class Transfer {
   /** Its place in the batch, from 0. */
   int index;
 
-  /** If set, only its aliases mean anything. */
+  /** If set, only its aliases and {@link #corrects} mean anything. */
   boolean isVoid;
 
   Role role = Role.OWNED;
@@ -145,7 +147,7 @@ final class Transfer {
   int payeeAt;
 
   void writeVoid(ByteWriter out) {
-    writeAliases(out.writeByte(aliases == 0 ? VOID : ALIASED_VOID));
+    writeAliases(out.writeByte(aliases == 0 ? VOID : corrects ? VOID_UPDATE : ALIASED_VOID));
   }
 
   /** Writes all that comes before the accounts. */
@@ -242,9 +244,10 @@ final class Transfer {
     if (bytes != rows) bytes = rows;
     index = rowIndex;
     int flags = in.readByte();
-    isVoid = flags >= ALIASED_VOID;
+    isVoid = flags >= VOID_UPDATE;
+    corrects = flags == VOID_UPDATE;
     aliases = 0;
-    if (flags == ALIASED_VOID) readAliases(in);
+    if (isVoid && flags != VOID) readAliases(in);
     if (isVoid) return this;
     if (role != Role.of(flags)) role = Role.of(flags);
     day = (flags & DATED) == 0 ? Bins.UNDATED : (int) in.readSignedVarLong();

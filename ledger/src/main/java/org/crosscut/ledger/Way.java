@@ -41,10 +41,6 @@ record Way(String name) {
     return isById() && name.contains("source");
   }
 
-  boolean isByDay() {
-    return isById() && name.contains("day");
-  }
-
   boolean isByContent() {
     return equals(DATED_ROWS) || equals(UNDATED_ROWS);
   }

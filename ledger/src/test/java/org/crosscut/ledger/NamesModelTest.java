@@ -107,16 +107,16 @@ class NamesModelTest {
   /**
    * What a bank keeps.
    *
-   * @param awaited by name, whether a row that was no payment has yet to become one
+   * @param awaited by name, how many rows that were no payment an update may yet book
    * @param followed the payments that came by an insert, or were no payment before
    */
-  private record Kept(Map<String, Row> names, Map<String, Boolean> awaited, Set<String> followed) {
+  private record Kept(Map<String, Row> names, Map<String, Integer> awaited, Set<String> followed) {
     Kept copy() {
       return new Kept(new HashMap<>(names), new HashMap<>(awaited), new HashSet<>(followed));
     }
 
     boolean isUnheardOf(Row row) {
-      return !names.containsKey(row.name()) && !awaited.getOrDefault(row.name(), false);
+      return !names.containsKey(row.name()) && awaited.getOrDefault(row.name(), 0) == 0;
     }
 
     boolean hasOldRow(Row update) {
@@ -128,10 +128,11 @@ class NamesModelTest {
     void follow(String name, Row row) {
       if (!row.payment) {
         followed.remove(name);
-        if (row.version == NONE) awaited.put(row.name(), true);
+        if (row.version == NONE)
+          awaited.merge(row.name(), 1, row.update ? Math::max : Integer::sum);
       } else if (!names.containsKey(name) || !names.get(name).payment) {
         if (!row.update || !row.weighs() || !isUnheardOf(row)) followed.add(name);
-        awaited.replace(row.name(), false);
+        if (row.update) awaited.computeIfPresent(row.name(), (_, rows) -> Math.max(0, rows - 1));
       }
     }
   }

@@ -161,7 +161,7 @@ class OtherNamesTest extends OneBank {
       throws IOException {
     declareScope(scope);
     bank.post(events(old + ",1,booked,c", old + ",2,pending,c"));
-    bank.post(events(old + ",2,booked,u"));
+    bank.post(events(old + ",2,pending,u", old + ",2,booked,u"));
     bank.restart();
     for (String id : List.of(",1", ",2")) {
       String update = events(updated + id + ",booked,u");
@@ -193,6 +193,18 @@ class OtherNamesTest extends OneBank {
   }
 
   @Test
+  void pendingRowsMayBeWrittenAlikeOrHaveNoSignYet() {
+    bank.intake.declare("default", "{\"minus\": \"debit\", \"outsiders\": true}");
+    bank.post(
+        events("a,q,XX,p,5,,1,pending,c", "a,q,YY,r,6,,1,pending,c", "a,q,ZZ,s,7,,1,booked,c"));
+    assertCounts(
+        "outside 2", bank.post(events("a,q,XX,p,5,,1,booked,u", "a,q,YY,r,6,,1,booked,u")));
+    declareScope("");
+    bank.post(events("a,x,b,y,5,,2,booked,c", "a,x,b,y,0.00,,2,pending,c"));
+    assertCounts("owned 1", bank.post(events("a,x,b,y,-3,,2,booked,u")));
+  }
+
+  @Test
   void aDailyOrderMayChangeItsDayOnceItsOldRowIsDeleted() {
     declareScope("day");
     bank.post(changes("a,x,b,y,5,@0,1,,insert", "a,x,b,y,5,@2,1,,insert"));
@@ -217,6 +229,21 @@ class OtherNamesTest extends OneBank {
   void anUpdateOfTheSignOfAFilesRowIsRefusedInAFeedWithAStatusAndNoVersions() {
     bank.postFile("f", ids("a,x,b,y,5,@0,1"));
     assertRefused("renamed", () -> bank.post(events("a,x,b,y,-5,@0,1,booked,u")));
+  }
+
+  @Test
+  @KnownBug("a row that never counted has the name of the payment that shares its id")
+  void deletingAPendingRowLeavesTheBookedOneWithItsId() {
+    bank.post(events("a,x,b,y,5,@0,1,pending,c", "a,x,b,y,5,@0,1,booked,c"));
+    bank.post(events("a,x,b,y,5,@0,1,pending,d"));
+    assertEquals(Map.of("x>b:y", 5f), bank.graph());
+  }
+
+  @Test
+  @KnownBug("a pending refund with no version has no name, so the zero is taken for the payment's")
+  void aZeroThatMayCancelAPendingRefundIsRefused() {
+    bank.post(events("a,x,b,y,5,@0,1,booked,c", "a,x,b,y,-3,,1,pending,c"));
+    assertRefused("conflict", () -> bank.post(events("a,x,b,y,0,,1,cancelled,u")));
   }
 
   private static String events(String... rows) {

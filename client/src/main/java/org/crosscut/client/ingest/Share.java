@@ -125,6 +125,7 @@ final class Share {
     if (file.isCompared()) {
       String text = note.encode(file.input.path(), file.days());
       headers.put("File", new FileLoad(id, holdings.basis(), text).toString());
+      if (file.notes().anyCorrects()) headers.put("File-Updates", "true");
     }
   }
 
@@ -271,8 +272,12 @@ final class Share {
    * @param run takes the receipts of all attempts
    */
   boolean save(boolean record, Tally run, IntConsumer onSaved) {
-    // A higher version is recorded even where it changes nothing else.
-    boolean all = !daysAgain.isEmpty() || !mirrorsAgain.isEmpty() || file.hasVersions();
+    // A higher version, or the place of an update, is recorded even where it changes nothing else.
+    boolean all =
+        !daysAgain.isEmpty()
+            || !mirrorsAgain.isEmpty()
+            || file.hasVersions()
+            || file.notes().anyCorrects();
     Consumer<Receipt> count =
         receipt -> {
           outcome.add(receipt);

@@ -42,6 +42,8 @@ public final class Notes {
   /** For each line, its flags and a number. In a file with versions, one for each line follows. */
   private final MemorySegment notes;
 
+  private boolean anyCorrects;
+
   private final long lines;
   private volatile boolean leavesOut;
 
@@ -62,6 +64,10 @@ public final class Notes {
   /** Whether it, or a row that it stands for, is an update or a delete. */
   public boolean corrects(int line) {
     return (get(line) & CORRECTS) != 0;
+  }
+
+  public boolean anyCorrects() {
+    return anyCorrects;
   }
 
   /** Whether it has a minus that nobody has explained, and no payment in the file to reverse. */
@@ -120,6 +126,7 @@ public final class Notes {
 
   void setCorrects(int line) {
     add(line, CORRECTS);
+    anyCorrects = true;
   }
 
   void setLoneMinus(int line) {

@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.client.input.PlainLines;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,41 @@ class OlderChangesTest extends Loading {
     load(monday);
     assertSaved(40, "2040");
     assertEquals(2040, banks.totals(1).getFirst().mirroredAmount().intValueExact());
+  }
+
+  @Test
+  void itHasItsPlaceThoughItChangedNothing() {
+    load(changes("c", 2, 1));
+    Path monday = changes("u", 2, 2);
+    load(monday);
+    load(changes("u", 3, 1));
+    load(monday, "--resume");
+    assertSaved(40, "120");
+  }
+
+  @Test
+  void itHasItsPlaceThoughItWasKilledBeforeItsFirstUpdate() {
+    for (int seed = 1; seed <= 12; seed++) {
+      Path monday = file(COLUMNS, "a,1,a,2,0,,booked,c,N" + seed, "a,1,a,2,2,,booked,u,T" + seed);
+      banks.killLoads(seed);
+      load(monday);
+      banks.killLoads(0);
+      load(file(COLUMNS, "a,1,a,2,3,,booked,u,T" + seed));
+      load(monday, "--resume");
+    }
+    assertSaved(24, "36");
+  }
+
+  @Test
+  void insertsThatAFeedSavesDuringItsLoadAreOlder() {
+    String inserts =
+        PlainLines.HEADER + COLUMNS + "\na,1,a,2,1,,booked,c,X\na,1,a,2,7,,booked,c,Y\n";
+    Map<String, String> headers = Map.of("File", "changes 0 note", "File-Updates", "true");
+    banks.post(0, "first", PlainLines.HEADER + COLUMNS + "\na,1,a,2,0,,booked,u,W\n", headers);
+    banks.post(0, "feed", inserts);
+    banks.post(
+        0, "last", inserts.replace("1,,booked,c", "2,,booked,u").replace(",c,", ",d,"), headers);
+    assertSaved(2, "2");
   }
 
   private Path changes(String op, int amount, int every) {

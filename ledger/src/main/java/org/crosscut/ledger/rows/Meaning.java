@@ -75,6 +75,7 @@ public final class Meaning {
   private final Direction meaningOfYes;
   private final boolean readsMarks;
   private LeftOut leftOut = LeftOut.NO_PAYMENT;
+  private Change lastChange = Change.NONE;
   private boolean keepsCorrections;
   private boolean allCorrect;
   private Set<String> departed = Set.of();
@@ -196,6 +197,7 @@ public final class Meaning {
    */
   public @Nullable Facts read(Row row, int sign, boolean ownsFrom, boolean ownsTo) {
     Change change = feed.changeOf(row);
+    lastChange = change;
     boolean isOld = change == Change.OLD_IMAGE;
     if (isOld && (lacksId(row) || (needsDay() && day(row) == Facts.UNDATED))) {
       return leave(LeftOut.OLD_IMAGE);
@@ -323,6 +325,11 @@ public final class Meaning {
     return keepsCorrections
         && !lacksId(row)
         && (corrects || allCorrect || version(row) != Facts.NO_VERSION);
+  }
+
+  /** That of the row which {@link #read} saw last, even if it gave null. */
+  public Change lastChange() {
+    return lastChange;
   }
 
   /** Why {@link #read} last gave null. */
