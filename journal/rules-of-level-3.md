@@ -32,6 +32,8 @@ and a time for a version. Then their totals by bank, names, loads and accounts w
 | Fed, all killed, and replayed | | | | 896 |
 | One begins again on an empty disk | 36 | 9 | 0 | 938 |
 
+With revised batches, three voters also agreed on their totals and names at each step from 8477f9bd, after a replay, and with an emptied disk. That feed had pending refunds, changed signs and corrected payers. A log of d9597748 replayed to its own totals.
+
 ## The model
 
 `RolesModelTest` sends twelve nights as ids, files, named loads or a stream, while two banks join, two leave, the level rises and a window erases. Under the old rules all 12 of its stories fail.

@@ -63,12 +63,13 @@ class OlderChangesTest extends Loading {
 
   @Test
   void itHasItsPlaceThoughItChangedNothing() {
-    load(changes("c", 2, 1));
-    Path monday = changes("u", 2, 2);
+    String columns = ",op,transaction_id";
+    load(file(columns, "a,1,b,2,2,r,T", "a,1,b,2,10,r,U"));
+    Path monday = file(columns, "a,1,b,2,2,u,T");
     load(monday);
-    load(changes("u", 3, 1));
+    load(file(columns, "a,1,b,2,3,u,T"));
     load(monday, "--resume");
-    assertSaved(40, "120");
+    assertSaved(2, "13");
   }
 
   @Test
