@@ -13,3 +13,6 @@
 A tester of clients corrected the paying account of a non-member's receipt. The reader saw two names and sent a delete, which the bank followed to the updated row, by the payer's bank.
 Leaving the delete out would keep both rows where the receipt is from before level 3. So it is sent under a bank's name that leads nowhere, and takes back only what its own account paid, in any order.
 The test is `ChangeFeedsTest.aReceiptsOldImageTakesBackOnlyWhatItsOwnAccountPaid`.
+
+At first a net stream's plain deletes went so too, and missed a receipt whose id and account number another non-member had used (FE7). That is undone, so an overwrite that changes the paying account still loses the receipt: a known bug beside that test.
+The old image of such a second receipt is not found by its account either.

@@ -7,8 +7,10 @@ In a Snowflake stream of such a table, every plain delete was a conflict.
 
 **Fix.** `RowVersions` serves all three. A higher version that finds an old image unanswered shows the versions to be the row's own. Then each name whose last image is an old one has gone.
 It counts names, not records, so a repeated image shows nothing. To delete at every higher version of another name would have let a refund's update erase its payment.
-In a net stream, a delete at the saved version applies if the column's name is plainly the row's own, such as `version` or `updated_at`. Under any other name it is still refused.
+In a net stream, an old image at the saved version applies if the column's name is plainly the row's own, such as `version` or `updated_at`. Under any other name it is still refused.
 
-**Cost.** As with no versions, such a delete also erases the insert of its own overwrite, if that came earlier and apart. It has the bytes of a plain delete.
+**Undone (FE6).** At first a plain delete applied so too. A tester of the fixes showed that it then erased the insert of its own overwrite, which has the same bytes. So it is refused again, until `--correct`, and its test is a known bug.
+
+**A second fault (FE8).** That tester also had a payment's update keep its version while its refund's rose, and the payment was deleted. A row now stays if its new image at that version follows the old one, or differs from it.
 
 **Tests.** `anOldImageMayHaveALowerVersionThanItsUpdate` in `ChangeFeedsTest` and `RecordsTest`, and `ChangeFeedsTest.aSnowflakeDeleteCarriesItsRowsOwnVersion`.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.FeedOrder;
 import org.crosscut.ledger.rows.LoneRows.Judged;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Overwrites {
   private record Key(String id, long version, List<String> name) {}
 
-  private record Seen(long offset, boolean isDelete, @Nullable BigInteger commit) {}
+  private record Seen(long offset, boolean isDelete, @Nullable BigInteger position) {}
 
   private final SequencedMap<Key, Seen> latest = new LinkedHashMap<>();
 
@@ -34,9 +35,15 @@ final class Overwrites {
     Seen now = new Seen(offset, facts.change() == Change.DELETE, facts.position());
     Seen before = latest.get(key);
     if (before != null && before.isDelete != now.isDelete) {
+      int order =
+          now.position == null || before.position == null
+              ? 1
+              : now.position.compareTo(before.position);
       if (before.isDelete) {
+        // An insert from before the delete has come again, and the bank refuses it.
+        if (order < 0) return;
         item.row = row.asUpsert();
-      } else if (now.commit != null && now.commit.equals(before.commit)) {
+      } else if (order == 0 && row.order() == FeedOrder.By.UNKNOWN) {
         item.row = null;
         return;
       }

@@ -110,9 +110,10 @@ final class Updates {
     RowVersions<List<String>, Item> versions = known == null ? new RowVersions<>() : known.images;
     versionsById.putLast(facts.id(), new Versions(offset, versions));
     if (item.oldImage == null) {
-      versions.addNew(image.name(), facts.version());
+      versions.addNew(image.name(), facts.version(), Name.contentOf(image));
     } else {
-      versions.addOld(image.name(), facts.version(), deleteOf(image, item.record));
+      versions.addOld(
+          image.name(), facts.version(), Name.contentOf(image), deleteOf(image, item.record));
     }
     List<Item> deletes = versions.takeRenamed();
     versions.keepHighest(MOST_VERSIONS);

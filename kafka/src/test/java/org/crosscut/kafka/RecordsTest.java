@@ -369,6 +369,16 @@ class RecordsTest extends OnABroker {
   }
 
   @Test
+  void anInsertFromBeforeItsDeleteRevivesNothing() {
+    Command command = new Command(scene, "replayed", 1);
+    String row = "'amount':1,'tx_id':'replayed','op':'%s','__lsn':%d";
+    String insert = json(row.formatted("c", 5));
+    command.send(insert, json(row.formatted("d", 6)), insert);
+    command.once();
+    assertEquals(before, scene.books());
+  }
+
+  @Test
   void aRowStartsAnewAfterItsDelete() {
     Command command = new Command(scene, "anew", 1);
     String row = "'amount':%d,'tx_id':'anew','op':'%s'";

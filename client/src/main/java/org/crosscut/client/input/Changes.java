@@ -165,9 +165,10 @@ final class Changes implements AutoCloseable {
     for (Event event : events) {
       if (event.change == Change.UPDATE) {
         updated.computeIfAbsent(event.version, _ -> new HashSet<>()).add(event.name);
-        versions.addNew(event.name, event.version);
+        versions.addNew(event.name, event.version, event.image);
       }
-      if (event.change == Change.OLD_IMAGE) versions.addOld(event.name, event.version, event);
+      if (event.change == Change.OLD_IMAGE)
+        versions.addOld(event.name, event.version, event.image, event);
       if (event.sign < 0) reversing.add(event.payer);
     }
     Map<Long, Event> renamed = new HashMap<>();

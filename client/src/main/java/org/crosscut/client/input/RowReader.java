@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.BankNames;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
@@ -229,8 +230,9 @@ final class RowReader {
             ? new Transfer(to, payee, from, payer, value)
             : new Transfer(from, payer, to, payee, value);
     String compared = shortest(foreign.isEmpty() ? value : written);
-    if (transfer.fromBank() == OUTSIDER && meaning.mayComeLate(facts) && pays(OUTSIDER, outsider))
-      outsider = Posting.ANY_PAYERS_BANK;
+    if (transfer.fromBank() == OUTSIDER
+        && facts.change() == Change.OLD_IMAGE
+        && pays(OUTSIDER, outsider)) outsider = Posting.ANY_PAYERS_BANK;
     return new Posting(
         transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
   }

@@ -213,22 +213,51 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
+  @KnownBug("at its row's version, a plain delete looks like an overwrite's, and is refused")
   void aSnowflakeDeleteCarriesItsRowsOwnVersion() {
     String columns = WITH_IDS + ",version," + SNOWFLAKE;
     load(file(columns, row(1, "T1", "1,INSERT,0"), row(2, "T2", "1,INSERT,0")));
-    load(file(columns, row(1, "T1", "1,DELETE,0")));
+    assertDoesNotThrow(() -> load(file(columns, row(1, "T1", "1,DELETE,0"))));
     post(columns, row(2, "T2", "1,DELETE,0"));
     assertSaved(0, "0");
   }
 
   @Test
+  void anUpdateThatKeepsItsVersionOutlastsItsRefunds() {
+    String columns = WITH_IDS + ",version," + SNOWFLAKE;
+    for (int way = 0; way < 2; way++) {
+      String id = "T" + way;
+      load(file(columns, row(100, id, "1,INSERT,0"), row(-30, id, "1,INSERT,0")));
+      String[] pair = {row(100, id, "1,DELETE,1"), row(100 + way, id, "1,INSERT,1")};
+      load(
+          file(
+              columns,
+              pair[way],
+              pair[1 - way],
+              row(-30, id, "1,DELETE,1"),
+              row(-20, id, "2,INSERT,1")));
+    }
+    assertSaved(4, "161");
+  }
+
+  @Test
   void aReceiptsOldImageTakesBackOnlyWhatItsOwnAccountPaid() {
+    correctReceiptsPayer(true);
+  }
+
+  @Test
+  @KnownBug("a plain delete is followed to the receipt that its commit has put in its place")
+  void soDoesItsDeleteInAnOverwrite() {
+    correctReceiptsPayer(false);
+  }
+
+  private void correctReceiptsPayer(boolean isUpdate) {
     String columns = WITH_IDS + "," + SNOWFLAKE;
-    for (int way = 0; way < 4; way++) {
+    for (int way = 0; way < 2; way++) {
       String receipt = "ZZ,%s,a,x,1,2027-03-01,T" + way + ",%s";
       load(file(columns, receipt.formatted("p", "INSERT,0")), "--outsiders");
       String[] rows = {
-        receipt.formatted("q", "INSERT," + way / 2), receipt.formatted("p", "DELETE," + way / 2)
+        receipt.formatted("q", "INSERT," + isUpdate), receipt.formatted("p", "DELETE," + isUpdate)
       };
       Collections.rotate(Arrays.asList(rows), way);
       for (int time = 0; time < 2; time++) {

@@ -51,7 +51,7 @@ final class Feed {
   /** A row of a batch: its version and id, and the rest of its name. */
   private record Image(String key, String name) {}
 
-  private record Versioned(String name, long version, boolean isOld, long line) {}
+  private record Versioned(String name, long version, String amount, boolean isOld, long line) {}
 
   /** A column that nobody has explained, as long as all its values may be operations. */
   private final class Suspect {
@@ -166,7 +166,13 @@ final class Feed {
     if ((isOld || change == Change.UPDATE) && facts.version() != Facts.NO_VERSION) {
       imagesById
           .computeIfAbsent(facts.id(), _ -> new ArrayList<>(2))
-          .add(new Versioned(image.name, facts.version(), isOld, row.line()));
+          .add(
+              new Versioned(
+                  image.name,
+                  facts.version(),
+                  row.bare(layout.field(Column.AMOUNT)),
+                  isOld,
+                  row.line()));
     }
     if (isOld) {
       oldImages.putIfAbsent(image, row.line());
@@ -202,9 +208,9 @@ final class Feed {
     RowVersions<String, Long> versions = new RowVersions<>();
     for (Versioned image : ofOneId) {
       if (image.isOld) {
-        versions.addOld(image.name, image.version, image.line);
+        versions.addOld(image.name, image.version, image.amount, image.line);
       } else {
-        versions.addNew(image.name, image.version);
+        versions.addNew(image.name, image.version, image.amount);
       }
     }
     List<Long> lines = versions.takeRenamed();

@@ -61,7 +61,7 @@ public final class FeedOrder {
   private final int field;
   private final boolean isHex;
 
-  /** Whether the version is plainly the table's own, which a delete carries unchanged. */
+  /** Whether the version is plainly the table's own, which an old image carries unchanged. */
   final boolean hasRowVersions;
 
   private final Times times;

@@ -71,7 +71,6 @@ public final class LoneRows {
    * @param facts null if the bank will leave it out or refuse it
    * @param name of a change stream's row: what names its row beside the id. The last part is a
    *     non-member's account, which a bank may do without.
-   * @param isInAnyOrder whether the rows of one commit come in any order
    */
   public record Judged(
       Form form,
@@ -80,7 +79,12 @@ public final class LoneRows {
       String currency,
       @Nullable Facts facts,
       List<String> name,
-      boolean isInAnyOrder) {
+      FeedOrder.By order) {
+    /** Whether the rows of one commit come in any order. */
+    public boolean isInAnyOrder() {
+      return order == FeedOrder.By.NET;
+    }
+
     public String valueOf(String role) {
       int at = form.roles.indexOf(role);
       return at < 0 ? "" : values.get(at);
@@ -90,7 +94,7 @@ public final class LoneRows {
     public Judged asUpsert() {
       List<String> cells = new ArrayList<>(values);
       form.operations.forEach(at -> cells.set(at, "upsert"));
-      return new Judged(form, cells, kind, currency, facts, name, isInAnyOrder);
+      return new Judged(form, cells, kind, currency, facts, name, order);
     }
   }
 
@@ -126,7 +130,7 @@ public final class LoneRows {
   private final int[] kept;
   private final int[] others;
   private final Form form;
-  private final boolean isNet;
+  private final FeedOrder.By order;
   private final String kind;
 
   /** A declared value may mean something else once its column has a flag beside it. */
@@ -189,7 +193,7 @@ public final class LoneRows {
                 .fieldsOf(Column.OPERATION)
                 .mapToObj(field -> Arrays.binarySearch(kept, field))
                 .toList());
-    isNet = new FeedOrder(layout).by() == FeedOrder.By.NET;
+    order = new FeedOrder(layout).by();
     standings = Standing.of(layout);
     Layout flagged = standings.size() == 1 ? widen(layout, "is_voided_flag") : null;
     besideAFlag =
@@ -197,7 +201,7 @@ public final class LoneRows {
             ? List.of()
             : Standing.of(flagged).stream().filter(each -> each.field < names.size()).toList();
     kind =
-        isNet
+        (order == FeedOrder.By.NET)
             + IntStream.of(kept)
                 .filter(layout::needs)
                 .mapToObj(this::roleOf)
@@ -279,7 +283,7 @@ public final class LoneRows {
         currency,
         facts,
         facts != null && facts.change() != Change.NONE ? name(row, facts) : List.of(),
-        isNet);
+        order);
   }
 
   private boolean mayShareFlags(Row row) {

@@ -176,12 +176,6 @@ public final class Meaning {
     return standings.stream().anyMatch(Standing::isOperation);
   }
 
-  /** Whether a row takes back an earlier state, whose successor may reach the bank first. */
-  public boolean mayComeLate(Facts facts) {
-    return facts.change() == Change.OLD_IMAGE
-        || (facts.change() == Change.DELETE && feed.order.by() == FeedOrder.By.NET);
-  }
-
   /** Ask first of each row, since an update or a delete must never be left out as incomplete. */
   public void requireWholeIfChange(Row row) {
     feed.requireWholeIfChange(row);
@@ -228,7 +222,8 @@ public final class Meaning {
     if (named && feed.order.by() == FeedOrder.By.NET) {
       // What a commit leaves standing beats its delete, even if the two come apart.
       boolean removes = isOld || change == Change.DELETE;
-      corrects = !removes || feed.order.hasRowVersions || version(row) == Facts.NO_VERSION;
+      corrects =
+          !removes || (isOld && feed.order.hasRowVersions) || version(row) == Facts.NO_VERSION;
     }
     // A payment is pending before it is booked, so only a version can put such a row after that.
     if (!payment && !corrects && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
@@ -277,7 +272,7 @@ public final class Meaning {
                     && layout.has(Column.DIRECTION)
                     && direction(row) == Direction.CREDIT),
             change,
-            medium == Medium.FILE || feed.order.by() == FeedOrder.By.UNKNOWN
+            medium == Medium.FILE || alone || feed.order.by() == FeedOrder.By.UNKNOWN
                 ? feed.order.position(row)
                 : null);
     leftOut = LeftOut.OLD_IMAGE;

@@ -19,8 +19,10 @@ import java.util.TreeMap;
 public final class RowVersions<N, T> {
   private final class Images {
     final Map<N, T> old = new HashMap<>(2);
-    final Set<N> updated = new HashSet<>(2);
-    final Set<N> taken = new HashSet<>(2);
+    final Map<N, Object> updated = new HashMap<>(2);
+
+    /** The names whose old image may be the last of their row. */
+    final Set<N> ending = new HashSet<>(2);
 
     int unanswered() {
       return old.size() - updated.size();
@@ -30,15 +32,18 @@ public final class RowVersions<N, T> {
   private final NavigableMap<Long, Images> byVersion = new TreeMap<>();
   private int unansweredBefore;
 
-  public void addOld(N name, long version, T image) {
+  /** An update may keep its version. Its new image then follows the old one, or differs from it. */
+  public void addOld(N name, long version, Object content, T image) {
     if (version == Facts.NO_VERSION) return;
-    at(version).old.put(name, image);
-    // If it comes again, so may the update that brings its row back.
-    at(version).taken.remove(name);
+    Images images = at(version);
+    images.old.put(name, image);
+    if (images.updated.getOrDefault(name, content).equals(content)) images.ending.add(name);
   }
 
-  public void addNew(N name, long version) {
-    if (version != Facts.NO_VERSION) at(version).updated.add(name);
+  public void addNew(N name, long version, Object content) {
+    if (version == Facts.NO_VERSION) return;
+    at(version).updated.put(name, content);
+    at(version).ending.remove(name);
   }
 
   private Images at(long version) {
@@ -60,10 +65,10 @@ public final class RowVersions<N, T> {
     for (Images images : byVersion.reversed().values()) {
       if (unanswered > 0 && !later.isEmpty()) {
         images.old.forEach((name, image) -> {
-          if (!later.contains(name) && images.taken.add(name)) renamed.add(image);
+          if (!later.contains(name) && images.ending.remove(name)) renamed.add(image);
         });
       }
-      later.addAll(images.updated);
+      later.addAll(images.updated.keySet());
       unanswered -= images.unanswered();
     }
     return renamed;
