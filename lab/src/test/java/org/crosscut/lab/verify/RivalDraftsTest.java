@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.crosscut.lab.central.Central;
 import org.crosscut.lab.generate.Amounts;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Flow;
+import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.generate.Towns;
 import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.InProcessRound.Result;
@@ -273,14 +275,58 @@ class RivalDraftsTest {
   }
 
   @Test
-  @KnownBug("with long chains and k too high, the textbook run has far lower conductances")
   void longChainsKeepTheTextbooksBound() {
     assertEveryBound(Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0), 20, 1, 1);
   }
 
+  /** With k right, the textbook's partition would keep every bound too, and tell nothing. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void townsThatFitKAreNotGivenUpForChains(int seed) {
+    Dataset towns = new Towns(8, 60, 8, 0.1, 0).build(seed);
+    try (Rounds rounds = new Rounds(Towns.withChains(towns, 5, 300, 0), folder)) {
+      int[] label = rounds.labels(run(round(rounds, seed, 8), seed));
+      assertEquals(8, Arrays.stream(label, 0, towns.accounts()).distinct().count());
+    }
+  }
+
+  @Test
+  @KnownBug("with long chains and k too low, the textbook run has far lower conductances")
+  void longChainsKeepTheTextbooksBoundWithKTooLow() {
+    assertEveryBound(Towns.withChains(new Towns(6, 100, 8, 0.2, 0).build(1), 4, 400, 0), 3, 1, 1);
+  }
+
+  /** These towns are faint on a sample, and on the whole graph some are clear. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.31, 0.33})
+  void chainsAmongNearlyClearTownsKeepTheBoundWhicheverWayCentralGoes(double leaving) {
+    for (int seed = 1; seed <= 3; seed++) {
+      Dataset towns = new Towns(8, 200, 10, leaving, 0.5).build(seed);
+      assertEveryBound(Towns.withChains(towns, 5, 80, 0), 24, seed, seed);
+    }
+  }
+
+  /** The regularized run cuts a ring into arcs, which are far tighter than pieces of a town. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void equalAmountsKeepTheRegularizedRunsBoundOnAnyTeam(int hubRanks) {
+    assertEveryBound(HardGraph.EQUAL_AMOUNTS.build(3000, 1), 16, 1, hubRanks);
+  }
+
+  @Test
+  @KnownBug("with k too low, towns around shops may be published with too little grain")
+  void mixedTownsAroundShopsKeepTheGrain() {
+    for (int seed = 1; seed <= SEEDS_OF_A_RARE_BREAK; seed++) {
+      assertEveryBound(new Towns(4, 300, 6, 0.38, 0.5).shopping(4, 3, 0.1, seed), 2, seed, 1);
+    }
+  }
+
   private void assertEveryBound(Dataset data, int k, int seed, int hubRanks) {
     try (Rounds rounds = new Rounds(data, folder.resolve("seed" + seed))) {
-      Rounds.Labelled ours = rounds.labelled(run(round(rounds, seed, k), hubRanks));
+      Rounds.Labelled ours =
+          rounds.labelled(
+              round(rounds, seed, k)
+                  .attempt(new Switchboard(), site -> site == data.banks() ? hubRanks : 1));
       Quality quality =
           new Quality(
               ours.graph(),

@@ -99,7 +99,7 @@ final class InverseFilter {
     return block;
   }
 
-  private static Graph copyToEveryRank(Graph graph) {
+  static Graph copyToEveryRank(Graph graph) {
     Team team = graph.team();
     if (team.size() == 1) {
       return graph;

@@ -130,8 +130,11 @@ record ChainLabels(Chains chains, Votes votes, int k, Tuning tuning) {
   /**
    * Gives the labels from {@code inUse} on to even pieces of the longest stretches, and returns how
    * many are then in use.
+   *
+   * @param keepsHalf whether a cluster of chains keeps half of each stretch. Its conductance is
+   *     then within twice that of the whole chain, and the pieces' within twice that of even ones.
    */
-  int takeSpare(int[] label, int inUse) {
+  int takeSpare(int[] label, int inUse, boolean keepsHalf) {
     Graph graph = chains.graph();
     int[] links = chains.links();
     int[] end =
@@ -170,7 +173,7 @@ record ChainLabels(Chains chains, Votes votes, int k, Tuning tuning) {
     for (int i = 0; i < links.length; i++) {
       if (end[back[i]] < 0 && dealt.containsKey(~end[back[i]])) {
         IntArrayList labels = dealt.get(~end[back[i]]);
-        int keeps = kept.applyAsInt(i);
+        int keeps = kept.applyAsInt(i) * (keepsHalf ? labels.size() : 1);
         int piece = (int) ((seen[back[i]] - 1L) * (keeps + labels.size()) / length.applyAsInt(i));
         label[links[i]] = piece < keeps ? label[links[i]] : labels.getInt(piece - keeps);
       }

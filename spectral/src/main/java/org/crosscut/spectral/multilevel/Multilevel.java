@@ -26,7 +26,7 @@ import org.crosscut.spectral.tuning.Tuning;
  * Spectral clustering by Rayleigh-Ritz in the space of vectors that are constant on aggregates of
  * accounts. The package's description lists the steps. All methods are collective.
  */
-public final class Multilevel {
+public final class Multilevel implements AutoCloseable {
   private static final int REFINING_SWEEPS = 4;
 
   /** Where few move, what they set going is left to the refinement on raw edges. */
@@ -53,8 +53,11 @@ public final class Multilevel {
    */
   private record Entry(Drafts drafts, Draft draft, boolean whole) {}
 
-  /** A solution, and whether its first draft was in doubt. */
-  record Outcome(Solution solution, boolean wasInDoubt) {}
+  /**
+   * @param wasInDoubt whether the first draft was
+   * @param fitsK whether each cluster is a community or a ring, and none only uses up a label
+   */
+  record Outcome(Solution solution, boolean wasInDoubt, boolean fitsK) {}
 
   private Multilevel(
       Graph graph,
@@ -98,13 +101,29 @@ public final class Multilevel {
       Tuning tuning,
       Progress progress) {
     progress.stage("trees and rings");
-    Multilevel method =
-        new Multilevel(graph, survey, islands, k, seed, tuning, Effort.DEFAULT, progress);
-    try {
+    try (Multilevel method =
+        new Multilevel(graph, survey, islands, k, seed, tuning, Effort.DEFAULT, progress)) {
       return method.cluster();
-    } finally {
-      method.plain.votes().graph().close();
     }
+  }
+
+  /** Another method's labels, with this one's test for weak clusters. */
+  static Solution tested(Graph graph, Survey survey, Islands islands, int k, int[] label) {
+    try (Multilevel method =
+        new Multilevel(
+            graph, survey, islands, k, 0, Tuning.DEFAULT, Effort.DEFAULT, Progress.NONE)) {
+      return method.tested(label);
+    }
+  }
+
+  private Solution tested(int[] label) {
+    Merit merit = plain.meritOfVotes(label);
+    return new Solution(label, islands.count(), merit.weak(), merit.mostlyWeak(), sketched);
+  }
+
+  @Override
+  public void close() {
+    plain.votes().graph().close();
   }
 
   private Outcome cluster() {
@@ -112,7 +131,7 @@ public final class Multilevel {
     if (!isInDoubt(seeded)) {
       int weak = seeded.draft().verdict().weak();
       return new Outcome(
-          new Solution(finished(seeded), islands.count(), weak, false, false), false);
+          new Solution(finished(seeded), islands.count(), weak, false, false), false, true);
     }
 
     Drafts drafts = plain.with(groups.withPaths(plain.core(), plain.votes()));
@@ -125,9 +144,22 @@ public final class Multilevel {
       best = better(best, clarified(drafts.withoutRings(), best.draft()));
     }
     int[] label = finished(best);
-    Merit merit = plain.meritOfVotes(label);
-    return new Outcome(
-        new Solution(label, islands.count(), merit.weak(), merit.mostlyWeak(), sketched), true);
+    boolean fitsK =
+        best.draft().communities() == k && !hasPieceOfChain(label, best.drafts().core());
+    return new Outcome(tested(label), true, fitsK);
+  }
+
+  /** Whether some cluster is no ring, and has too few accounts outside chains for a community. */
+  private boolean hasPieceOfChain(int[] label, Core core) {
+    long[] inRing = Marks.of(graph.owned(), core.inRings());
+    long[] inChain = plain.votes().inChain();
+    double[] ringed = Vertices.sizes(graph, label, k, v -> Marks.has(inRing, v) ? 1 : 0);
+    double[] chained = Vertices.sizes(graph, label, k, v -> Marks.has(inChain, v) ? 1 : 0);
+    double[] size = Vertices.sizes(graph, label, k);
+    return IntStream.range(0, k)
+        .anyMatch(c ->
+            2 * ringed[c] < size[c]
+                && size[c] - chained[c] < Math.min(chained[c], tuning.fewestAccounts()));
   }
 
   private boolean isInDoubt(Entry entry) {
@@ -253,9 +285,10 @@ public final class Multilevel {
             .map(found -> new ChainLabels(found, drafts.votes(), k, tuning));
     int inUse = entry.draft().communities();
     // Among faint communities two runs differ in their spare labels, and such pieces are far
-    // tighter.
-    if (inUse < k && chains.isPresent() && entry.draft().verdict().suspect() <= tolerated) {
-      inUse = chains.get().takeSpare(label, inUse);
+    // tighter. A sample makes communities fainter, so the hub also tries a way between.
+    boolean isClear = entry.draft().verdict().suspect() <= tolerated;
+    if (inUse < k && chains.isPresent() && (isClear || tuning.cutsHalfChains())) {
+      inUse = chains.get().takeSpare(label, inUse, !isClear);
     }
     new SpareLabels(graph, survey, drafts, k, tuning).fillInPlace(label, inUse, seed);
     chains.ifPresent(found -> found.halve(label));

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
@@ -12,6 +14,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Shelf;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.components.Islands;
+import org.crosscut.spectral.eigen.IndependentRuns;
 import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.Standing;
@@ -25,6 +28,10 @@ import org.crosscut.spectral.tuning.Tuning;
  * rank. The hub cannot tell which side that is. If its first run was in doubt, it runs again with
  * other seeds and with its choices {@linkplain Tuning#leaning tipped}, and takes the run that is
  * nearest to the {@link Bar} of them all.
+ *
+ * <p>If no run finds k communities, the promise also holds the result against two {@link
+ * IndependentRuns}. Where those are cheap the hub makes them too, and takes one if none of its own
+ * comes near them.
  */
 public final class Runs implements AutoCloseable {
   /** The runs that lean in neither way, in each, and in both. */
@@ -41,6 +48,9 @@ public final class Runs implements AutoCloseable {
   /** Up to this share the first run stays, since its choices are the method's own. */
   private static final double EASY_STRAIN = 0.25;
 
+  /** Beyond this share of the allowance on a sample, a bound may break on the whole graph. */
+  private static final double SAFE_STRAIN = 0.5;
+
   private final Graph graph;
   private final List<Run> runs = new ArrayList<>();
 
@@ -56,6 +66,7 @@ public final class Runs implements AutoCloseable {
       Graph graph, Survey survey, Islands islands, int k, long seed, Progress progress) {
     int most = Math.clamp(MOST_ACCOUNTS / graph.partition().total(), 2, MOST_RUNS);
     try (Runs all = new Runs(graph)) {
+      boolean fitsK = false;
       for (int run = 0; run < most && (run < CORNERS || !all.agree()); run++) {
         long own = run == 0 ? seed : Hashing.mix(seed, ~run);
         Multilevel.Outcome outcome =
@@ -64,8 +75,17 @@ public final class Runs implements AutoCloseable {
           return outcome.solution();
         }
         all.add(outcome.solution(), k);
+        fitsK |= outcome.fitsK();
       }
-      return all.solution(all.safest());
+      Run safest = all.safest();
+      Optional<IndependentRuns> others =
+          fitsK ? Optional.empty() : IndependentRuns.ifCheap(graph, islands, k, seed);
+      if (others.isEmpty()) {
+        return all.solution(safest);
+      }
+      all.add(Multilevel.tested(graph, survey, islands, k, others.get().regularized()), k);
+      all.add(Multilevel.tested(graph, survey, islands, k, others.get().textbook()), k);
+      return all.solution(all.heldAgainstIndependent(safest));
     }
   }
 
@@ -98,20 +118,40 @@ public final class Runs implements AutoCloseable {
     return run.unlabelled.relabelled(label);
   }
 
-  private Bar bar() {
+  private static Bar bar(List<Run> runs) {
     return Bar.of(runs.stream().map(Run::standing).toList());
   }
 
   private boolean agree() {
-    Bar bar = bar();
+    Bar bar = bar(runs);
     return runs.stream().allMatch(run -> bar.strain(run.standing) <= AGREED_STRAIN);
   }
 
   private Run safest() {
-    Bar bar = bar();
+    Bar bar = bar(runs);
     if (bar.strain(runs.getFirst().standing) <= EASY_STRAIN) {
       return runs.getFirst();
     }
+    return nearest(runs, bar);
+  }
+
+  /**
+   * The last two runs are the regularized one and the textbook's. The choice gives way only to a
+   * run that is safe against every bound, and to one of the method's own if any is.
+   */
+  private Run heldAgainstIndependent(Run chosen) {
+    List<Run> own = runs.subList(0, runs.size() - 2);
+    double grain = runs.get(own.size()).standing.grain();
+    List<Run> references =
+        runs.getLast().standing.isScraps(grain) ? runs.subList(0, runs.size() - 1) : runs;
+    Bar bar = new Bar(bar(references).ranks(), grain);
+    return Stream.of(chosen, nearest(own, bar), nearest(references, bar))
+        .filter(run -> bar.strain(run.standing) <= SAFE_STRAIN)
+        .findFirst()
+        .orElse(chosen);
+  }
+
+  private static Run nearest(List<Run> runs, Bar bar) {
     return Collections.min(runs, Comparator.comparingDouble(run -> bar.strain(run.standing)));
   }
 

@@ -13,6 +13,10 @@ import org.crosscut.graph.Graph;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Standing(ClusterTotals totals, double[] conductance, double grain) {
+  // As the promise defines scraps.
+  private static final int TINY = 5;
+  private static final double GRAIN_WITH_GIANT = 0.8;
+
   /**
    * Collective. Vertices whose label is not from 0 to k - 1 are left out.
    *
@@ -33,6 +37,20 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
   /** The conductances, ascending. */
   public double[] ranks() {
     return Arrays.stream(conductance).sorted().toArray();
+  }
+
+  /**
+   * Whether a textbook run is no reference: it has a tiny cluster, or a giant that leaves too
+   * little of the wanted grain.
+   */
+  public boolean isScraps(double wantedGrain) {
+    double all = totals.allAccounts();
+    double[] size = IntStream.range(0, totals.k()).mapToDouble(totals::accounts).sorted().toArray();
+    double largest = size[size.length - 1];
+    double nats = Arrays.stream(size).map(s -> s / all * StrictMath.log(all / s)).sum();
+    boolean hasGiant = largest > Math.max(0.5, 1.5 / size.length) * all;
+    return (size[0] < TINY && largest >= TINY)
+        || (hasGiant && nats / StrictMath.log(2) < GRAIN_WITH_GIANT * wantedGrain);
   }
 
   private static double[] conductances(ClusterTotals totals) {

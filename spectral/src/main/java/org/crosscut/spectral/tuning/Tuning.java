@@ -49,6 +49,8 @@ package org.crosscut.spectral.tuning;
  * @param cellsACluster made from the sketch
  * @param evenness the power of a cluster's size by which an account at a chain's end divides its
  *     votes for it, where those are close
+ * @param cutsHalfChains whether half of each chain is cut up for spare labels even among faint
+ *     communities
  * @param pieceRetention the share of a community's inner weight that each of many pieces is
  *     expected to keep
  * @param pieceRetentionByTop plus this times the share of an account's money on its heaviest edge
@@ -98,6 +100,7 @@ public record Tuning(
     double blurredShare,
     int cellsACluster,
     double evenness,
+    boolean cutsHalfChains,
     double pieceRetention,
     double pieceRetentionByTop,
     double grainSlack,
@@ -158,6 +161,7 @@ public record Tuning(
         /* blurredShare= */ 0.33,
         /* cellsACluster= */ 8,
         /* evenness= */ toSmall,
+        /* cutsHalfChains= */ toSmall > 0,
         /* pieceRetention= */ 0.33,
         /* pieceRetentionByTop= */ 0.5,
         /* grainSlack= */ 0.08,
