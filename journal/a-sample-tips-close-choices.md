@@ -69,7 +69,7 @@ Of the large graphs, 63 had no textbook run, 31 no regularized one, and 18 no re
 
 ## Still open
 
-**The aims of no break against `central`, and of under 1.5% in all, are missed.**
+**The aims of no break against `central`, and of under 1.5% in all, are missed.** [A later attempt](the-hub-makes-the-independent-runs.md) has today's figures.
 
 - Twenty of the 32 small breaks are [the textbook's bound on chains](chains-and-the-textbook.md).
 - Six have rings with most of the money, two of them against `central`. `mixedTownsWithRings` now holds from seed 35 to 54, and has 2.07 times `central` with 55. Before, it broke with 37, at 3.76.

@@ -2,12 +2,18 @@
 
 **Found by** earlier sweeps. Ten crisp towns of 200 accounts and five chains of 400 to 800 are clustered with k = 20. The textbook run puts all towns in one cluster and cuts the chains into 19 pieces, so its worst conductance is about 0.01. A town's is 0.09.
 
-**Tried.** [Several runs at the hub](a-sample-tips-close-choices.md), with leans to small clusters and to money. On six new graphs of that shape all rounds still break the bound, by up to 12.0 times for 13.0. All keep the other bounds, with a Rand index of 1.00.
+**Tried.** [Several runs at the hub](a-sample-tips-close-choices.md), with leans to small clusters and to money. On six new graphs of that shape all rounds still broke the bound, by up to 12.0 times for 13.0. All kept the other bounds, with a Rand index of 1.00.
 
 **A partition that keeps every bound exists,** so no proof can excuse the break. On three of those graphs the textbook's own does, with 1.6 to 1.8 times the least grain. It has all 2,000 accounts of the towns in one cluster.
 
 **None keeps the towns whole and apart.** The bound there is at most 0.035. A town cuts about 290 payments and has a volume of 3,200, so it would need some 2,500 accounts of chains in its cluster. There are about 3,000 in all.
 
-So the hub could keep the promise only by publishing clusters that say next to nothing of the communities. We did not build that, as [before](one-draft-is-unstable.md). The bug is open, and is 20 of the 32 breaks in 1,000 small hard rounds.
+So the hub can keep the promise only by publishing clusters that say next to nothing of the communities. We [twice](one-draft-is-unstable.md) declined to.
 
-**Test.** `RivalDraftsTest.longChainsKeepTheTextbooksBound`, a known bug.
+**Fix, in part.** The promise binds, so [the hub now makes the textbook run](the-hub-makes-the-independent-runs.md), and takes it if that alone is safe against every bound. On both graphs of the script the round keeps them all, and **its Rand index falls from 1.00 to 0.00.**
+On 1,000 new small graphs this mends 5 of the 23 breaks with chains.
+
+**Still open.** In six of the other 18, k is too low. The hub's clusters are then groups of towns, which it does not tell from k true communities, and those it must keep. Without that condition, 18 rounds with k right lost over 0.1 of their Rand index in tuning, and 13 rounds broke the grain.
+In twelve, k is too high, and we did not trace those. In the five like cases of tuning, the textbook run counted as scraps on the sample and not on the whole graph. Graphs on which that run is not cheap gain nothing either.
+
+**Tests.** In `RivalDraftsTest`: `longChainsKeepTheTextbooksBound`, `townsThatFitKAreNotGivenUpForChains`, and `longChainsKeepTheTextbooksBoundWithKTooLow`, a known bug.
