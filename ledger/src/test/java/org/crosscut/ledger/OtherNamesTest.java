@@ -246,6 +246,23 @@ class OtherNamesTest extends OneBank {
     assertRefused("conflict", () -> bank.post(events("a,x,b,y,0,,1,cancelled,u")));
   }
 
+  @Test
+  @KnownBug("a failed row may yet be booked, on any day, and this update has those bytes")
+  void aFailedOrderExcusesNoChangeOfTheNextOnesDay() {
+    declareScope("day");
+    bank.post(events("a,x,b,y,5,@0,1,failed,c", "a,x,b,y,5,@1,1,booked,c"));
+    assertRefused("renamed", () -> bank.post(events("a,x,b,y,5,@2,1,booked,u")));
+  }
+
+  @Test
+  @KnownBug("offsets keep no counts, so the reply is counted by today's members")
+  void savedOffsetsGetTheirFirstCountsAfterABankHasLeft() {
+    String rows = csv("", "a,x,c,y,5");
+    bank.post(rows, "Load", "s 0 0");
+    bank.seat(Replica.BANKS, Set.of(2));
+    assertCounts("owned 1", bank.post(rows, "Load", "s 0 0"));
+  }
+
   private static String events(String... rows) {
     return csv(",booking_date,transaction_id,status,op", rows);
   }
