@@ -15,4 +15,4 @@ Leaving the delete out would keep both rows where the receipt is from before lev
 The test is `ChangeFeedsTest.aReceiptsOldImageTakesBackOnlyWhatItsOwnAccountPaid`.
 
 At first a net stream's plain deletes went so too, and missed a receipt whose id and account number another non-member had used (FE7). That is undone, so an overwrite that changes the paying account still loses the receipt: a known bug beside that test.
-The old image of such a second receipt is not found by its account either.
+For the same reason, `LateImages` renames only an old image that follows an update of its account.

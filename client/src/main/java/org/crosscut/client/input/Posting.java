@@ -19,12 +19,6 @@ record Posting(
     Facts facts,
     int line,
     @Nullable Reference reference) {
-  /**
-   * Under this name, a bank finds a non-member's receipt by its paying account alone. Under the
-   * payer's own, it would also find the row that has corrected that account.
-   */
-  static final String ANY_PAYERS_BANK = "(the bank of an earlier row)";
-
   boolean isNegative() {
     return written.startsWith("-");
   }

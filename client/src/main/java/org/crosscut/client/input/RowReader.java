@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.BankNames;
-import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Facts;
@@ -58,6 +57,7 @@ final class RowReader {
   private final Map<String, Sum> skipped = new TreeMap<>();
   private final Map<String, Long> outsiders = new HashMap<>();
   private final Map<Unread, BigDecimal> unread = new HashMap<>();
+  private final LateImages lateImages = new LateImages();
   private final Currencies currencies = new Currencies();
   private final String heading;
   private final boolean oneByteEncoding;
@@ -230,11 +230,12 @@ final class RowReader {
             ? new Transfer(to, payee, from, payer, value)
             : new Transfer(from, payer, to, payee, value);
     String compared = shortest(foreign.isEmpty() ? value : written);
-    if (transfer.fromBank() == OUTSIDER
-        && facts.change() == Change.OLD_IMAGE
-        && pays(OUTSIDER, outsider)) outsider = Posting.ANY_PAYERS_BANK;
-    return new Posting(
-        transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
+    Posting posting =
+        new Posting(
+            transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
+    return transfer.fromBank() == OUTSIDER && pays(OUTSIDER, outsider)
+        ? lateImages.see(posting)
+        : posting;
   }
 
   /** Whether what this bank pays is no mirror: the file speaks for it, or it never was a member. */

@@ -251,6 +251,17 @@ class ChangeFeedsTest extends Loading {
     correctReceiptsPayer(false);
   }
 
+  @Test
+  void anOldImageLeavesAnotherNonMembersReceiptWithItsIdAndAccount() {
+    String columns = WITH_IDS + "," + SNOWFLAKE;
+    load(file(WITH_IDS, "YY,p,a,x,100,2027-03-01,T"), "--outsiders");
+    load(file(WITH_IDS, "ZZ,p,a,z,20,2027-03-01,T"), "--outsiders");
+    load(
+        file(columns, "ZZ,p,a,z,20,2027-03-01,T,DELETE,1", "a,z,b,y,20,2027-03-01,T,INSERT,1"),
+        "--outsiders");
+    assertEquals(100, banks.outside(0, true).intValueExact());
+  }
+
   private void correctReceiptsPayer(boolean isUpdate) {
     String columns = WITH_IDS + "," + SNOWFLAKE;
     for (int way = 0; way < 2; way++) {
