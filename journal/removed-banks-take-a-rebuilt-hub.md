@@ -9,9 +9,8 @@
 **Fix.** Both can now know. A removed bank [is told](two-lost-banks.md) when it next calls the hub. And `leave` lists it in the hubs' keys, which outlast their data: such a bank's word about others does not count.
 Taking its certificate away was rejected, since it may be the only bank that can [tell the hub of the newcomers](every-founder-leaves.md).
 
-**What stays.** If they have not reached a hub since, and the keys are from before `leave`, then they and the hub have, byte for byte, what they would have if the hub and that member had been lost together, with no removal.
+**What stays.** Of a single removal some mover keeps a [pledge](a-clerk-leaves-with-its-change.md). So this takes banks that were removed together, on the operator's word that they are stopped for good, and that run on. If they have not reached a hub since, and the keys are from before `leave`, then they and the hub have, byte for byte, what they would have if the hub and that member had been lost together, with no removal.
 There the runbook promises that the rest go on without the hub's operator. Asking the operator in both cases would close the gap and break that promise.
-A [clerk that was removed with its change](two-clerks-at-once.md) can also pass that change to a hub that is emptied or parted, as in seeds 600827 and 629395. That bank is then stopped and the hub rebuilt, in the simulation too.
 
 **Cost.** None.
 

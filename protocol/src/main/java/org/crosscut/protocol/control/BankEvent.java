@@ -3,9 +3,11 @@ package org.crosscut.protocol.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Instant;
+import java.util.List;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Pledge;
 import org.crosscut.protocol.members.Register;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Withdrawn", value = BankEvent.Withdrawn.class),
   @JsonSubTypes.Type(name = "Introduced", value = BankEvent.Introduced.class),
   @JsonSubTypes.Type(name = "Sworn", value = BankEvent.Sworn.class),
+  @JsonSubTypes.Type(name = "Pledged", value = BankEvent.Pledged.class),
   @JsonSubTypes.Type(name = "Seated", value = BankEvent.Seated.class),
   @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
   @JsonSubTypes.Type(name = "Lost", value = BankEvent.Lost.class),
@@ -90,6 +93,9 @@ public sealed interface BankEvent {
 
   /** This leader is about to answer a poll. From level 3 on. */
   record Sworn(Register.Clerk clerk) implements BankEvent {}
+
+  /** The hub is about to send a change to its clerk. From level 3 on. */
+  record Pledged(List<Pledge> pledges) implements BankEvent {}
 
   /**
    * These changes of the members have been carried.

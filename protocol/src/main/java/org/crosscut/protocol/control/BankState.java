@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * any              → the same  Spending, in the newest round joined
  * any              → the same  Fenced, unless its epoch is older
- * any              → the same  Moved, Withdrawn, Sworn, Introduced; Seated, unless by an earlier clerk
+ * any              → the same  Moved, Withdrawn, Sworn, Pledged, Introduced
+ * any              → the same  Seated, unless by an earlier clerk
  * </pre>
  *
  * <p>Joined and Served count only in the epoch that is logged, however late they come.
@@ -250,6 +251,7 @@ public record BankState(
       case BankEvent.Moved(Motion motion) -> with(register.moving(motion));
       case BankEvent.Withdrawn(String name) -> with(register.withdrawing(name));
       case BankEvent.Sworn e -> with(register.keptBy(e.clerk()));
+      case BankEvent.Pledged e -> with(register.pledging(e.pledges()));
       case BankEvent.Seated e
           when e.by() == null || (e.by().equals(register.clerk()) && e.by().epoch() == epoch()) ->
           with(register.learning(e.members()));

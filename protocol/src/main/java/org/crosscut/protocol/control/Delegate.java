@@ -8,6 +8,7 @@ import org.crosscut.base.Levels;
 import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Pledge;
 import org.crosscut.protocol.members.Register;
 import org.crosscut.protocol.members.Stance;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +25,12 @@ final class Delegate {
   private final Map<Integer, Signal.Members> letters = new TreeMap<>();
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Pacer oaths = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private final Pacer pledgings = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Spell discord = new Spell();
   private Membership.@Nullable Edition hubsEdition;
   private Agenda agenda = Agenda.NONE;
   private boolean sworn;
+  private @Nullable List<Pledge> pledges;
 
   /** What it has proposed to its log, which may yet take effect. */
   private Signal.@Nullable Members unlogged;
@@ -63,6 +66,7 @@ final class Delegate {
         && oaths.due(self, nowMillis)) {
       effects.propose(new BankEvent.Sworn(self));
     }
+    if (self != null) pledge(state.register(), nowMillis);
     Membership own = circle.members();
     if (unlogged != null && own.merged(unlogged.members()).equals(own)) unlogged = null;
     letters.forEach((hub, letter) -> {
@@ -86,6 +90,17 @@ final class Delegate {
     if (proposals.due(next, nowMillis)) effects.propose(next);
   }
 
+  private void pledge(Register register, long nowMillis) {
+    pledges = register.pledged();
+    List<Pledge> asked = agenda.pledges();
+    if (asked != null
+        && !register.pledging(asked).equals(register)
+        && effects.isUnrivalled()
+        && pledgings.due(asked, nowMillis)) {
+      effects.propose(new BankEvent.Pledged(asked));
+    }
+  }
+
   /** Whether the log may be about to have other members than the bank would tell a hub. */
   boolean isLogging() {
     return unlogged != null;
@@ -100,7 +115,8 @@ final class Delegate {
         effects.level(),
         confirms,
         seconded && !motions.isEmpty() ? true : null,
-        effects.isUnrivalled() ? null : true);
+        effects.isUnrivalled() ? null : true,
+        confirms == null ? null : pledges);
   }
 
   /** The last that the hub told, however long ago, unless the members have changed since. */

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Adopted", value = HubEvent.Adopted.class),
   @JsonSubTypes.Type(name = "Seated", value = HubEvent.Seated.class),
   @JsonSubTypes.Type(name = "Mustered", value = HubEvent.Mustered.class),
+  @JsonSubTypes.Type(name = "Bequeathed", value = HubEvent.Bequeathed.class),
   @JsonSubTypes.Type(name = "GivenUp", value = HubEvent.GivenUp.class),
   @JsonSubTypes.Type(name = "Keyed", value = HubEvent.Keyed.class),
   @JsonSubTypes.Type(name = "Finished", value = HubEvent.Finished.class),
@@ -125,6 +126,13 @@ public sealed interface HubEvent {
 
   /** Takes a muster of the present epoch and members, or its heir. From level 3 on. */
   record Mustered(Muster muster) implements HubEvent {}
+
+  /**
+   * Gives the last muster an heir, if the present members have had none. From level 3 on.
+   *
+   * @param changes how many those members have been through
+   */
+  record Bequeathed(int heir, int changes) implements HubEvent {}
 
   /** The operator vouches that just these banks are stopped for good. From level 3 on. */
   record GivenUp(List<Integer> banks) implements HubEvent {}

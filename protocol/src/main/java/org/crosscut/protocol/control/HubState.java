@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * offered   → committed  Confirmed
  * open      → none       Refused
  * committed → none       Finished
- * any       → the same   Spending, Heard, Mustered, GivenUp
+ * any       → the same   Spending, Heard, Mustered, Bequeathed, GivenUp
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * any       → none       NewEpoch, for a later epoch
  * none      → none       Adopted, for a newer clustering; TookOver, in the epoch that it claims
@@ -252,6 +252,8 @@ public record HubState(
       case HubEvent.Heard e -> heard(e.round());
       case HubEvent.Mustered(Muster muster) ->
           isNews(muster) ? in(office.with(muster.after(office.muster()))) : this;
+      case HubEvent.Bequeathed e ->
+          e.changes() == changes() ? in(office.bequeathing(e.heir())) : this;
       case HubEvent.GivenUp e -> in(office.givingUp(e.banks()));
       case HubEvent.CaughtUp e -> e.from() == version ? caughtUp(e) : this;
       case HubEvent.NewEpoch e -> e.epoch() > epoch() ? newEpoch(e) : this;
@@ -345,8 +347,12 @@ public record HubState(
 
   private boolean isNews(Muster muster) {
     return muster.epoch() == epoch()
-        && muster.changes() == (members == null ? 0 : members.changes())
+        && muster.changes() == changes()
         && (muster.heir() != null || !muster.isLike(office.muster()));
+  }
+
+  private int changes() {
+    return members == null ? 0 : members.changes();
   }
 
   private HubState in(Office held) {

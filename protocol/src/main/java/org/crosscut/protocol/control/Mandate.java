@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A majority's word will do. That of one bank of two needs a {@link Muster} as well, and failing
  * that the hub's operator, who alone can tell a lost site from a parted one. So does the removal of
- * several banks at once.
+ * several banks at once, or of a clerk that may have logged a change which no other site has.
  */
 final class Mandate {
   private final Charter charter;
@@ -72,7 +72,9 @@ final class Mandate {
   Optional<String> objection(Change change, HubState state, List<Integer> present) {
     List<Integer> absent = change.expelled().stream().filter(b -> !present.contains(b)).toList();
     if (absent.stream().allMatch(state.office()::hasGivenUp)
-        || (absent.size() == 1 && (change.movers().size() > 1 || isBacked(change, state)))) {
+        || (absent.size() == 1
+            && stances.pledges().noneMatch(each -> absent.contains(each.clerk()))
+            && (change.movers().size() > 1 || isBacked(change, state)))) {
       return Optional.empty();
     }
     List<String> names = absent.stream().map(circle.members()::nameOf).toList();
@@ -112,11 +114,24 @@ final class Mandate {
     if (rest.size() > 1 && !(change.admits() && circle.size() == 2)) return true;
     Muster due = present(state).withHeir(rest.getFirst()).after(muster(state));
     heirs.merge(due.changes(), rest.getFirst(), Muster::either);
-    if (due.equals(muster(state)) || !(due.isLike(muster(state)) || due.isLike(remembered))) {
-      return true;
+    if (due.equals(muster(state))) return true;
+    if (!due.isLike(muster(state)) && !due.isLike(remembered)) {
+      return bequeaths(rest.getFirst(), state, nowMillis);
     }
     remembered = due;
     if (logs()) propose(new HubEvent.Mustered(remembered), preparations, nowMillis);
+    return false;
+  }
+
+  /** A hub with no standby also goes by the muster of earlier members, so that needs the heir. */
+  private boolean bequeaths(int heir, HubState state, long nowMillis) {
+    Muster last = muster(state);
+    if (last == null || last.withAnotherHeir(heir).equals(last)) return true;
+    if (logs()) {
+      propose(new HubEvent.Bequeathed(heir, circle.edition().changes()), preparations, nowMillis);
+    } else {
+      remembered = last.withAnotherHeir(heir);
+    }
     return false;
   }
 

@@ -25,6 +25,10 @@ public record Muster(long epoch, int changes, @Nullable String overrule, @Nullab
     return withHeir(heir == null ? earlier.heir : either(heir, earlier.heir));
   }
 
+  Muster withAnotherHeir(int bank) {
+    return withHeir(bank).after(this);
+  }
+
   Muster withHeir(@Nullable Integer bank) {
     return new Muster(epoch, changes, overrule, bank);
   }

@@ -37,6 +37,10 @@ public record Office(
     return new Office(epoch, duty, newer, givenUp, taken);
   }
 
+  Office bequeathing(int heir) {
+    return muster == null ? this : with(muster.withAnotherHeir(heir));
+  }
+
   Office givingUp(List<Integer> banks) {
     return new Office(epoch, duty, muster, banks, taken);
   }

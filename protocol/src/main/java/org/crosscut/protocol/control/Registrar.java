@@ -12,6 +12,7 @@ import org.crosscut.protocol.control.Ballot.Change;
 import org.crosscut.protocol.control.Stances.Heard;
 import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
+import org.crosscut.protocol.members.Pledge;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change takes effect in the log of one bank, the <em>clerk</em>, and a hub logs only what
  * some bank has. So a hub that is lost, restored or replaced takes no decision with it. All
- * admissions have the same clerk, whose log gives each number once.
+ * admissions have the same clerk, whose log gives each number once. The movers first log a {@link
+ * Pledge} that names the clerk, since no bank can be removed without one of them.
  */
 final class Registrar {
   /** A membership may have 256 certificates, so it is not sent with each heartbeat. */
@@ -61,6 +63,9 @@ final class Registrar {
   private long decided;
   private @Nullable Poll poll;
   private Agenda agenda = Agenda.NONE;
+
+  /** The pledges for which the poll's change waits. */
+  private @Nullable List<Pledge> asked;
 
   Registrar(
       Charter charter,
@@ -171,6 +176,7 @@ final class Registrar {
     Ballot ballot = ballot(stances.inReach(nowMillis, _ -> true));
     List<Integer> present = stances.inReach(nowMillis, heard -> mandate.follows(heard, state));
     List<Change> due = permitted(ballot, state, present);
+    asked = null;
     if (due.isEmpty() && entrusted.isEmpty()) {
       poll = null;
     } else if (poll == null
@@ -189,7 +195,7 @@ final class Registrar {
             .flatMap(change -> mandate.objection(change, state, present).stream())
             .findFirst()
             .or(ballot::impasse);
-    agenda = new Agenda(poll == null ? null : poll.id, awaited, impasse.orElse(null));
+    agenda = new Agenda(poll == null ? null : poll.id, awaited, impasse.orElse(null), asked);
   }
 
   /** A poll decides one change. The next shows whether its clerk has logged that. */
@@ -206,7 +212,7 @@ final class Registrar {
     for (Change change : permitted(ballot(answered), state, present)) {
       Optional<Integer> clerk = clerk(change, present, state);
       if (clerk.isEmpty() || !open.changes.contains(change)) continue;
-      if (mandate.prepares(change, state, nowMillis)) {
+      if (isPledged(change, clerk.get()) && mandate.prepares(change, state, nowMillis)) {
         effects.signal(clerk.get(), new Signal.Members(change.next(), open.id, taken));
         entrusted.put(clerk.get(), change);
         decided = open.id;
@@ -214,6 +220,19 @@ final class Registrar {
       }
       return;
     }
+  }
+
+  /** If not, this asks for it. Earlier pledges go along, lest a leaver take the last copy. */
+  private boolean isPledged(Change change, int clerk) {
+    Stream<Pledge> own =
+        change.motions().stream().map(each -> new Pledge(clerk, each.number(), each.admits()));
+    List<Pledge> all = Stream.concat(own, stances.pledges()).distinct().toList();
+    boolean logged =
+        Stream.concat(change.movers().stream(), Stream.of(clerk))
+            .flatMap(bank -> stances.pledgesOf(bank).stream())
+            .allMatch(theirs -> theirs.containsAll(all));
+    if (!logged) asked = all;
+    return logged;
   }
 
   private Ballot ballot(List<Integer> banks) {

@@ -5,7 +5,9 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.protocol.members.Pledge;
 import org.crosscut.protocol.members.Stance;
 
 /** What a hub's leader last heard from each member, in whichever office. */
@@ -43,6 +45,18 @@ final class Stances {
 
   List<Motion> motionsOf(int bank) {
     return of(bank).map(heard -> heard.stance.motions()).orElse(List.of());
+  }
+
+  /** Those of any member, about changes that the hub has not logged. */
+  Stream<Pledge> pledges() {
+    return circle.banks().stream()
+        .flatMap(bank -> pledgesOf(bank).stream().flatMap(List::stream))
+        .filter(pledge -> pledge.isOpen(circle.members()));
+  }
+
+  /** Empty if the bank names no poll, or its level has no pledges. */
+  Optional<List<Pledge>> pledgesOf(int bank) {
+    return of(bank).map(heard -> heard.stance.pledges());
   }
 
   /** Whether the bank went by the hub's members. */

@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param awaited by the bank that is to join or leave, those whose word is lacking. It is empty
  *     while the change is being made.
  * @param impasse why some change cannot happen until an operator acts
+ * @param pledges present while the poll's change waits for banks to log these
  */
 public record Agenda(
-    @Nullable Long poll, Map<String, List<String>> awaited, @Nullable String impasse) {
-  public static final Agenda NONE = new Agenda(null, Map.of(), null);
+    @Nullable Long poll,
+    Map<String, List<String>> awaited,
+    @Nullable String impasse,
+    @Nullable List<Pledge> pledges) {
+  public static final Agenda NONE = new Agenda(null, Map.of(), null, null);
 
   /** For a heartbeat: absent if there is nothing on it. */
   public @Nullable Agenda unlessEmpty() {

@@ -12,10 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param introduced whether this log has ever agreed with the hub on the members. Until then it may
  *     be on the new disks of an old bank, whose settings miss those that joined since.
  * @param clerk the last, from level 3 on
+ * @param pledges the open ones, if any, from level 3 on
  */
 public record Register(
-    @Nullable Membership members, List<Motion> motions, boolean introduced, @Nullable Clerk clerk) {
-  public static final Register EMPTY = new Register(null, List.of(), false, null);
+    @Nullable Membership members,
+    List<Motion> motions,
+    boolean introduced,
+    @Nullable Clerk clerk,
+    @Nullable List<Pledge> pledges) {
+  public static final Register EMPTY = new Register(null, List.of(), false, null, null);
 
   /**
    * A leader that answers the polls of an epoch. What an earlier one was sent is void, so it cannot
@@ -39,11 +44,24 @@ public record Register(
   }
 
   public Register afterIntroduction() {
-    return new Register(members, motions, true, clerk);
+    return new Register(members, motions, true, clerk, pledges);
   }
 
   public Register keptBy(Clerk next) {
-    return new Register(members, motions, introduced, next);
+    return new Register(members, motions, introduced, next, pledges);
+  }
+
+  public List<Pledge> pledged() {
+    return pledges == null ? List.of() : pledges;
+  }
+
+  public Register pledging(List<Pledge> more) {
+    return new Register(
+        members,
+        motions,
+        introduced,
+        clerk,
+        open(members, Stream.concat(pledged().stream(), more.stream())));
   }
 
   private Register of(@Nullable Membership members, Stream<Motion> motions) {
@@ -51,6 +69,13 @@ public record Register(
         members,
         motions.filter(motion -> members == null || members.isOpen(motion)).toList(),
         introduced,
-        clerk);
+        clerk,
+        open(members, pledged().stream()));
+  }
+
+  private static @Nullable List<Pledge> open(@Nullable Membership members, Stream<Pledge> all) {
+    List<Pledge> open =
+        all.filter(each -> members == null || each.isOpen(members)).distinct().toList();
+    return open.isEmpty() ? null : open;
   }
 }

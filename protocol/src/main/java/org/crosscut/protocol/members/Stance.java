@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirms the {@linkplain Agenda#poll poll} since which all this has been read from the log
  * @param seconded present if the other hub stands by with these members, on a log that is whole
  * @param rivalled present if a later leader of the bank may have logged more
+ * @param pledges the log's, while it names a poll, from level 3 on
  */
 public record Stance(
     Membership.Edition edition,
@@ -17,4 +18,5 @@ public record Stance(
     int level,
     @Nullable Long confirms,
     @Nullable Boolean seconded,
-    @Nullable Boolean rivalled) {}
+    @Nullable Boolean rivalled,
+    @Nullable List<Pledge> pledges) {}

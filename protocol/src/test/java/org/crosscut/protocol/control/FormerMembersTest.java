@@ -154,7 +154,7 @@ class FormerMembersTest {
 
   @Test
   @KnownBug(
-      "a rebuilt hub goes with removed banks if neither they nor its keys know of the removal")
+      "a rebuilt hub goes with banks that were given up and run on, unless its keys list them")
   void norDoAnyOthers() {
     Scene scene = twoRemovedWhileCutOff();
     rebuildAmongTheRemoved(scene);
@@ -194,7 +194,6 @@ class FormerMembersTest {
   }
 
   @Test
-  @KnownBug("a removed bank that alone had logged another's departure does not believe the hub")
   void aClerkThatIsRemovedWithItsChangeLearnsOfIt() {
     Scene scene = new Scene(3, 1);
     scene.expel(1, 1);
@@ -206,6 +205,74 @@ class FormerMembersTest {
     scene.heal(0);
     scene.pass(30);
     assertTrue(scene.bank(0).state.membersOr(scene.hub.members()).hasLeft(0));
+  }
+
+  @Test
+  void aClerkThatIsLostWithItsChangeIsRemovedOnlyOnceItIsGivenUp() {
+    Scene scene = new Scene(3, 1);
+    scene.expel(1, 0, 2);
+    scene.until(() -> scene.admins.hasLeft(1));
+    scene.cut(0);
+    scene.expel(0, 1, 2);
+    scene.pass(30);
+    scene.assertImpasse(2, "--without bank0");
+    scene.admins.withdraw(2, "bank1");
+    scene.hub.commit(new HubEvent.GivenUp(List.of(0)));
+    scene.pass(5);
+    scene.assertMembers(1, 2);
+  }
+
+  @Test
+  void aLeaverPassesOnWhatThatClerkMayHaveLogged() {
+    Scene scene = new Scene(3, 1);
+    scene.expel(1, 0, 2);
+    scene.until(() -> scene.admins.hasLeft(1));
+    scene.cut(0);
+    scene.expel(2, 2);
+    scene.until(() -> !scene.hub.members().has(2));
+    scene.expel(0, 1);
+    scene.pass(30);
+    scene.heal(0);
+    scene.pass(10);
+    scene.assertMembers(0);
+  }
+
+  @Test
+  void banksThatMissedADepartureDoNotTakeARebuiltHub() {
+    Scene scene = new Scene(3, 1);
+    scene.expel(1, 1);
+    scene.until(() -> scene.admins.hasLeft(1));
+    scene.cut(1, 2);
+    scene.pass(10);
+    scene.assertMembers(0, 2);
+    scene.admins.withdraw(1, "bank1");
+    scene.expel(0, 1, 2);
+    scene.cut(0);
+    scene.hub.wipe();
+    scene.heal(1, 2);
+    scene.pass(30);
+    scene.admins.withdraw(2, "bank0");
+    scene.heal(0);
+    scene.pass(30);
+    scene.assertMembers(0, 2);
+  }
+
+  @Test
+  void aHubThatLeftOneBankAloneBeforeItHeardBothDoesNotGoOnWithTheOther() {
+    Scene scene = new Scene(3, 1);
+    scene.cut(1);
+    scene.expel(2, 2);
+    scene.pass(10);
+    scene.expel(1, 0);
+    scene.until(() -> scene.admins.hasLeft(1));
+    scene.cut(0);
+    scene.hub.loseLeader(0, 1000);
+    scene.expel(0, 1);
+    scene.heal(1);
+    scene.pass(30);
+    scene.heal(0);
+    scene.pass(10);
+    scene.assertMembers(0);
   }
 
   private static void replaceTheFounder(Scene scene) {

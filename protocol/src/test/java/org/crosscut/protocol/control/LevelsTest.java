@@ -25,7 +25,7 @@ class LevelsTest {
       world.broken.add(Set.of(bank.site, standby.site));
     });
     world.time.runFor(1000);
-    world.banks.forEach(bank -> bank.restore(bank.state));
+    world.banks.forEach(SimulatedSite::restart);
     standby.level = OLD + 1;
     assertEquals(new CommonLevel(OLD, List.of(HubSite.STANDBY.site())), settled(world));
 

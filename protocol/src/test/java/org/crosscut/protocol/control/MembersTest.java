@@ -10,8 +10,9 @@ import java.util.stream.LongStream;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.members.Contact;
 import org.crosscut.protocol.members.Motion;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** To replay one schedule, add {@code -Dsimulation.first=SEED -Dsimulation.count=1}. */
 class MembersTest {
@@ -19,10 +20,10 @@ class MembersTest {
   private static final long COUNT = Long.getLong("simulation.count", 300);
   private static final long NEVER = Long.MAX_VALUE;
 
-  @Test
-  @KnownBug("a departure that only a since-removed bank had logged can take effect later")
-  void noBankLeavesByTheLogOfOneThatWasRemoved() {
-    run(875_426);
+  @ParameterizedTest
+  @ValueSource(longs = {862_785, 872_649, 875_426})
+  void noBankLeavesByTheLogOfOneThatWasRemoved(long seed) {
+    run(seed);
   }
 
   @Test

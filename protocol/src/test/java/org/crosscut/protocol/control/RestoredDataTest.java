@@ -122,7 +122,7 @@ class RestoredDataTest {
     world.hub.request();
     world.time.runFor(500);
     Arrays.fill(world.cutSince, hearsABank ? 1 : 0, 3, world.time.now());
-    world.hub.restore(world.hub.state);
+    world.hub.restart();
     world.time.runFor(14_000);
     assertNull(world.hub.state.current());
     assertEquals(hearsABank, world.hub.state.unconfirmed().isEmpty());
@@ -268,7 +268,7 @@ class RestoredDataTest {
 
     bank.commit(new BankEvent.LossAccepted(0));
     assertPublishes(world, 4);
-    bank.restore(bank.state);
+    bank.restart();
     assertPublishes(world, 5);
   }
 
@@ -304,7 +304,7 @@ class RestoredDataTest {
             new BankEvent.Doubted("first", null),
             new BankEvent.Doubted("second", "another copy"))) {
       bank.doubt = doubt;
-      bank.restore(bank.state);
+      bank.restart();
       world.time.runFor(3_000);
       world.hub.request();
       world.time.runFor(10_000);
@@ -312,7 +312,7 @@ class RestoredDataTest {
       assertEquals("bank0: " + detail, world.hub.state.ended().getLast().refusal());
       bank.commit(new BankEvent.LossAccepted(0));
       bank.doubt = new BankEvent.Doubted(doubt.overrule(), null);
-      bank.restore(bank.state);
+      bank.restart();
       assertPublishes(world, round += 2);
     }
   }

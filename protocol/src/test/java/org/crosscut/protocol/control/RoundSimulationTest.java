@@ -73,8 +73,8 @@ class RoundSimulationTest {
       world.time.runFor(4_000);
       world.hub.loseLeader(0, 500);
     }
-    world.banks.forEach(bank -> bank.restore(bank.state));
-    world.hub.restore(world.hub.state);
+    world.banks.forEach(SimulatedSite::restart);
+    world.hub.restart();
     world.forgottenTopic = "";
     world.time.runFor(60_000);
     assertNull(world.hub.state.ended().getLast().refusal());

@@ -117,9 +117,9 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   }
 
   @Override
-  void restore(HubState backup) {
-    restartedAfter = backup.attempt().round();
-    super.restore(backup);
+  void restart() {
+    restartedAfter = state.attempt().round();
+    super.restart();
   }
 
   @Override

@@ -79,12 +79,17 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
   }
 
-  /** Every node stops, and the site comes back with this state. */
+  /** Every node stops, and the site comes back on other disks, with this state. */
   void restore(S backup) {
-    leaders.clear();
     restores++;
-    world.invariants.restored(site);
     state = backup;
+    restart();
+  }
+
+  /** Every node stops, and comes back on its own disk. What was proposed may yet take effect. */
+  void restart() {
+    leaders.clear();
+    world.invariants.restored(site);
     standby = new Tally(_ -> Traffic.NONE);
     silence = Silence.NONE;
     elect();

@@ -27,7 +27,7 @@ class WitnessesTest {
       // The evidence must outlast a tenure that never hears the hub.
       world.time.runFor(world.time.between(0, 8_000));
       if (standby) world.banks.forEach(each -> each.marks.clear());
-      bank.restore(bank.state);
+      bank.restart();
       world.cutSince[world.hub.site] = -1;
       world.hub.request();
       world.time.runFor(15_000);
@@ -42,7 +42,7 @@ class WitnessesTest {
     world.runCalmly();
     SimulatedBank bank = world.banks.getFirst();
     world.cutSince[world.hub.site] = world.time.now();
-    bank.restore(bank.state);
+    bank.restart();
     saveAndRollBack(world, bank);
     world.cutSince[world.hub.site] = -1;
     world.time.runFor(5_000);
@@ -83,7 +83,7 @@ class WitnessesTest {
     history(bank).add("acknowledged");
     world.time.runFor(5_000);
     history(bank).removeLast();
-    bank.restore(bank.state);
+    bank.restart();
   }
 
   private static List<String> history(SimulatedBank bank) {
