@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -74,6 +76,10 @@ final class Connector implements AutoCloseable {
   private volatile Map<Integer, List<InetSocketAddress>> sites = Map.of();
   private final Semaphore cardCalls = new Semaphore(MOST_CARD_CALLS);
   private volatile boolean crowd;
+
+  /** The routes on which a hub has refused this site's last call. */
+  private final Set<Route> refusing = ConcurrentHashMap.newKeySet();
+
   private final AtomicInteger redialling = new AtomicInteger();
 
   Connector(GatewayConfig config, Credentials credentials, Meter meter, IntFunction<Peer> peers)
@@ -100,6 +106,7 @@ final class Connector implements AutoCloseable {
       if (!routes.contains(route)) dialler.cancel(true);
     });
     diallers.keySet().retainAll(routes);
+    refusing.retainAll(routes);
     for (Route route : routes) {
       if (!diallers.containsKey(route))
         diallers.put(route, threadsFor(route.to()).submit(() -> keepConnected(route)));
@@ -248,12 +255,15 @@ final class Connector implements AutoCloseable {
     }
   }
 
-  /** Returns whether to answer, which is when banks are admitted and the caller is still there. */
+  /**
+   * Returns whether to answer, which is when banks are admitted and the caller is still there. A
+   * bank that was removed in mid-round never admits them again, and must still get the hub's note.
+   */
   private boolean letRing(RawSocket socket) throws IOException, InterruptedException {
     if (toBanks.await(0, TimeUnit.SECONDS)) return true;
     if (!ringing.tryAcquire()) return false;
     try {
-      while (!toBanks.await(1, TimeUnit.SECONDS)) {
+      while (!toBanks.await(1, TimeUnit.SECONDS) && !isShunned()) {
         if (!socket.awaitsAnswer()) return false;
       }
       return true;
@@ -262,13 +272,22 @@ final class Connector implements AutoCloseable {
     }
   }
 
+  private boolean isShunned() {
+    return toHub.isOpen()
+        && !refusing.isEmpty()
+        && sites.keySet().stream().noneMatch(site -> isHub(site) && peers.apply(site).reachable());
+  }
+
   private void keepConnected(Route route) {
 
     try {
       while (true) {
         (isHub(route.to()) ? toHub : toBanks).await();
+        boolean refused = runSession(route);
+        if (refused && isHub(route.to())) refusing.add(route);
+        else refusing.remove(route);
         // A handshake costs kilobytes, so wrong keys must not be retried at full speed.
-        Thread.sleep(runSession(route) ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
+        Thread.sleep(refused ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
         if (isLight(route.to())) spreadOut();
       }
     } catch (InterruptedException e) {

@@ -381,6 +381,26 @@ class GatewayTest {
   }
 
   @Test
+  void aBankThatWasRemovedInMidRoundTakesTheHubsNote() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1)) {
+      sites.leader(2).close();
+      sites.leader(0).admitBanks(false);
+      BlockingQueue<byte[]> heard = signalsAt(sites.leader(0));
+      var addresses = sites.byNumber(sites.addresses());
+      addresses.remove(0);
+      Credentials keys = sites.network().credentials(2, 0);
+      keys.trust(Membership.configured(List.of("a", "b")).after(new Motion(0, "a", null)));
+      GatewayConfig config =
+          new GatewayConfig(sites.addresses().get(2).getFirst(), addresses, null, folder, null);
+      try (Gateway hub = new Gateway(config, keys)) {
+        hub.onKnock(site -> hub.leaveNote(site, sites.addresses().get(site), new byte[] {7}));
+        hub.setActive(true, 2);
+        await("the note arrives", () -> !heard.isEmpty());
+      }
+    }
+  }
+
+  @Test
   void aBankThatHasLeftLosesItsSessionsAndGetsNoNewOne() throws IOException {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1)) {
       sites.leader(2).close();
