@@ -12,8 +12,21 @@ A round waits up to 6 s for a site's answer. A watermark names the log's last lo
 **What is left.** [The proof](a-restored-bank-is-in-doubt.md#what-cannot-be-fixed) covers a snapshot after which no other site has heard from the bank. It also covers a copy of the running folder, if a dead machine's
 files may be moved without an operator: read "started again" there as "copied, and started". That stays allowed, since the checker of clients' records makes its power cuts so.
 
-One case is outside the proof. A leader's age stands still until it has heard the publishing hub, lest it outgrow that hub's watermark. Such a leader's watermarks show a rollback only if one left after the first lost batch.
-
 **Cost.** A watermark of 160 characters a second to each other bank, between rounds, and one more small file to sync. Below level 3, a witness that was away during a second loss asks for one more `accept-loss`.
 
 **Test.** `WitnessesTest`. `RestoredDataTest` has what is left, as a known bug.
+
+## A leader that had yet to hear the hub
+
+**How it showed.** With the hub down, a bank restarted and was heard by another bank. It then saved a batch unheard, and was rolled back in place. All nodes were healthy.
+
+**Cause.** Such a leader's age stood still, lest it outgrow the hub's watermark before it was compared with that.
+
+**Fix.** From level 3 an age grows by a million a second. Until the hub is heard it *creeps* by one a second, while some site takes watermarks and none has shown a loss. So those watermarks outdate any earlier snapshot,
+and it takes eleven days to pass a lost second of full growth. Keeping the skipped ages on the disk was rejected on paper: voters follow each other's ages, so a wrong gap would be a false loss.
+
+**What is left.** An age is compared with the one that the leader began with. A witness that returns only after the bank has outgrown its watermark, and changed its leader, shows the rollback only if it heard of a lost batch. That was so before.
+
+**Cost.** A small synced write each second in such an outage. No format changes.
+
+**Test.** `RestoredSitesTest.soIsOneWhoseLeaderHadYetToHearTheHub`, which failed before.

@@ -137,6 +137,32 @@ class RestoredSitesTest {
     }
   }
 
+  /** The other bank has heard from it since the snapshot, but of no transfer. */
+  @Test
+  void soIsOneWhoseLeaderHadYetToHearTheHub() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("bank1", "bank2"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      Path data = cluster.data("bank1-1");
+      post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
+      cluster.kill("hub-1", "bank1-1");
+      copy(data, scratch.resolve("snapshot"));
+      Path origin = Files.createLink(data.resolveSibling("origin"), data.resolve("origin"));
+      cluster.start("bank1-1", Reporter.SILENT);
+      awaitWitness(cluster.data("bank2-1").resolve("watermarks"));
+      cluster.kill("bank2-1");
+      post(cluster, "unwitnessed", "bank1,p,bank1,t,5");
+
+      cluster.kill("bank1-1");
+      Folders.delete(data);
+      copy(scratch.resolve("snapshot"), data);
+      Files.move(origin, data.resolve("origin"), StandardCopyOption.REPLACE_EXISTING);
+      List.of("bank1-1", "bank2-1", "hub-1").forEach(cluster::launch);
+      awaitRefusal("its data is an old copy", "status", dir, "--check");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void whatACrashLeftGoesOnFromNewDisksUnlessTheHubHasHeardALaterRun(int voters)

@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.crosscut.bank.node.WatermarkSeal.Context;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Watermark;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LedgerMarks {
   private static final Duration GROW_EVERY = Duration.ofSeconds(1);
+
+  /** From level 3 on. It takes a folder eleven days to creep past one second's growth. */
+  private static final long AGE_A_MILLISECOND = 1000;
 
   private final Ledger ledger;
   private final Origin origin;
@@ -53,8 +57,11 @@ final class LedgerMarks {
     origins.start();
     site.complete(new Site(voter, origins));
     node.own(origin);
-    // A folder must not outgrow the hub's watermark before it has been compared with it.
-    node.repeat("origin-age", GROW_EVERY, () -> settled(voter).ifPresent(_ -> origin.grow()));
+    node.repeat("origin-age", GROW_EVERY, () -> present(voter).ifPresent(Inquiry::raiseAge));
+  }
+
+  private long ageAMillisecond() {
+    return site.join().voter.level().allows(Levels.GUARDS) ? AGE_A_MILLISECOND : 1;
   }
 
   Witness.Marks of(Tenure<?, ?, ?> tenure) {
@@ -84,7 +91,9 @@ final class LedgerMarks {
     Optional<Mark> lost = lacked(loss);
     long age = Math.max(origin.age(), lost.map(Mark::age).orElse(0L));
     return Positions.leaping(
-        loss.id(), Math.max(age, System.currentTimeMillis()), highestPosition(lost));
+        loss.id(),
+        Math.max(age, System.currentTimeMillis() * ageAMillisecond()),
+        highestPosition(lost));
   }
 
   /** One that names another loss is either older than this one, or of a future that was lost. */
@@ -107,8 +116,12 @@ final class LedgerMarks {
   }
 
   private Optional<Inquiry> settled(Voter<?, ?, ?> voter) {
+    return present(voter).filter(inquiry -> inquiry.settled);
+  }
+
+  private Optional<Inquiry> present(Voter<?, ?, ?> voter) {
     return Optional.ofNullable(newest)
-        .filter(inquiry -> inquiry.settled && voter.tenure().equals(Optional.of(inquiry.tenure)));
+        .filter(inquiry -> voter.tenure().equals(Optional.of(inquiry.tenure)));
   }
 
   /** One tenure's. Only the decider's thread asks it questions. */
@@ -124,13 +137,29 @@ final class LedgerMarks {
     private @Nullable CompletableFuture<Long> highestAge;
     private @Nullable CompletableFuture<BankEvent.Doubted> doubted;
     private volatile boolean settled;
+    private volatile boolean hasSealed;
+    private volatile boolean lacksOne;
 
     Inquiry(Tenure<?, ?, ?> tenure) {
       this.tenure = tenure;
     }
 
+    /** A folder must not outgrow the hub's watermark before it has been compared with it. */
+    void raiseAge() {
+      if (settled) {
+        origin.grow(ageAMillisecond());
+      } else if (hasSealed) {
+        creep();
+      }
+    }
+
+    private void creep() {
+      if (!lacksOne && ageAMillisecond() > 1) origin.creep();
+    }
+
     @Override
     public String seal(BankState.@Nullable Loss last) {
+      hasSealed = true;
       Site here = site.join();
       Optional<BankState.Loss> open = Optional.ofNullable(last).filter(loss -> !loss.accepted());
       Optional<Mark> lost = open.flatMap(LedgerMarks.this::lacked);
@@ -165,11 +194,17 @@ final class LedgerMarks {
     public Optional<Boolean> holds(String sealed, long knownLoss) {
       CompletableFuture<Long> highest = highestAge();
       Supplier<Boolean> comparison =
-          () ->
-              seal.open(sealed)
-                  .filter(mark -> mark.openLoss() == 0 || mark.openLoss() == knownLoss)
-                  .filter(mark -> goesThrough(mark.watermark()) && !isRolledBack(mark, highest))
-                  .isPresent();
+          () -> {
+            boolean holds =
+                seal.open(sealed)
+                    .filter(mark -> mark.openLoss() == 0 || mark.openLoss() == knownLoss)
+                    .filter(mark -> goesThrough(mark.watermark()) && !isRolledBack(mark, highest))
+                    .isPresent();
+            if (!holds) lacksOne = true;
+            // So the first watermark for that site already outdates all earlier copies.
+            if (!settled) creep();
+            return holds;
+          };
       return answer(held.compute(sealed, (_, asked) -> begun(asked, comparison)));
     }
 
@@ -205,7 +240,7 @@ final class LedgerMarks {
                 if (doubt.copy() == null
                     && seal.open(sealed).filter(mark -> isRolledBack(mark, highest)).isEmpty()) {
                   // So this tenure's first watermark already outdates all earlier copies.
-                  origin.grow();
+                  origin.grow(ageAMillisecond());
                 }
                 return doubt;
               });

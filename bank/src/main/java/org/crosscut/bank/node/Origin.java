@@ -76,8 +76,13 @@ final class Origin implements AutoCloseable {
   }
 
   /** The clock only keeps the ages of a history that was given up below those of the next. */
-  synchronized void grow() {
-    save(Math.max(age + 1, System.currentTimeMillis()));
+  synchronized void grow(long perMillisecond) {
+    save(Math.max(age + perMillisecond, System.currentTimeMillis() * perMillisecond));
+  }
+
+  /** Grows by too little to pass an age that a lost future had reached by {@link #grow}. */
+  synchronized void creep() {
+    save(age + 1);
   }
 
   synchronized void reach(long ageOfAnother) {

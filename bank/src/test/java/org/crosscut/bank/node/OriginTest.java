@@ -74,7 +74,7 @@ class OriginTest {
   void onlyGrowingChangesAFoldersAge() {
     Origin first = start("data");
     assertEquals(0, first.age());
-    first.grow();
+    first.grow(1);
     assertTrue(first.age() > 0);
     assertEquals(first.age(), start("data").age());
   }
