@@ -156,6 +156,23 @@ class HouseholdsTest {
   }
 
   @Test
+  void norDoesALargePayerBesideAnyNumberOfSmallOnes() {
+    for (int n = 0; n < 20; n++) {
+      int first = RING + 6 * n;
+      for (int member = 0; member < 6; member++) {
+        pay(first + member, first + (member + 1) % 6, 20_000);
+      }
+      payOutside(first, 100_000);
+      for (int payer = 0; payer <= n; payer++) {
+        int bystander = HOUSEHOLD + 20 * n + payer;
+        pay(bystander, first + (3 + payer) % 6, payer == 0 ? 21_000 : 10);
+        payOutside(bystander, payer == 0 ? 300_000 : 3000);
+      }
+    }
+    assertEquals(List.of(), unlisted(round(), 6 * 20));
+  }
+
+  @Test
   void norDoManyTimesMoreHouseholdsThanTheListHasPlaces() {
     for (int first = 100_000; first < 100_000 + 3 * 14_000; first += 3) {
       pay(first, first + 2, 20_000);

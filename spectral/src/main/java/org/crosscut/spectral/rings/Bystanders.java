@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.bsp.Partition;
@@ -32,16 +32,11 @@ record Bystanders(HeavyEdges heavy, Int2DoubleMap leak, Partition banks, int mos
         kept.add(leaking);
       } else {
         if (leaking.qualifies()) parts.add(leaking);
-        open.add(leakiestFirst(group));
+        open.add(places(group));
       }
     }
     if (open.isEmpty()) return kept;
-    double[] tied = tied(open);
-    for (int dropped = 0; !open.isEmpty(); dropped += 1 + dropped / 5) {
-      int most = dropped;
-      parts.addAll(Dendrogram.parts(without(open, most), tied, banks, mostAccounts));
-      open.removeIf(group -> !isOutward(group, most));
-    }
+    for (HeavyEdges group : apart(open)) parts.addAll(partsOf(group));
     kept.addAll(disjoint(parts));
     return kept;
   }
@@ -70,55 +65,64 @@ record Bystanders(HeavyEdges heavy, Int2DoubleMap leak, Partition banks, int mos
         .toArray();
   }
 
-  private int[] leakiestFirst(Group group) {
-    return Arrays.stream(places(group))
-        .boxed()
-        .sorted(Comparator.comparingDouble(v -> -outsideToInside(v)))
-        .mapToInt(v -> v)
-        .toArray();
-  }
-
-  private double outsideToInside(int place) {
-    return leak.get(heavy.ids()[place]) / heavy.degree()[place];
-  }
-
-  private boolean isOutward(int[] group, int member) {
-    return member < group.length && outsideToInside(group[member]) > 1;
-  }
-
-  private HeavyEdges without(List<int[]> groups, int most) {
-    BitSet stays = new BitSet();
-    for (int[] group : groups) {
-      IntStream.range(0, group.length)
-          .filter(member -> member >= most || !isOutward(group, member))
-          .forEach(member -> stays.set(group[member]));
+  /** Each set of places as a graph of its own. */
+  private List<HeavyEdges> apart(List<int[]> sets) {
+    List<HeavyEdges> graphs = new ArrayList<>();
+    int[] set = new int[heavy.ids().length];
+    int[] within = new int[set.length];
+    for (int[] places : sets) {
+      graphs.add(
+          new HeavyEdges(
+              Arrays.stream(places).map(v -> heavy.ids()[v]).toArray(),
+              Arrays.stream(places).mapToDouble(v -> heavy.degree()[v]).toArray(),
+              new EdgeList()));
+      for (int n = 0; n < places.length; n++) {
+        set[places[n]] = graphs.size();
+        within[places[n]] = n;
+      }
     }
     EdgeList all = heavy.edges();
+    for (int e = 0; e < all.size(); e++) {
+      int u = all.from()[e];
+      int v = all.to()[e];
+      if (set[u] > 0 && set[u] == set[v]) {
+        graphs.get(set[u] - 1).edges().add(within[u], within[v], all.weight()[e]);
+      }
+    }
+    return graphs;
+  }
+
+  private List<Group> partsOf(HeavyEdges group) {
+    int[] ids = group.ids();
+    double[] volume = new double[ids.length];
+    Arrays.setAll(volume, v -> group.degree()[v] + leak.get(ids[v]));
+    double[] tied = new double[ids.length];
+    EdgeList edges = group.edges();
+    for (int e = 0; e < edges.size(); e++) {
+      tied[edges.from()[e]] += edges.weight()[e];
+      tied[edges.to()[e]] += edges.weight()[e];
+    }
+    Iterator<Integer> leakiest =
+        IntStream.range(0, ids.length)
+            .filter(v -> volume[v] > 2 * group.degree()[v])
+            .boxed()
+            .sorted(Comparator.comparingDouble(v -> group.degree()[v] / volume[v]))
+            .iterator();
+    List<Group> parts = new ArrayList<>();
+    while (true) {
+      parts.addAll(Dendrogram.parts(new HeavyEdges(ids, volume, edges), tied, banks, mostAccounts));
+      if (!leakiest.hasNext()) return parts;
+      edges = without(edges, leakiest.next());
+    }
+  }
+
+  private static EdgeList without(EdgeList all, int place) {
     EdgeList edges = new EdgeList();
     for (int e = 0; e < all.size(); e++) {
-      if (stays.get(all.from()[e]) && stays.get(all.to()[e])) {
+      if (all.from()[e] != place && all.to()[e] != place) {
         edges.add(all.from()[e], all.to()[e], all.weight()[e]);
       }
     }
-    double[] degree = new double[heavy.ids().length];
-    Arrays.setAll(degree, v -> heavy.degree()[v] + leak.get(heavy.ids()[v]));
-    return new HeavyEdges(heavy.ids(), degree, edges);
-  }
-
-  /** By place, the weight of its edges inside its group. */
-  private double[] tied(List<int[]> groups) {
-    int[] origin = new int[heavy.ids().length];
-    for (int group = 0; group < groups.size(); group++) {
-      for (int place : groups.get(group)) origin[place] = group + 1;
-    }
-    double[] tied = new double[origin.length];
-    EdgeList all = heavy.edges();
-    for (int e = 0; e < all.size(); e++) {
-      if (origin[all.from()[e]] == origin[all.to()[e]]) {
-        tied[all.from()[e]] += all.weight()[e];
-        tied[all.to()[e]] += all.weight()[e];
-      }
-    }
-    return tied;
+    return edges;
   }
 }
