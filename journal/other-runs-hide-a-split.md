@@ -4,8 +4,10 @@
 
 **Cause.** `Sequels` divided the amount among all sixteen like payments of the next ten days, so each was four times its share.
 
-**Fix.** Any 2 to 16 of the like payments may share it. That counts only as a rough match, and the nearest days rank first. Trying shorter spans of days would have missed runs on the same day.
+**Fix.** From 2 to 16 of the like payments may share it, if other like receipts explain the rest. They rank below all other matches, the nearest days first. Without those conditions, wages [crowded out the money](wages-crowd-out-the-money.md) and [spent the quota](wages-spend-the-quota.md). Trying shorter spans of days would have missed runs on the same day.
 
-**Cost.** A payroll that follows a large receipt looks the same, so a flow may show 16 of its payments. They use allowance and quota, and `omitted` says when those run out.
+**Cost.** The other runs' payments may be shown too, and use allowance and quota.
+
+**Still open.** The split stays hidden, with no `omitted`, among over 16 like payments on one day (`FlowsTest.fiveRunsOnOneDayHideNoSplit`), or if the other receipts are not within three times this one.
 
 **Test.** `FlowsTest.aMulesRunsForOthersHideNoSplit`.

@@ -29,8 +29,10 @@ final class Crowds {
    *
    * @param alike those of roughly one size that are {@linkplain Kind#isInTurnWith in turn}
    * @param equal those of them whose sizes are close
+   * @param inAnyOrder those of roughly that size, in turn or not
+   * @param atOnce those of roughly that size on the very days
    */
-  record Crowd(int near, int alike, int equal) {}
+  record Crowd(int near, int alike, int equal, int inAnyOrder, int atOnce) {}
 
   /**
    * Of one kind.
@@ -67,16 +69,21 @@ final class Crowds {
     int near = 0;
     int alike = 0;
     int equal = 0;
+    int inAnyOrder = 0;
+    int atOnce = 0;
     for (Map.Entry<Kind, Integer> count : coarseCounts.entrySet()) {
       Kind kind = count.getKey();
       if (kind.isIncoming != around.isIncoming
           || kind.bulk.daysFrom(around.bulk) > Scoring.MOST_DAYS_APART) continue;
       near += count.getValue();
-      if (!kind.isInTurnWith(around.bulk)) continue;
       int apart = Math.abs(kind.size - around.size);
-      if (Scoring.areRoughlyAlike(apart)) alike += count.getValue();
+      if (!Scoring.areRoughlyAlike(apart)) continue;
+      inAnyOrder += count.getValue();
+      if (kind.bulk.daysFrom(around.bulk) == 0) atOnce += count.getValue();
+      if (!kind.isInTurnWith(around.bulk)) continue;
+      alike += count.getValue();
       if (apart <= COARSE_STEP) equal += count.getValue();
     }
-    return new Crowd(near, Math.max(1, alike), Math.max(1, equal));
+    return new Crowd(near, Math.max(1, alike), Math.max(1, equal), inAnyOrder, atOnce);
   }
 }

@@ -26,6 +26,9 @@ final class PairDays {
   private static final int SPELL_DAYS = 3;
   private static final double JUMP = 4;
 
+  /** A day with less than this share of its spell is a test payment, not an instalment. */
+  private static final double TEST_SHARE = 0.05;
+
   /** What rounding leaves of a payment that was reversed in parts. */
   private static final double DUST = 1e-9;
 
@@ -154,7 +157,7 @@ final class PairDays {
     for (int at = batch.firstSum(pair(link)); at < batch.firstSum(pair(link) + 1); at++) {
       int day = batch.day(at);
       if (day < start || day >= start + SPELL_DAYS) continue;
-      if (JUMP * batch.amount(at).doubleValue() < amounts[links[link]]) continue;
+      if (batch.amount(at).doubleValue() < TEST_SHARE * amounts[links[link]]) continue;
       first = Math.min(first, day);
       last = day;
     }

@@ -87,14 +87,11 @@ record Scoring(
   /** Sizes that are further apart score no worse. */
   static final int MOST_SIZES_APART = 107;
 
-  /** Sizes that are three times apart. */
-  static final int ROUGHLY_ALIKE = 51;
-
   private static final int FREE_DOUBLINGS = 3;
   private static final double THRONG = 12;
 
   /** Classes of likeness end at these differences of {@link Sizes}: 1.12, 3 and 10 times. */
-  private static final int[] LIKE_SIZES = {5, ROUGHLY_ALIKE, MOST_SIZES_APART - 1};
+  private static final int[] LIKE_SIZES = {5, 51, MOST_SIZES_APART - 1};
 
   private static final int[] NEAR_DAYS = {2, 5};
 

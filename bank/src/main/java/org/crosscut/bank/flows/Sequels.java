@@ -135,7 +135,7 @@ final class Sequels {
     }
   }
 
-  /** For their joint. Money that is passed on in a like amount always makes one, even with none. */
+  /** For their joint. Money that is passed on in a like amount always has some. */
   private int points(Kind start, Kind next, Crowds crowds) {
     int days = next.bulk().daysFrom(start.bulk());
     if (days > Scoring.MOST_DAYS_APART) return NO_JOINT;
@@ -150,16 +150,30 @@ final class Sequels {
               apart,
               Math.min(apart(start, next, crowd.equal()), apart(start, next, crowd.alike())));
     }
-    // Or among only some, while the others carry other money. That is at best a rough match.
-    for (int parts = 2; turn == 1 && parts <= Math.min(crowd.alike(), most); parts++) {
-      apart = Math.min(apart, Math.max(apart(start, next, parts), Scoring.ROUGHLY_ALIKE));
+    if (!Scoring.areRoughlyAlike(apart)) {
+      // One run of several is a guess, so it ranks below every joint.
+      return turn == 1 && isOneOfSeveralRuns(start, next, crowd, crowds) ? -days : NO_JOINT;
     }
-    if (!Scoring.areRoughlyAlike(apart)) return NO_JOINT;
     int points =
         Scoring.MAIN.joint(turn, apart, days)
             + LENT_POINTS
             - Scoring.points(Scoring.MAIN.crowding(crowd.near()));
-    return turn == 1 || points > 0 ? points : NO_JOINT;
+    if (turn == 1) return Math.max(points, 1);
+    return points > 0 ? points : NO_JOINT;
+  }
+
+  /**
+   * Whether some of the parts could share the whole, while other sums like it explain the rest.
+   * More parts at once than an account can show are a payday.
+   */
+  private boolean isOneOfSeveralRuns(Kind whole, Kind part, Crowd parts, Crowds crowds) {
+    for (int some = Math.min(parts.equal(), most); some > 1; some--) {
+      if (Scoring.areRoughlyAlike(apart(whole, part, some))) {
+        return some * crowds.like(whole, whole.bulk()).inAnyOrder() >= parts.equal()
+            && crowds.like(part, part.bulk()).atOnce() <= most;
+      }
+    }
+    return false;
   }
 
   private static int apart(Kind whole, Kind part, int parts) {

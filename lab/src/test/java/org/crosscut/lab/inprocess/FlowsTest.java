@@ -417,6 +417,51 @@ class FlowsTest extends Rounds {
   }
 
   @Test
+  @KnownBug("over 16 like payments on one day pass for a payday, even if they are a mule's runs")
+  void fiveRunsOnOneDayHideNoSplit() {
+    for (int run = 0; run < 5; run++) {
+      weeks.pay(run == 0 ? at(0, 0) : at(3, run), at(1, 0), 4e10, LAST_DAY - 5);
+      for (int n = 0; n < 4; n++) weeks.pay(at(1, 0), at(0, 50 + 4 * run + n), 1e10, LAST_DAY - 4);
+    }
+    followOnlyTheLargestPayment();
+    assertTrue(paymentsOf(1e10, around(at(0, 0), round())) >= 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 100})
+  void wagesDoNotCrowdOutMoneyThatIsPassedOnLater(int staff) {
+    int day = LAST_DAY - 10;
+    weeks.pay(at(0, 0), at(1, 0), 4e10, day);
+    IntStream.range(0, staff).forEach(n -> weeks.pay(at(1, 0), at(0, 50 + n), 25e8, day + 2));
+    weeks.pay(at(1, 0), at(0, 49), 396e8, day + 7);
+    followOnlyTheLargestPayment();
+    assertEquals(1, paymentsOf(396e8, around(at(0, 0), round())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wagesFarBeyondAReceiptAreNoSplitOfIt(boolean isOnePaydayAfterManyReceipts) {
+    int day = LAST_DAY - 10;
+    int paydays = isOnePaydayAfterManyReceipts ? 1 : 8;
+    weeks.pay(at(0, 0), at(1, 0), 4e10, day);
+    if (isOnePaydayAfterManyReceipts)
+      IntStream.range(0, 7).forEach(n -> weeks.pay(at(3, n), at(1, 0), 4e10, day - n));
+    IntStream.range(0, 100)
+        .forEach(n -> weeks.pay(at(1, 0), at(0, 50 + n), 25e8, day + n % paydays));
+    followOnlyTheLargestPayment();
+    assertEquals(0, paymentsOf(25e8, around(at(0, 0), round())));
+  }
+
+  @Test
+  void aLastLargeInstalmentHidesNoSplitOfTheFirstOnes() {
+    int day = LAST_DAY - 10;
+    IntStream.range(0, 3).forEach(n -> weeks.pay(at(0, 0), at(1, 0), n < 2 ? 9e9 : 22e9, day + n));
+    IntStream.range(0, 4).forEach(n -> weeks.pay(at(1, 0), at(0, 50 + n), 45e8, day + 1));
+    followOnlyTheLargestPayment();
+    assertEquals(4, paymentsOf(45e8, around(at(0, 0), round())));
+  }
+
+  @Test
   void testPaymentsHideNoSplitAndNoGather() {
     int day = LAST_DAY - 10;
     weeks.pay(at(0, 0), at(1, 0), 4e10, day);
