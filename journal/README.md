@@ -128,17 +128,21 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A bad mapped page could escape the check for damage](late-fault-of-a-mapped-file.md)
 - [A bank restored from before its feed passed lost records (CA18)](restore-from-before-the-feed.md)
 - [A bank that had had a loss could not read its own checkpoint (RB4)](a-loss-spoils-the-checkpoint.md)
+- [A bank that was lost in mid-round never learnt of its removal](removed-in-mid-round.md)
 - [A bank that was lost with the hub could not be removed (M6)](bank-lost-with-the-hub.md)
 - [A bank whose engine could not start was healthy (T13)](an-engine-that-cannot-start.md)
 - [A bank with only standing orders lost them (B1)](standing-orders-at-one-bank.md)
 - [A bank's own pairs vouched for their payees (E1)](own-pairs-counted-twice.md)
 - [A batch of debits was skipped as deletes](debits-skipped-as-deletes.md)
+- [A bystander of one ring took another off the list (VE7)](linked-ring-is-unlisted.md)
 - [A bystander or a crowd of households took a ring off the list (J15)](bystander-takes-a-ring-off-the-list.md)
 - [A bystander still unlisted a ring that cashes out (VD3)](bystander-unlists-a-ring-that-cashes-out.md)
 - [A bystander's payment of 100 unlisted a ring (VD7)](small-payment-unlists-a-ring.md)
+- [A change of a row that never counted takes a payment back (KE9, open)](a-row-that-never-counted-takes-a-payment-back.md)
 - [A change of members falsified a ring's past (V5, V14, C3)](past-shrinks-with-the-members.md)
 - [A changeover on a half-loaded day saved that half again (P9)](changeover-within-an-old-file.md)
 - [A checkpoint was published without its files (J4)](a-checkpoint-without-its-files.md)
+- [A clerk was removed with a change that only it had logged](a-clerk-leaves-with-its-change.md)
 - [A compressed backlog filled the heap (G16)](compressed-backlog-fills-the-heap.md)
 - [A cooperative bank was taken for a member's branch (IB3)](cooperative-bank-taken-for-a-branch.md)
 - [A corrected full reversal had nothing to reverse (B25)](corrected-full-reversal.md)
@@ -173,6 +177,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A flag let an unknown source pass (CA7)](unknown-source-with-a-flag.md)
 - [A flag that was an object counted as paid (CA9)](nested-flag-counts-as-paid.md)
 - [A format with hh for HH read mornings as midnight (CA23)](hours-with-no-half-of-the-day.md)
+- [A full replay after a partial one left the older update (OE3)](a-replay-after-a-partial-one.md)
 - [A header held up only its own partition (KC9)](header-holds-only-its-partition.md)
 - [A hub that woke from a pause served an old clustering unmarked (RA1)](paused-hub-drops-the-mark.md)
 - [A hung disk hung the metrics (T5)](a-hung-disk-hangs-the-metrics.md)
@@ -198,6 +203,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A merged ring's id lost a successor that dropped out (V7)](merged-id-loses-its-successor.md)
 - [A mirror that was slightly off passed as exact income (CA13)](mirror-that-is-slightly-off.md)
 - [A moved voter was not announced (H13)](a-moved-voter-is-not-announced.md)
+- [A mule's runs for others hid a split](other-runs-hide-a-split.md)
 - [A name was declared for a bank that is no member (I26)](a-name-for-no-member.md)
 - [A named load counted twice after a join (M10)](named-load-after-a-join.md)
 - [A named load counted twice after it had been resumed (B7)](load-id-after-resume.md)
@@ -218,6 +224,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A partition that was given as INPUT lost its column (I5)](partition-given-by-itself.md)
 - [A payee that moved to another bank left its mirror (CA16)](mirror-of-a-moved-payee.md)
 - [A payee's other payments hid an onward one (RC1)](other-payments-hide-an-onward-one.md)
+- [A payment of 100 took a ring off the list (VE6)](small-payer-unlists-a-ring.md)
 - [A payment that was booked and settled on different days was refused (I33)](settled-and-booked-on-two-days.md)
 - [A payment that was booked, reversed and booked again counted 0 (I1)](booked-reversed-and-booked-again.md)
 - [A payment to a newcomer took back an equal one to a non-member (KC11)](a-newcomer-takes-a-non-members-payment.md)
@@ -244,12 +251,14 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A restored bank's records were read by the backup's profile (G11)](restore-rereads-by-an-old-profile.md)
 - [A return that named no party was left out like a fee (I30)](returns-with-no-parties.md)
 - [A return that only its code marked was a new payment (I12)](returns-by-their-code.md)
+- [A return to a virtual IBAN undid nothing (KE6)](return-to-a-virtual-iban.md)
 - [A ring was steady on the word of a restored bank (OA8)](steady-on-a-guess.md)
 - [A rollback during the hub's outage went unnoticed (P20, J1)](only-the-hub-was-a-witness.md)
 - [A rolling export was refused after a join (CB2)](rolling-export-after-a-join.md)
 - [A rollout could stop a site (Y3)](a-rollout-could-stop-a-site.md)
 - [A rotated token ended a running feed (G28)](rotated-token-ends-the-feed.md)
 - [A round had two results after banks left](rounds-that-left-with-a-bank.md)
+- [A round miscounts its bytes, in two ways (RE1)](a-round-miscounts-its-bytes.md)
 - [A round's key was forgotten at a takeover (M11)](round-key-lost-at-a-takeover.md)
 - [A round's messages could fill a voter's disk for good (J25)](messages-fill-the-disk.md)
 - [A round's number left with the only bank that knew it (J13)](number-leaves-with-a-bank.md)
@@ -269,6 +278,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A stream's rows never became edges after a join (M9)](stream-resent-after-a-join.md)
 - [A takeover gave an earlier refusal a false cause (RA4)](takeover-gives-a-false-cause.md)
 - [A test of lasting ids passed by its seeds (J30)](textbook-ids-by-seed.md)
+- [A test payment hid a split](test-payment-hides-a-split.md)
 - [A test's still clock made two loads simultaneous](still-clock-ties-two-loads.md)
 - [A tie at a chain's end costs a sixth of the grain (K5)](a-tie-at-a-chains-end.md)
 - [A time outranked every numbered version (CA24)](times-outranked-numbers.md)
@@ -299,9 +309,12 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [An island of two accounts showed their payment to every site (T3)](island-shows-its-amount.md)
 - [An odd stream ended `consume` at every start (G18)](odd-stream-ends-consume.md)
 - [An old dead letter swallowed a new record (KC4)](old-letter-swallows-a-record.md)
+- [An old image with its row's own version was never paired (KE2, KE3)](old-image-of-a-lower-version.md)
 - [An old version came back once its correction was forgotten (CA15)](old-version-after-its-correction-left.md)
+- [An older file with updates undid later ones (KE1, OE1)](an-older-change-file-comes-again.md)
 - [An open transaction hid the backlog (CA11)](open-transaction-hides-the-backlog.md)
 - [An outage multiplied dead letters (CA19)](outage-multiplies-dead-letters.md)
+- [An overwritten row was lost in a topic (KE5, KE8)](overwrites-in-a-topic.md)
 - [An unclean election in a quiet partition was missed (G5)](unclean-election-in-a-quiet-partition.md)
 - [An undated payment could not be given its day (B9)](a-day-could-not-be-added.md)
 - [An update of a row from release 0.4 counted beside it (OA7)](changes-of-rows-from-0-4.md)
@@ -315,11 +328,13 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Audit lines named no bank or voter (P11)](audit-lines-name-no-bank.md)
 - [Below level 3, declaring a source again never ended a restored bank's 503 (OC1)](a-declaration-never-ends-the-wait.md)
 - [Changes in parts were applied in the order of their names (CA8)](parts-in-the-order-of-text.md)
+- [Closing a cycle changed a watched flow's members](closing-a-cycle-changes-members.md)
 - [Correcting a non-member's account left both receipts (J10)](corrected-non-member-account.md)
 - [Corrections before a changeover were skipped (CA6)](corrections-before-a-changeover.md)
 - [Credits passed by their field's name (KC10)](credits-pass-by-their-name.md)
 - [Damaged Parquet could load (Y5)](parquet-without-checksums.md)
 - [Damaged Parquet loaded, even with checksums (Y5)](parquet-footer-has-no-checksum.md)
+- [Dead ends kept a watched flow's allowance](dead-ends-keep-the-allowance.md)
 - [Debits and credits were read as deletes and creates (CA12)](debits-read-as-deletes.md)
 - [Deletes overtook their inserts after partitions were added (G25)](deletes-overtake-inserts.md)
 - [Deletes passed on a day that had no ids (CA3)](deletes-on-a-day-without-ids.md)
@@ -329,11 +344,13 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Earlier payments counted as shares of an amount (VD5)](earlier-payments-share-an-amount.md)
 - [Erased rows were called already saved (B27)](erased-rows-passed-for-saved.md)
 - [Every site saw who watches, and the hub the order of payments (T6, J33)](every-site-sees-a-watch.md)
+- [Five payments of 10 took a ring off the list (LE3)](skipped-step-unlists-a-ring.md)
 - [Forgotten mirrors got owned rows refused (B13)](mirrors-moved-the-horizon.md)
 - [Four voters of five wait for the fifth (H10)](four-of-five-wait-for-the-fifth.md)
 - [Households became rings when a bank left (M4)](households-after-a-departure.md)
 - [Hubs never caught up once every founder had left (J28)](every-founder-leaves.md)
 - [In a file, a later version lost its booking day (B8)](day-of-a-merged-row.md)
+- [Instalments hid a split](instalments-hide-a-split.md)
 - [Like rows changed after a departure (M12)](like-rows-after-a-departure.md)
 - [Long chains still break the textbook's bound (K7)](chains-and-the-textbook.md)
 - [Many light payments between small communities pass the traffic bound (LA1)](small-communities-pass-the-bound.md)
@@ -374,6 +391,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Removed banks could take a rebuilt hub](removed-banks-take-a-rebuilt-hub.md)
 - [Removed voters that returned together acted as their site (J14)](former-voters-act-as-the-site.md)
 - [Removing the voter that computes hung the round (H14, E4)](removed-voter-hangs-the-round.md)
+- [Replayed offsets get other counts after a departure (RE2, open)](replayed-offsets-after-a-departure.md)
 - [Resent dead letters counted twice after a restore (G10)](restore-counts-resent-letters-twice.md)
 - [Resuming a named load left out its rest (B19)](resuming-a-named-load.md)
 - [Saved offsets counted twice under other ids (CB3)](saved-offsets-under-new-ids.md)
@@ -389,6 +407,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [The clique's sample was too large at one seed in 4,000 (J29)](clique-keeps-too-many-edges.md)
 - [The console misled after changes (C1, C2, C4, C6, C7, C8, C9, C10)](console-from-night-to-night.md)
 - [The fee for a return was read as a reversal (IB4)](fee-taken-for-a-return.md)
+- [The hub never saw the independent runs' bounds (J5, J8, K7)](the-hub-makes-the-independent-runs.md)
 - [The hub was healthy while a bank refused every round (T10)](a-healthy-hub-with-no-rounds.md)
 - [The ledger's rules of level 3](rules-of-level-3.md)
 - [The members of a case or a flow were downloaded without amounts (V12)](members-download-lacks-amounts.md)
@@ -416,7 +435,10 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Undated ids doubled if they were booked after they came (B16)](undated-ids-booked-later.md)
 - [Under a German locale a dead voter was not known to be dead (H9)](locale-hides-a-dead-voter.md)
 - [Unreadable batches were not counted (T8)](bad-batches-were-not-counted.md)
+- [Wages crowded the money out of a watched flow](wages-crowd-out-the-money.md)
+- [Wages spent the quota for watched flows](wages-spend-the-quota.md)
 - [Watches showed unlike pairs of other banks, without limit (VB5)](watch-shows-unlike-pairs.md)
+- [Watches that reach a merchant slowed its bank](watches-times-a-merchant.md)
 - [Yen were saved as euros (G22)](yen-saved-as-euros.md)
 - [`--accept-loss` passed gaps that no stop had named (G26)](accept-loss-passes-unnamed-gaps.md)
 - [`consume` ended if it started in an outage (CA20)](consume-starts-in-an-outage.md)

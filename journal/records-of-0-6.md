@@ -6,9 +6,11 @@ Testers who wrote none of the fixes recorded clients' requests, and checked them
 |---|--:|--:|--:|--:|--:|
 | 63c20e9c | 5 | 230,838 | 163 | 79 | 63 |
 | 63484522 | 1 | 27,339 | 15 | 9 | 9 |
+| d9597748, with the five voters at the hub | 2 | 89,741 | 60 | 17 | 47 |
 
 No acknowledged transfer, note or case was lost or doubled, beyond what a restore gives up, and no round had two results.
 One rule broke, twice, in the first row: a voter that was catching up showed an accepted loss for up to 7 s.
+In the third, a [replayed receipt changed after a departure](replayed-offsets-after-a-departure.md). Its tester adapted the checker anew, and one clustering's labels went unchecked.
 
 Two rules were loosened to what the docs say after they broke: the volume of an island with a single pair, and a watched flow that a quota cuts with notice.
 Files, Kafka, windows, Quality, deployment and most of privacy were not checked.

@@ -12,6 +12,6 @@
 
 **Wrong guesses.** The new order alone still lost 6 rings of the 40. Taking the heaviest of all steps' parts listed one ring with bystanders in place of a member.
 
-**Cost.** Each failing group is searched until it has no such account left, in at most 26 passes over the hub's heavy edges. Not timed by itself.
+**Cost.** Each failing group is searched until it has no such account left, one account at a time, on its own edges. Not timed by itself.
 
 **Test.** `HouseholdsTest.norDoSmallPayersWhoHaveLessOutsideThanAMemberHas`.
