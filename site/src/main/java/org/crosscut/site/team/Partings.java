@@ -18,10 +18,19 @@ final class Partings {
   /** A node's trouble with another. */
   record Blame(String other, long millis) {}
 
-  private record Owed(Host sender, Host receiver, Headway.Wait awaited) {}
+  private record Owed(Host sender, Host receiver, int number) {}
+
+  /** Since when the receiver has heard just so much from the sender's rank. */
+  private record Silence(long sinceMillis, long heardBytes) {
+    boolean parts(long nowMillis) {
+      return nowMillis - sinceMillis >= PARTED_MILLIS;
+    }
+  }
+
+  private record Debt(Host sender, Host receiver, long millis) {}
 
   private final Distrust distrust;
-  private Map<Owed, Long> sinceMillis = Map.of();
+  private Map<Owed, Silence> silences = Map.of();
 
   Partings(Distrust distrust) {
     this.distrust = distrust;
@@ -29,17 +38,22 @@ final class Partings {
 
   /** The hosts that are to blame now. {@code hosts} is by rank. */
   Map<Host, Blame> step(List<List<Host>> hosts, long nowMillis) {
-    Map<Owed, Long> owed = new HashMap<>();
+    Map<Owed, Silence> owed = new HashMap<>();
     hosts.stream()
         .flatMap(List::stream)
-        .flatMap(receiver -> owedTo(receiver, hosts, nowMillis).stream())
-        .forEach(debt -> owed.put(debt, sinceMillis.getOrDefault(debt, nowMillis)));
-    sinceMillis = owed;
-    List<Owed> parted =
-        owed.keySet().stream()
-            .filter(debt -> nowMillis - owed.getOrDefault(debt, nowMillis) >= PARTED_MILLIS)
+        .forEach(receiver -> owed.putAll(owedTo(receiver, hosts, nowMillis)));
+    silences = owed;
+    List<Debt> parted =
+        owed.entrySet().stream()
+            .filter(debt -> debt.getValue().parts(nowMillis))
+            .map(debt ->
+                new Debt(
+                    debt.getKey().sender,
+                    debt.getKey().receiver,
+                    nowMillis - debt.getValue().sinceMillis))
             .sorted(
-                Comparator.<Owed>comparingLong(debt -> owed.getOrDefault(debt, nowMillis))
+                Comparator.comparingLong(Debt::millis)
+                    .reversed()
                     .thenComparingInt(debt -> debt.sender.seat.id())
                     .thenComparingInt(debt -> debt.receiver.seat.id()))
             .toList();
@@ -48,23 +62,33 @@ final class Partings {
         Comparator.<Host>comparingInt(host -> distrust.partings(host.node()))
             .thenComparingInt(host -> host.seat.rank());
     Map<Host, Blame> blamed = new HashMap<>();
-    for (Owed debt : parted) {
+    for (Debt debt : parted) {
       boolean sender = guilt.compare(debt.sender, debt.receiver) > 0;
-      long millis = nowMillis - owed.getOrDefault(debt, nowMillis);
       blamed.putIfAbsent(
           sender ? debt.sender : debt.receiver,
-          new Blame((sender ? debt.receiver : debt.sender).node(), millis));
+          new Blame((sender ? debt.receiver : debt.sender).node(), debt.millis));
     }
     return blamed;
   }
 
-  /** A node that is slow to answer explains the wait by itself. */
-  private static List<Owed> owedTo(Host receiver, List<List<Host>> hosts, long nowMillis) {
+  /**
+   * A node that is slow to answer explains the wait by itself. Bytes are counted by rank, so once a
+   * parted sender has a spare they may be the spare's, and only the message ends the parting.
+   */
+  private Map<Owed, Silence> owedTo(Host receiver, List<List<Host>> hosts, long nowMillis) {
     Headway.Wait wait = receiver.awaited();
-    if (wait == null || !receiver.pulse.prompt(nowMillis)) return List.of();
-    return hosts.get(wait.rank()).stream()
-        .filter(sender -> sender.pulse.prompt(nowMillis) && sender.hasSent(receiver, wait))
-        .map(sender -> new Owed(sender, receiver, wait))
-        .toList();
+    if (wait == null || !receiver.pulse.prompt(nowMillis)) return Map.of();
+    List<Host> senders = hosts.get(wait.rank());
+    Map<Owed, Silence> owed = new HashMap<>();
+    for (Host sender : senders) {
+      if (!sender.pulse.prompt(nowMillis) || !sender.hasSent(receiver, wait)) continue;
+      Owed message = new Owed(sender, receiver, wait.number());
+      Silence fresh = new Silence(nowMillis, wait.heardBytes());
+      Silence last = silences.getOrDefault(message, fresh);
+      boolean goesOn =
+          last.heardBytes == wait.heardBytes() || (senders.size() > 1 && last.parts(nowMillis));
+      owed.put(message, goesOn ? last : fresh);
+    }
+    return owed;
   }
 }

@@ -28,6 +28,7 @@ final class SimulatedSite implements Supervisor.Site {
 
   private static final long TICK = Absence.TICK_MILLIS;
   private static final long POLL_MILLIS = 260;
+  private static final long GREETING_MILLIS = 600;
   private static final long RANK_BYTES = 100;
 
   /** A worker, and the times at which things are wrong with it. */
@@ -57,6 +58,7 @@ final class SimulatedSite implements Supervisor.Site {
     final Machine machine;
     final int[] arrived = new int[ranks];
     final Absence absence = new Absence();
+    final long seatedMillis = now;
     long tickedMillis = now;
     long collectedMillis;
     int sent;
@@ -92,9 +94,17 @@ final class SimulatedSite implements Supervisor.Site {
     Headway.@Nullable Wait awaited() {
       return IntStream.range(0, ranks)
           .filter(rank -> rank != seat.rank() && sent > finished && arrived[rank] < sent)
-          .mapToObj(rank -> new Headway.Wait(rank, finished, 0))
+          .mapToObj(rank -> new Headway.Wait(rank, finished, heardBytes(rank)))
           .findFirst()
           .orElse(null);
+    }
+
+    /** A new seat spends its first moments in greeting the others. */
+    private long heardBytes(int rank) {
+      return running().stream()
+          .filter(other -> other.seat.rank() == rank && !parted.test(other.machine, machine))
+          .mapToLong(other -> Math.min(now - other.seatedMillis, GREETING_MILLIS))
+          .sum();
     }
 
     Standing standing() {
