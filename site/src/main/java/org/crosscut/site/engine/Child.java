@@ -45,6 +45,9 @@ final class Child implements Pipe.Listener {
   /** The JVM's under {@code ExitOnOutOfMemoryError}. */
   private static final int OUT_OF_MEMORY = 3;
 
+  /** A busy host holds a process up for less, and that is no sign of work. */
+  private static final Duration MUTE = Duration.ofSeconds(3);
+
   private static final Duration FROZEN = Duration.ofSeconds(10);
   private static final int FROZEN_LOOKS = 10;
   private static final int GREETING_MILLIS = 30_000;
@@ -136,20 +139,22 @@ final class Child implements Pipe.Listener {
   }
 
   /**
-   * An engine that has not spoken lately may be starting, collecting or stopped, so it is judged by
+   * An engine that has long been silent may be starting, collecting or stopped, so it is judged by
    * its CPU time. What it said before it got an answer may no longer hold.
    */
   Condition condition() {
     Condition last = told;
     long lateNanos = 3 * Condition.EVERY.toNanos();
-    boolean silent = System.nanoTime() - toldNanos > lateNanos;
+    long silentNanos = System.nanoTime() - toldNanos;
     if (ranks.isEmpty()) return new Condition(0, false, 0, last.tight());
+    boolean mute = silentNanos > MUTE.toNanos();
     long exertions =
-        silent
+        mute
             ? process.info().totalCpuDuration().map(Duration::toNanos).orElse(0L)
             : last.exertions();
-    killIfFrozen(silent ? exertions : -1);
-    boolean atWork = silent || last.atWork() || toldNanos - answeredNanos < lateNanos;
+    killIfFrozen(mute ? exertions : -1);
+    boolean atWork =
+        silentNanos > lateNanos || last.atWork() || toldNanos - answeredNanos < lateNanos;
     return new Condition(exertions, atWork, last.absentMillis(), last.tight());
   }
 

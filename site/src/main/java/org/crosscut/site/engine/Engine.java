@@ -127,6 +127,7 @@ public final class Engine implements AutoCloseable {
    * Runs a rank, and returns or throws only once it holds nothing more. The calling thread must not
    * be in the background, which the process would inherit.
    *
+   * @param standsIn whether another node has begun this rank in this team
    * @param halt completes with a reason if the rank is no longer wanted
    * @throws NoRoom if it has outgrown the engine
    * @throws Unavailable if it or the engine has failed
@@ -135,11 +136,20 @@ public final class Engine implements AutoCloseable {
       String title,
       RoundSpec spec,
       byte[] brief,
+      boolean standsIn,
       RankServices services,
       CompletableFuture<String> halt) {
     Wires wires = services.wires();
     Task task =
-        new Task(title, spec, epoch.get(), wires.id(), wires.rank(), wires.size(), roomBytes());
+        new Task(
+            title,
+            spec,
+            epoch.get(),
+            wires.id(),
+            wires.rank(),
+            wires.size(),
+            roomBytes(),
+            standsIn);
     Child at = child();
     int run = runs.incrementAndGet();
     CompletableFuture<Frame> reply = new CompletableFuture<>();

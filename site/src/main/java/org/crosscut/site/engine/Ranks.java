@@ -99,6 +99,7 @@ public final class Ranks {
     Run run = new Run(new Key(task.epoch(), task.rank()), new Halt());
     runs.put(call.run(), run);
     kept.keySet().retainAll(runs.values().stream().map(Run::key).toList());
+    if (task.standsIn()) kept.remove(run.key);
     Computation computation = kept.computeIfAbsent(run.key, _ -> program.begin(task.spec()));
     Consumer<Frame> end =
         result -> {
@@ -117,7 +118,7 @@ public final class Ranks {
   private Frame compute(Computation computation, Task task, Frame call) {
     NodeCalls node = new NodeCalls(pipe, call.run(), task);
     SteppedTeam team = new SteppedTeam(node);
-    Exertion exertion = new Exertion();
+    Exertion exertion = new Exertion(System.nanoTime());
     long beganMillis = Gauges.cpuMillis();
     try (StageLog stages = new StageLog(task.title(), team, node);
         var _ = SpareMemory.OF_PROCESS.open();
@@ -133,7 +134,8 @@ public final class Ranks {
   }
 
   private void tell(Exertion exertion, Vitals vitals) {
-    long count = exertions.addAndGet(exertion.computed(Background.threads()) ? 1 : 0);
+    long count =
+        exertions.addAndGet(exertion.computed(Background.threads(), System.nanoTime()) ? 1 : 0);
     Condition now =
         new Condition(count, Background.isAtWork(), vitals.absentMillis(), vitals.tight());
     pipe.post(new Frame(Kind.CONDITION, 0, 0, "", now.encode()));

@@ -133,8 +133,9 @@ final class RankRun {
       preparation.run();
       RankServices services =
           new RankServices(wires, liaison, this::askVoters, new Reports(), this::fail);
+      boolean standsIn = seat.id() >= plan.ranks();
       Engine.Result result =
-          node.engine().run(title(), plan.spec(), liaison.brief(), services, halted);
+          node.engine().run(title(), plan.spec(), liaison.brief(), standsIn, services, halted);
       onCpuMillis.accept(result.cpuMillis());
       // The program does not hear of a message that could not be sent.
       if (sound()) liaison.report(Ending.done(wires.balance()), result.bytes());

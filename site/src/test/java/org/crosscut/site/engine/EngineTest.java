@@ -112,6 +112,14 @@ class EngineTest {
   }
 
   @Test
+  void aStandInUsesNothingThatAnEarlierRunHasKept() {
+    run("count");
+    assertEquals(1, run("count", true, new CompletableFuture<>())[0]);
+    assertEquals(1, run("count", true, new CompletableFuture<>())[0]);
+    assertEquals(2, run("count")[0], "a later attempt may use what it has kept");
+  }
+
+  @Test
   void aRefusalKeepsItsReasonButAnUnforeseenFailureTellsOnlyItsClass() {
     assertEquals("k is too high", assertThrows(Refusal.class, () -> run("refuse")).getMessage());
     assertEquals(
@@ -146,9 +154,13 @@ class EngineTest {
   }
 
   private byte[] run(String script, CompletableFuture<String> halt) {
+    return run(script, false, halt);
+  }
+
+  private byte[] run(String script, boolean standsIn, CompletableFuture<String> halt) {
     RankServices services =
         new RankServices(node, node, (_, _, request) -> request, node.staged::complete, _ -> {});
-    return engine.run("test", SPEC, script.getBytes(UTF_8), services, halt).bytes();
+    return engine.run("test", SPEC, script.getBytes(UTF_8), standsIn, services, halt).bytes();
   }
 
   private static byte[] noise(int length) {
