@@ -123,7 +123,14 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 [One page](cost-of-the-fixes-to-0-5.md) times these fixes together.
 
 - [6,000 bad records in a row caused no stop (G24)](bad-records-over-partitions.md)
-- [A BIC that was declared with XXX covered nothing else (I11)](bic-with-xxx.md)
+- [`--accept-loss` passed gaps that no stop had named (G26)](accept-loss-passes-unnamed-gaps.md)
+- [`consume` ended if it started in an outage (CA20)](consume-starts-in-an-outage.md)
+- [`consume` took `--skip legs` and ignored it (G8)](skip-legs-on-a-topic.md)
+- [`hosts` took options and ignored them (T12)](hosts-ignores-its-options.md)
+- [`run` made two banks of one BIC (I31)](two-banks-of-one-bic.md)
+- [`trust` refused its own advice (HD1)](trust-refuses-its-own-advice.md)
+- [`up` shortened a window (T2)](up-shortens-a-window.md)
+- [`up` undid a bank's refusal to search for flows (T1)](up-undoes-a-no-to-flows.md)
 - [A `group.id` in the client's file split a topic between banks (G17)](group-id-of-the-config.md)
 - [A bad mapped page could escape the check for damage](late-fault-of-a-mapped-file.md)
 - [A bank restored from before its feed passed lost records (CA18)](restore-from-before-the-feed.md)
@@ -134,6 +141,8 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A bank with only standing orders lost them (B1)](standing-orders-at-one-bank.md)
 - [A bank's own pairs vouched for their payees (E1)](own-pairs-counted-twice.md)
 - [A batch of debits was skipped as deletes](debits-skipped-as-deletes.md)
+- [A BIC that was declared with XXX covered nothing else (I11)](bic-with-xxx.md)
+- [A busy host hid a hung rank](a-busy-host-hides-a-hang.md)
 - [A bystander of one ring took another off the list (VE7)](linked-ring-is-unlisted.md)
 - [A bystander or a crowd of households took a ring off the list (J15)](bystander-takes-a-ring-off-the-list.md)
 - [A bystander still unlisted a ring that cashes out (VD3)](bystander-unlists-a-ring-that-cashes-out.md)
@@ -221,6 +230,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A pacs.008 and a statement counted one payment twice (I14)](one-payment-two-references.md)
 - [A page that stood open deleted a colleague's case (V2)](old-tab-deletes-a-case.md)
 - [A part that was cut to no bytes was passed over (I22)](emptied-parts.md)
+- [A parted rank's spare was let go after three seconds](a-spare-is-let-go-too-soon.md)
 - [A partition that was given as INPUT lost its column (I5)](partition-given-by-itself.md)
 - [A payee that moved to another bank left its mirror (CA16)](mirror-of-a-moved-payee.md)
 - [A payee's other payments hid an onward one (RC1)](other-payments-hide-an-onward-one.md)
@@ -268,6 +278,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A single payment was a chain (V13)](single-payment-is-a-chain.md)
 - [A site at level 1 was cut off by its neighbours' upgrade (OA6)](upgrade-cuts-off-level-one.md)
 - [A skipped batch and its second sending both counted after a restore (RB1)](a-second-sending-after-a-restore.md)
+- [A stand-in used what an earlier run had kept](a-stand-in-remembers.md)
 - [A standby that had been cut off skipped a clustering for good (RA9)](standby-skips-a-clustering.md)
 - [A start on empty disks erased the count of lost rows (OA3)](empty-start-forgot-the-lost-rows.md)
 - [A statement that was headed by a domestic number split its account (I35)](a-statement-headed-by-a-number.md)
@@ -355,12 +366,12 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Long chains still break the textbook's bound (K7)](chains-and-the-textbook.md)
 - [Many light payments between small communities pass the traffic bound (LA1)](small-communities-pass-the-bound.md)
 - [Messages could contradict their own totals (I21)](totals-of-messages.md)
-- [NULL or NOTPROVIDED passed for a non-member (I9)](placeholder-for-a-bank.md)
 - [Nested fields dropped payments and fixed the currency (G23)](nested-fields-drop-payments.md)
 - [Nested ids, statuses and currencies were dropped in silence (KC2)](nested-id-dropped-in-silence.md)
 - [New keys forgot the dead letters (KC7)](new-keys-forget-dead-letters.md)
 - [Next month's standing orders passed for a grown file (J3)](undated-files-that-grow.md)
 - [No Italian IBAN matched its bank's code (I8)](italian-bank-codes.md)
+- [NULL or NOTPROVIDED passed for a non-member (I9)](placeholder-for-a-bank.md)
 - [Offsets that started again hid new ids (CA26)](offsets-hid-new-ids.md)
 - [On Kubernetes, a changed secret revoked no token (Y1)](a-changed-secret-revokes-nothing.md)
 - [On Kubernetes, a round could kill its voter (Y2)](a-round-could-kill-its-pod.md)
@@ -400,6 +411,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Standing orders were lost after a join (CB4)](standing-orders-after-a-join.md)
 - [Standing orders with non-members were saved only once (B6)](non-member-standing-orders.md)
 - [Stricter readers refused or misread ordinary files (IB5)](ordinary-files-after-stricter-readers.md)
+- [systemd restarted a removed voter for ever (Y6)](a-removed-voter-restarts-for-ever.md)
 - [Ten of twenty public statements are refused for their totals, rightly (I21)](public-statements-contradict-their-totals.md)
 - [Testers' records of the fixes under load and faults](records-of-0-6.md)
 - [The advice for a wrong list of banks stopped a step short](advice-for-a-wrong-list-stops-short.md)
@@ -431,21 +443,12 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Two lost banks could not be removed (J23)](two-lost-banks.md)
 - [Two non-members shared a name (CB6)](two-non-members-shared-a-name.md)
 - [Two parted banks removed each other, and both hubs published (M3)](parted-banks-remove-each-other.md)
-- [UUIDs were taken for mistyped IBANs (IB2)](uuids-taken-for-ibans.md)
 - [Undated ids doubled if they were booked after they came (B16)](undated-ids-booked-later.md)
 - [Under a German locale a dead voter was not known to be dead (H9)](locale-hides-a-dead-voter.md)
 - [Unreadable batches were not counted (T8)](bad-batches-were-not-counted.md)
+- [UUIDs were taken for mistyped IBANs (IB2)](uuids-taken-for-ibans.md)
 - [Wages crowded the money out of a watched flow](wages-crowd-out-the-money.md)
 - [Wages spent the quota for watched flows](wages-spend-the-quota.md)
 - [Watches showed unlike pairs of other banks, without limit (VB5)](watch-shows-unlike-pairs.md)
 - [Watches that reach a merchant slowed its bank](watches-times-a-merchant.md)
 - [Yen were saved as euros (G22)](yen-saved-as-euros.md)
-- [`--accept-loss` passed gaps that no stop had named (G26)](accept-loss-passes-unnamed-gaps.md)
-- [`consume` ended if it started in an outage (CA20)](consume-starts-in-an-outage.md)
-- [`consume` took `--skip legs` and ignored it (G8)](skip-legs-on-a-topic.md)
-- [`hosts` took options and ignored them (T12)](hosts-ignores-its-options.md)
-- [`run` made two banks of one BIC (I31)](two-banks-of-one-bic.md)
-- [`trust` refused its own advice (HD1)](trust-refuses-its-own-advice.md)
-- [`up` shortened a window (T2)](up-shortens-a-window.md)
-- [`up` undid a bank's refusal to search for flows (T1)](up-undoes-a-no-to-flows.md)
-- [systemd restarted a removed voter for ever (Y6)](a-removed-voter-restarts-for-ever.md)
