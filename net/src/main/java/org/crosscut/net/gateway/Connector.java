@@ -22,6 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -36,6 +37,7 @@ import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.net.tls.RetiredPeer;
+import org.crosscut.protocol.control.HubSite;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +59,9 @@ final class Connector implements AutoCloseable {
   private static final int MOST_CARD_CALLS = 4;
   private static final int CARD_CALL_SECONDS = 3;
   private static final int MOST_UNREAD_BYTES = 16 << 10;
+
+  /** What a refused caller sends unseen: its first packets, and greetings to the other voters. */
+  private static final int UNSEEN_BYTES_A_REFUSAL = 768;
 
   /**
    * Linux lets one connection have 4 MB in flight by default, and 200 Mbps at 250 ms needs 6.25.
@@ -147,6 +152,7 @@ final class Connector implements AutoCloseable {
   private boolean leaveNote(Route route, Packet.Signal note) throws IOException {
     try (RawSocket socket = new RawSocket()) {
       open(route, socket);
+      socket.chargeTo(meter::addOutside, meter::addOutside);
       Connection connection =
           Connection.patientClient(
               socket, credentials.contextFor(route.to()), credentials.onLink(Packet.PROTOCOL));
@@ -216,9 +222,7 @@ final class Connector implements AutoCloseable {
     if (isLight(credentials.site())) lighten(socket);
     if (!letRing(socket)) return;
     if (config.link() != null) LinkRequest.limitBuffers(socket);
-    Connection connection =
-        credentials.answer(
-            socket, credentials.consortiumContext(), credentials.onLink(Packet.PROTOCOL));
+    Connection connection = answer(socket);
     int site = siteOfCaller(socket, connection);
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
@@ -239,6 +243,26 @@ final class Connector implements AutoCloseable {
       if (left instanceof Packet.Signal note) peers.apply(site).takeNote(note);
     } else {
       peers.apply(site).attach(node, hello.session()).run(hello.lane(), connection);
+    }
+  }
+
+  /**
+   * A bank that has yet to join, or has left, calls again and again. It calls both hubs alike, and
+   * only the count of the one that publishes is heard.
+   */
+  private Connection answer(RawSocket socket) throws IOException {
+    try {
+      return credentials.answer(
+          socket, credentials.consortiumContext(), credentials.onLink(Packet.PROTOCOL));
+    } catch (SSLHandshakeException e) {
+      if (e.getCause() instanceof CertificateException) {
+        int own = credentials.site();
+        int times = isHub(own) && sites.containsKey(HubSite.STANDBY.site()) ? 2 : 1;
+        LongConsumer charge = bytes -> meter.addOutside(times * bytes);
+        socket.chargeTo(charge, charge);
+        charge.accept(UNSEEN_BYTES_A_REFUSAL);
+      }
+      throw e;
     }
   }
 
@@ -279,11 +303,11 @@ final class Connector implements AutoCloseable {
   }
 
   private void keepConnected(Route route) {
-
+    boolean refused = false;
     try {
       while (true) {
         (isHub(route.to()) ? toHub : toBanks).await();
-        boolean refused = runSession(route);
+        refused = runSession(route, refused);
         if (refused && isHub(route.to())) refusing.add(route);
         else refusing.remove(route);
         // A handshake costs kilobytes, so wrong keys must not be retried at full speed.
@@ -313,7 +337,7 @@ final class Connector implements AutoCloseable {
   }
 
   /** Returns whether one end would not accept the other. */
-  private boolean runSession(Route route) throws InterruptedException {
+  private boolean runSession(Route route, boolean wasRefused) throws InterruptedException {
     Peer peer = peers.apply(route.to());
     Session session = peer.call();
     List<Callable<Boolean>> work = new ArrayList<>();
@@ -322,6 +346,7 @@ final class Connector implements AutoCloseable {
       work.add(() -> {
         // Each lane's handshake costs a round two kilobytes, which only bulk is worth.
         if (isHub(route.to()) && hello.lane() > Session.CONTROL_LANE + 1) session.awaitBulk();
+        if (wasRefused && hello.lane() == Session.CONTROL_LANE + 1) session.awaitAnswer();
         return runLane(route, session, hello);
       });
     }

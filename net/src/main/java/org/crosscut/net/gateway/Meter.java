@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.crosscut.net.socket.RawSocket;
+import org.crosscut.protocol.control.HubSite;
 import org.crosscut.protocol.control.Traffic;
 
 /**
@@ -22,7 +24,18 @@ public final class Meter {
 
   private static final long SLOT_MILLIS = 20;
 
-  private record Key(int site, int session) {}
+  /**
+   * Anybody can call, so no more is counted than a few applicants cost. Otherwise a flood of calls
+   * could have any round refused.
+   */
+  static final long MOST_OUTSIDE_BYTES_A_SECOND = 16 << 10;
+
+  private record Key(int site, int session) {
+    /** The id goes into every report, and 24 bits of it tell a link's few sessions apart. */
+    static Key of(int site, long session) {
+      return new Key(site, (int) (session & 0xFFFFFF));
+    }
+  }
 
   /** The bytes until {@code endMillis}, from the slot before on. */
   private static final class Slot {
@@ -47,6 +60,9 @@ public final class Meter {
   private final long[] sent;
   private final long[] received;
   private final Map<Key, Line> lines = new HashMap<>();
+  private final Key outside;
+  private long outsideSecond;
+  private long outsideBytes;
   private long countedFromMillis = Long.MAX_VALUE;
   private long askedMillis;
 
@@ -55,6 +71,9 @@ public final class Meter {
     this.clockMillis = clockMillis;
     sent = new long[sites];
     received = new long[sites];
+    // Any other site will do, since none knows this session and nothing comes back on it.
+    HubSite other = ownSite == HubSite.HUB.site() ? HubSite.STANDBY : HubSite.HUB;
+    outside = Key.of(other.site(), ThreadLocalRandom.current().nextLong());
   }
 
   public synchronized long sent(int site) {
@@ -98,8 +117,23 @@ public final class Meter {
   synchronized void add(int site, long session, long moreSent, long moreReceived) {
     sent[site] += moreSent;
     received[site] += moreReceived;
-    // The id goes into every report, and 24 bits of it tell a link's few sessions apart.
-    Key key = new Key(site, (int) (session & 0xFFFFFF));
+    record(Key.of(site, session), moreSent, moreReceived);
+  }
+
+  /**
+   * Counts bytes exchanged with a site that is no member, and so reports none. In a round they all
+   * stand as sent by this one.
+   */
+  synchronized void addOutside(long bytes) {
+    long second = clockMillis.getAsLong() / 1000;
+    if (second != outsideSecond) outsideBytes = 0;
+    outsideSecond = second;
+    long counted = Math.min(bytes, MOST_OUTSIDE_BYTES_A_SECOND - outsideBytes);
+    outsideBytes += counted;
+    record(outside, counted, 0);
+  }
+
+  private void record(Key key, long moreSent, long moreReceived) {
     Deque<Slot> recent = lines.computeIfAbsent(key, _ -> new Line()).recent;
     long nowMillis = clockMillis.getAsLong();
     if (recent.isEmpty() || recent.getLast().endMillis <= nowMillis) {

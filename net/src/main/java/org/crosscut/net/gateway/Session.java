@@ -42,6 +42,7 @@ final class Session {
   private final AtomicLong newestHeard = new AtomicLong();
   private volatile Packet.Signal newestSignal = new Packet.Signal(0, new byte[0]);
   private final CountDownLatch bulkOrEnd = new CountDownLatch(1);
+  private final CountDownLatch answerOrEnd = new CountDownLatch(1);
   private boolean closed;
   private volatile boolean answered;
 
@@ -57,6 +58,11 @@ final class Session {
   /** Whether the far end has shown by a packet that it accepts this end. */
   boolean wasAnswered() {
     return answered;
+  }
+
+  /** Waits until it has, or the session has ended. */
+  void awaitAnswer() throws InterruptedException {
+    answerOrEnd.await();
   }
 
   /** Numbers a signal of this session. Bulk lanes repeat it until there is a newer one. */
@@ -124,6 +130,7 @@ final class Session {
       while (true) {
         Packet packet = shorthand.expand(Packet.readFrom(connection));
         answered = !(packet instanceof Packet.Retired);
+        if (answered) answerOrEnd.countDown();
         silentTicks.set(0);
         boolean isChunk = packet instanceof Packet.Chunk;
         if (controls && !isChunk) resetSilence();
@@ -148,6 +155,7 @@ final class Session {
 
   synchronized void close() {
     closed = true;
+    answerOrEnd.countDown();
     bulkOrEnd.countDown();
     closers.forEach(Runnable::run);
     closers.clear();

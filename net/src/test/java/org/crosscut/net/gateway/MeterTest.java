@@ -27,4 +27,11 @@ class MeterTest {
     assertEquals(1000, meter.since(nowMillis).total());
     assertEquals(1111, meter.sent());
   }
+
+  @Test
+  void aFloodFromOutsideCountsNoMoreThanAFewApplicants() {
+    for (int call = 0; call < 2000; call++, nowMillis++) meter.addOutside(2500);
+    assertEquals(2 * Meter.MOST_OUTSIDE_BYTES_A_SECOND, meter.since(0).total());
+    assertEquals(0, meter.sent());
+  }
 }

@@ -5,8 +5,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
@@ -15,6 +17,7 @@ import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkConfig;
 import org.crosscut.net.link.LinkControl;
 import org.crosscut.net.link.LinkProcess;
+import org.crosscut.net.tls.Credentials;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.HubSite;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,7 @@ final class Sites implements AutoCloseable {
   private final List<List<InetSocketAddress>> addresses = new ArrayList<>();
   private final TestNetwork network;
   private final Gateway[][] gateways;
+  private final Map<Gateway, Credentials> keys = new HashMap<>();
   private @Nullable LinkProcess link;
 
   Sites(Path folder, double megabitsPerSecond, int... votersOfEachSite) throws IOException {
@@ -103,6 +107,10 @@ final class Sites implements AutoCloseable {
     return gateways[site][voter];
   }
 
+  Credentials keysOf(Gateway gateway) {
+    return Objects.requireNonNull(keys.get(gateway));
+  }
+
   List<List<InetSocketAddress>> addresses() {
     return addresses;
   }
@@ -149,7 +157,9 @@ final class Sites implements AutoCloseable {
             link == null ? null : link.address(),
             spool(site, voter),
             capture(site, voter));
-    gateways[site][voter] = new Gateway(config, network.credentials(site, voter));
+    Credentials own = network.credentials(site, voter);
+    gateways[site][voter] = new Gateway(config, own);
+    keys.put(gateways[site][voter], own);
   }
 
   private LinkProcess runningLink() {
