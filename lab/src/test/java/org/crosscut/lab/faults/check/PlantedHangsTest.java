@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -23,6 +24,8 @@ import org.crosscut.lab.faults.history.HistoryWriter;
 import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.history.Workload;
 import org.crosscut.lab.faults.nemesis.Testbed;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,12 +62,36 @@ class PlantedHangsTest {
                   bed,
                   _ -> {
                     bed.hosts().holdAtStage("south-1", "sample");
+                    assertTrue(
+                        Tasks.await(
+                            Duration.ofMinutes(4),
+                            () -> bed.hosts().isHeldAt("south-1", "sample")));
                     Tasks.sleep(Duration.ofSeconds(75));
                     bed.hosts().holdAtStage("south-1", "");
                   });
     }
+    restateAsQuick(history);
     Map<Promise, List<String>> broken = Checker.check(history, Reporter.SILENT).broken();
     assertEquals(List.of(Promise.NEVER_STUCK), List.copyOf(broken.keySet()), broken::toString);
+    assertTrue(
+        broken.getOrDefault(Promise.NEVER_STUCK, List.of()).stream()
+            .anyMatch(evidence -> evidence.matches("(?s)round [2-9] hung.*")),
+        broken::toString);
+  }
+
+  /**
+   * A hang must also outlast ten usual rounds, and on a slow machine the planted one would not. So
+   * the manifests are made to state a fast machine's time.
+   */
+  private static void restateAsQuick(History history) throws IOException {
+    for (Manifest manifest : new Rounds(history).manifests()) {
+      Manifest.Seconds quick = new Manifest.Seconds(1, manifest.seconds().stages());
+      Files.write(
+          History.export(history.folder(), manifest.id()).resolve("clustering.json"),
+          Json.write(
+              manifest.finished(
+                  manifest.bytes(), quick, Objects.requireNonNull(manifest.finishedAt()))));
+    }
   }
 
   @Test
