@@ -41,9 +41,13 @@ record Budget(Circle circle, Tally tally) {
   /** News of a round takes this long at most to cross a working link, so counts begin so early. */
   private static final long HEAD_START_MILLIS = 250;
 
+  /** A count's age is true within this, given its head start and the time that news takes. */
+  private static final long AGE_ERROR_MILLIS = 1000;
+
   /**
    * How long ago the count of the current round began. None reaches back into the last round. The
-   * time of day only begins a count, since it may jump.
+   * time of day only begins a count, since it may jump, or differ from that of the voter that took
+   * the request.
    */
   long ageMillis(HubState state, HubState.Current round, Instant now, long nowMillis) {
     Tally.Count running = tally.count(nowMillis);
@@ -55,7 +59,21 @@ record Budget(Circle circle, Tally tally) {
     if (lastEnd != null && lastEnd.isAfter(began)) {
       began = lastEnd;
     }
-    return Math.max(0, Duration.between(began, now).toMillis());
+    long mostMillis =
+        tally
+            .millisSinceIdle(nowMillis)
+            .map(millis -> millis + HEAD_START_MILLIS)
+            .orElse(Long.MAX_VALUE);
+    return Math.clamp(Duration.between(began, now).toMillis(), 0, mostMillis);
+  }
+
+  /** How long the current round has run. The time of day is exact, where the count bears it out. */
+  Duration elapsed(HubState state, HubState.Current round, Instant now, long nowMillis) {
+    Duration dated = Duration.between(round.requestedAt(), now);
+    long ageMillis = ageMillis(state, round, now, nowMillis);
+    return !dated.isNegative() && Math.abs(dated.toMillis() - ageMillis) <= AGE_ERROR_MILLIS
+        ? dated
+        : Duration.ofMillis(ageMillis);
   }
 
   /** Why the round cannot be published, if so, with {@code dueBytes} yet to be sent. */

@@ -18,7 +18,7 @@ public record Clustering(Manifest manifest, Stored files) {
       Coordinator.Result result,
       Map<String, Manifest.Cut> cuts,
       Manifest.Bytes bytes,
-      Instant now) {
+      Duration elapsed) {
     RoundSpec spec = round.spec();
     Manifest manifest =
         new Manifest(
@@ -37,20 +37,26 @@ public record Clustering(Manifest manifest, Stored files) {
             spec.level(),
             attempt.number(),
             bytes,
-            seconds(round.requestedAt(), now, result.stageSeconds()),
+            seconds(elapsed, result.stageSeconds()),
             round.requestedAt(),
             null);
     return new Clustering(manifest, result.files());
   }
 
   /** Its manifest, with the figures of a round that ends now. */
-  Manifest finishedWith(Manifest.Bytes bytes, Instant now) {
-    return manifest.finished(
-        bytes, seconds(manifest.requestedAt(), now, manifest.seconds().stages()), now);
+  Manifest finishedWith(Manifest.Bytes bytes, Duration elapsed, Instant now) {
+    return manifest.finished(bytes, seconds(elapsed, manifest.seconds().stages()), now);
   }
 
-  private static Manifest.Seconds seconds(Instant from, Instant to, Map<String, Double> stages) {
-    return new Manifest.Seconds(Duration.between(from, to).toMillis() / 1000.0, stages);
+  /** The same for a round whose count is lost. It took no less than until its commit. */
+  Manifest finishedLate(Instant now) {
+    long datedMillis = Duration.between(manifest.requestedAt(), now).toMillis();
+    long millis = Math.max(datedMillis, Math.round(1000 * manifest.seconds().total()));
+    return finishedWith(manifest.bytes(), Duration.ofMillis(millis), now);
+  }
+
+  private static Manifest.Seconds seconds(Duration elapsed, Map<String, Double> stages) {
+    return new Manifest.Seconds(elapsed.toMillis() / 1000.0, stages);
   }
 
   public AttemptId attempt() {

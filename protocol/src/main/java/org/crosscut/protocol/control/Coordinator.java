@@ -123,7 +123,7 @@ public final class Coordinator implements Decider<HubState> {
       event =
           state.offered().isPresent()
               ? steering.confirm(state, round.spec())
-              : steering.finish(state, round.spec(), nowMillis);
+              : steering.finish(state, round, nowMillis);
     }
     if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
       effects.propose(event.get());

@@ -37,9 +37,7 @@ record Recovery(
     boolean marked = unfinished.lasted(latest.isPresent(), Timing.MARKED_MILLIS, nowMillis);
     return latest
         .filter(last -> allAwaitFigures(last, marked))
-        .map(last ->
-            new Clustering(
-                last.finishedWith(last.manifest().bytes(), clock.instant()), last.files()))
+        .map(last -> new Clustering(last.finishedLate(clock.instant()), last.files()))
         .map(done -> new HubEvent.Adopted(done, state.publishedBy(), charter.keptClusterings()));
   }
 

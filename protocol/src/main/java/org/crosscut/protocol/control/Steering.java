@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,7 +106,7 @@ final class Steering {
         && survey.prepared()
         && survey.coherent()) {
       return switch (errands.custody(own, result.files())) {
-        case STORED -> publish(state.attempt(), round, result, joined);
+        case STORED -> publish(state, round, result, joined, nowMillis);
         case AWAITED, STORING -> Optional.empty();
         case ABSENT ->
             retry(
@@ -183,7 +185,8 @@ final class Steering {
   }
 
   private Optional<HubEvent> publish(
-      AttemptId attempt, Current round, Result result, Map<Integer, Report> prepared) {
+      HubState state, Current round, Result result, Map<Integer, Report> prepared, long nowMillis) {
+    AttemptId attempt = state.attempt();
     RoundSpec spec = round.spec();
     Map<String, Manifest.Cut> cuts = new LinkedHashMap<>();
     for (Map.Entry<Integer, Report> bank : prepared.entrySet()) {
@@ -205,7 +208,8 @@ final class Steering {
       return refuse(attempt, over.get());
     }
     Manifest.Bytes bytes = budget.bytes(spec.boundBytes(result.vertices()));
-    Clustering clustering = Clustering.of(round, attempt, result, cuts, bytes, clock.instant());
+    Duration elapsed = budget.elapsed(state, round, clock.instant(), nowMillis);
+    Clustering clustering = Clustering.of(round, attempt, result, cuts, bytes, elapsed);
     HubEvent.Published commit =
         new HubEvent.Published(clustering, charter.keptClusterings(), effects.tally().traffic());
     return Optional.of(new HubEvent.Offered(commit));
@@ -229,10 +233,10 @@ final class Steering {
    * marked stale by now, and it will serve the clustering when it can. So it is with a standby,
    * whose copy the round pays for.
    */
-  Optional<HubEvent> finish(HubState state, RoundSpec spec, long nowMillis) {
+  Optional<HubEvent> finish(HubState state, Current round, long nowMillis) {
     List<Integer> out = banks.out(nowMillis);
     boolean served =
-        spec.numbers().stream()
+        round.spec().numbers().stream()
             .allMatch(bank -> out.contains(bank) || banks.serves(bank, state.attempt().round()));
     long patience = budget.isSpent(state) ? Timing.MARKED_MILLIS : Timing.STORING_MILLIS;
     boolean copied =
@@ -247,6 +251,8 @@ final class Steering {
     }
     Clustering committed = state.clusterings().getLast();
     Manifest.Bytes bytes = budget.bytes(committed.manifest().bytes().bound());
-    return Optional.of(new HubEvent.Finished(committed.finishedWith(bytes, clock.instant())));
+    Instant now = clock.instant();
+    Duration elapsed = budget.elapsed(state, round, now, nowMillis);
+    return Optional.of(new HubEvent.Finished(committed.finishedWith(bytes, elapsed, now)));
   }
 }

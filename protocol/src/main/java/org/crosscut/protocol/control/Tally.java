@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Tally {
   private @Nullable Long mostVertices;
   private long leastVertices;
   private long ownVertices;
+  private @Nullable Long idleMillis;
 
   /** {@code meter} gives the bytes through this voter's own gateway since a moment. */
   public Tally(LongFunction<Traffic> meter) {
@@ -55,6 +57,17 @@ public final class Tally {
 
   synchronized void sentAtLeast(long ofRound, int site, long bytes) {
     if (ofRound == round && round > over) known = known.with(Traffic.atLeast(site, bytes));
+  }
+
+  /** Takes the count of this site's leader, which has none between rounds. */
+  public synchronized void follow(@Nullable Count leaders, long nowMillis) {
+    if (leaders == null) idleMillis = nowMillis;
+    learn(leaders, nowMillis);
+  }
+
+  /** How long ago a leader last told this voter that no round ran, if one has. */
+  synchronized Optional<Long> millisSinceIdle(long nowMillis) {
+    return Optional.ofNullable(idleMillis).map(then -> Math.max(0, nowMillis - then));
   }
 
   public synchronized void learn(@Nullable Count heard, long nowMillis) {

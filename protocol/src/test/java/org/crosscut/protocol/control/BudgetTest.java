@@ -3,6 +3,7 @@ package org.crosscut.protocol.control;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.crosscut.base.Method;
@@ -10,6 +11,8 @@ import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.members.Membership;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BudgetTest {
   private static final List<String> BANKS = List.of("a", "b");
@@ -53,6 +56,30 @@ class BudgetTest {
         750,
         new Budget(new Circle(Membership.configured(BANKS)), tally)
             .ageMillis(state, state.open().orElseThrow(), jumped, 1500));
+  }
+
+  @Test
+  void aSuccessorWhoseClockIsAheadCountsFromWhenItLastKnewThatNoRoundRan() {
+    HubState state = HubState.EMPTY.apply(new HubEvent.Requested(spec(1), START, "test", 1));
+    HubState.Current round = state.open().orElseThrow();
+    Tally tally = new Tally(_ -> Traffic.NONE);
+    tally.follow(null, 1000);
+    Budget budget = new Budget(new Circle(Membership.configured(BANKS)), tally);
+    assertEquals(2250, budget.ageMillis(state, round, START.plusSeconds(2), 3100));
+    assertEquals(2350, budget.ageMillis(state, round, START.plusSeconds(602), 3100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5000", "600, 5250", "-600, 5250"})
+  void aRoundsSecondsDoNotFollowAClockThatDiffers(long aheadSeconds, long statedMillis) {
+    HubState state = HubState.EMPTY.apply(new HubEvent.Requested(spec(1), START, "test", 1));
+    Tally tally = new Tally(_ -> Traffic.NONE);
+    tally.follow(new Tally.Count(1, 250, Traffic.NONE, null, 0), 1000);
+    Instant now = START.plusSeconds(5 + aheadSeconds);
+    assertEquals(
+        Duration.ofMillis(statedMillis),
+        new Budget(new Circle(Membership.configured(BANKS)), tally)
+            .elapsed(state, state.open().orElseThrow(), now, 6000));
   }
 
   private static RoundSpec spec(long round) {

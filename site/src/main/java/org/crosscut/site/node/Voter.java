@@ -341,7 +341,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   private byte[] follow(Bulletin.Sent sent) throws InterruptedException {
     Bulletin bulletin = sent.bulletin();
-    tally.learn(sent.count(), Node.monotonicMillis());
+    tally.follow(sent.count(), Node.monotonicMillis());
     // A deposed leader that wakes from a pause has heard nobody for all that time.
     if (bulletin.term() >= log.term()) {
       lastSilence = new Told(sent.silence(), Node.monotonicMillis());
