@@ -25,7 +25,13 @@ So any round missed about 2 KB a second while a bank waited to be admitted, and 
 
 **Fix.** A gateway that refuses a certificate counts that handshake as sent by its own site, with 768 bytes for what it cannot see: the caller's first packets, and its unanswered greetings to the other voters.
 A hub with a standby counts it twice, since the standby is called alike and reports nothing. Notes to a bank that has left are counted too. After a refusal, a caller opens its second lane only once the first is answered, which halves its calls to the hub.
-In the test the hub counts 7,095 bytes where the link carried 5,665.
+
+A real round of two banks and 400 accounts each was slowed to 76 s while a bank applied:
+
+| | The manifest | The link |
+|---|--:|--:|
+| Before | 44,362 | 197,980 |
+| After | 189,657 | 162,384 |
 
 | Option | Why not |
 |---|---|
@@ -33,6 +39,6 @@ In the test the hub counts 7,095 bytes where the link carried 5,665.
 | Count without a limit | Anybody who can reach a gateway could have any round refused. The limit is 16 KiB a second. |
 | Call ever more rarely | A status shows a refusal for 8 s, and an admitted bank must be reachable at once. |
 
-**Cost.** A waiting applicant now uses the bound as heartbeats do. With two banks and 2,000 accounts, I estimate that a round of over two minutes is then refused.
+**Cost.** A waiting applicant now uses the bound as heartbeats do. By those figures, a round that small is refused if it lasts about two minutes beside one.
 
 **Tests.** `OutsidersTest`, `MeterTest`.
