@@ -8,4 +8,4 @@
 
 **Cost.** Sixteen bytes for each further name, after the entries of the bank's own file. A file without them still opens. Nothing more crosses a link.
 
-**Tests.** `FlowsTest.aChainThatClosesIntoACycleOrOpensKeepsItsMembers`, and `WatchedFlowsTest` for older files.
+**Tests.** `WatchesTest.aChainThatClosesIntoACycleOrOpensKeepsItsMembers`, and `WatchedFlowsTest` for older files.

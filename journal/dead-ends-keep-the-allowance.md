@@ -9,4 +9,4 @@ Asking every branch for all and trimming the answers would need no message, but 
 
 **Cost.** At level 3, two small messages for each pass, only between banks with an open question. Earlier builds of level 3 do not send them, so a round with watches needs all banks on this one or later.
 
-**Tests.** `FlowsTest.deadEndsLeaveTheirAllowance…`, and the two `aFlowSaysThat…`.
+**Tests.** `WatchesTest.deadEndsLeaveTheirAllowance…`, and the two `aFlowSaysThat…`.

@@ -8,4 +8,4 @@
 
 **Cost.** About four bytes a step. The watcher can tell that an unnamed pair is last night's. An account that is [reached only by other pairs](second-way-changes-a-flow.md) counts as one that left and one that joined, as all of a bank's do after it changes its secret.
 
-**Test.** `FlowsTest.aWatchedFlowChangesWhenAMulesPayeeIsReplacedAndOnlyThen`.
+**Test.** `WatchesTest.aWatchedFlowChangesWhenAMulesPayeeIsReplacedAndOnlyThen`.

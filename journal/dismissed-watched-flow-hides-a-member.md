@@ -6,4 +6,4 @@
 
 **Fix.** It keeps the tag of every account that deals with one of this bank's in the flow. Those further off [came later](dismissed-flow-hides-a-distant-payee.md).
 
-**Test.** `FlowsTest.aWatchedFlowChangesWhenAMulesPayeeIsReplacedAndOnlyThen`.
+**Test.** `WatchesTest.aWatchedFlowChangesWhenAMulesPayeeIsReplacedAndOnlyThen`.

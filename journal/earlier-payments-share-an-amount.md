@@ -6,4 +6,4 @@
 
 **Fix.** Only like payments that could pass the money on share it. The allowance is divided by money. No cost.
 
-**Test.** `FlowsTest.aPayeesOtherPaymentsHideNoOnwardOne` and `norDoTheyMakeASmallOneItsShare…`.
+**Test.** `WatchesTest.aPayeesOtherPaymentsHideNoOnwardOne` and `norDoTheyMakeASmallOneItsShare…`.

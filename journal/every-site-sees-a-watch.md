@@ -10,4 +10,4 @@ Scoring it just as the usual order took the busy list from 22 of 47 patterns to 
 **What stays.** The other bank of a payment can tell that an account is watched. Only that bank knows where the money went next, so it must be asked about that payment, or tell what continues all of them, which discloses far more.
 Private retrieval would hide the question, and was not built. The Watch button says this.
 
-**Test.** `FlowsTest` compares all links and the outcome with and without watches, and `FlowCaseTest` reads at other sites. `ScoringTest`.
+**Test.** `WatchesTest` compares all links and the outcome with and without watches, and `FlowCaseTest` reads at other sites. `ScoringTest`.

@@ -6,4 +6,4 @@
 
 **Fix.** Only a day with under a twentieth is ignored, so a link's days hold over nine tenths of it.
 
-**Test.** `FlowsTest.aLastLargeInstalmentHidesNoSplitOfTheFirstOnes`.
+**Test.** `WatchesTest.aLastLargeInstalmentHidesNoSplitOfTheFirstOnes`.

@@ -6,4 +6,4 @@
 
 **Fix.** It keeps the earlier links too, and a pair counts by its best. The watched account's own pair had the same fault, so the first bank asked continues each of that pair's links.
 
-**Test.** `FlowsTest.laterAndLargerPaymentsOfItsPairsCutNoWatchedChain`.
+**Test.** `WatchesTest.laterAndLargerPaymentsOfItsPairsCutNoWatchedChain`.

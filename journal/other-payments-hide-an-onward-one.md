@@ -9,4 +9,4 @@ Keeping some links of each day and size would have saved a reading, but takes me
 
 **Cost.** A bank that is asked about a watch reads its cut twice for each of three steps, where it read it once.
 
-**Test.** `FlowsTest.aPayeesOtherPaymentsHideNoOnwardOne`, in which the old code shows none of 11 onward payments. Its first two forms counted the background's pairs too.
+**Test.** `WatchesTest.aPayeesOtherPaymentsHideNoOnwardOne`, in which the old code shows none of 11 onward payments. Its first two forms counted the background's pairs too.

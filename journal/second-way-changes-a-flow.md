@@ -6,4 +6,4 @@
 
 **Fix.** It keeps the name that it had, while that pair still leads to it. If only other pairs do, it still counts as replaced: telling that apart needs a lasting pseudonym for the account.
 
-**Test.** `FlowsTest.aSecondWayToADistantAccountChangesNoMember`.
+**Test.** `WatchesTest.aSecondWayToADistantAccountChangesNoMember`.

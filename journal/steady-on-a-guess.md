@@ -6,4 +6,4 @@
 
 **Fix.** Such a lead is `uncertain`, counts as changed, and gets a new revision, so it comes back with its earlier note. Below level 3 only the revision rises.
 
-**Cost.** After such a restore, every dismissed lead with an account at that bank is listed again, changed or not. **Test.** `SuccessionTest`.
+**Cost.** After such a restore, every dismissed lead with an account at that bank was listed again, changed or not. That is now [mostly undone](restore-ends-dismissals.md). **Test.** `SuccessionTest`.

@@ -6,4 +6,4 @@
 
 **Fix.** A link is judged by the first and last day that carry a twentieth of it (`Dealing.Bulk`). A quarter [dropped instalments](instalments-hide-a-split.md). Banks still name it by its first day. The day of its largest sum would not do: money that comes in two halves may be passed on between them. The `main` and `busy` lists are unchanged. A test payment of a twentieth or more still starts the link, which then lasts until the money moves.
 
-**Test.** `FlowsTest.testPaymentsHideNoSplitAndNoGather`.
+**Test.** `WatchesTest.testPaymentsHideNoSplitAndNoGather`.

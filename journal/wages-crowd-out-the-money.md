@@ -6,4 +6,4 @@
 
 **Fix.** Other like receipts must explain the remaining payments, and such a match ranks last. The floor is back, so the largest of the weak joints comes first. Ranking alone would not have [saved the quota](wages-spend-the-quota.md).
 
-**Test.** `FlowsTest.wagesDoNotCrowdOutMoneyThatIsPassedOnLater`.
+**Test.** `WatchesTest.wagesDoNotCrowdOutMoneyThatIsPassedOnLater`.

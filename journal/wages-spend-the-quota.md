@@ -8,4 +8,4 @@
 
 **Cost.** Five runs of four on one day pass for a payday. A firm with many like receipts and a few new like payments each day still looks like a mule, and uses quota.
 
-**Test.** `FlowsTest.wagesFarBeyondAReceiptAreNoSplitOfIt`.
+**Test.** `WatchesTest.wagesFarBeyondAReceiptAreNoSplitOfIt`.

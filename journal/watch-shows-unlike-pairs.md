@@ -8,4 +8,4 @@
 
 **Cost.** Flows through a small bank are shorter. A bank cannot tell whose question is passed on to it, so at the last step two banks' watches can share a quota. The quota is for each asker: several together are told more than the hub, and so may one be whose questions others pass on.
 
-**Test.** `FlowsTest.aBankShowsAWatcherNoUnlikePaymentAndNoMorePairsThanTheHubMayGet`.
+**Test.** `WatchesTest.aBankShowsAWatcherNoUnlikePaymentAndNoMorePairsThanTheHubMayGet`.

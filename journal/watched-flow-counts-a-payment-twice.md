@@ -6,4 +6,4 @@
 
 **Fix.** `Surroundings` first pairs tags with pseudonyms, from every traced link with an end at this bank. An account that is reached only between other banks still cannot be matched with an unfollowed counterparty, but then no payment is repeated.
 
-**Test.** `FlowsTest.aWatchedCycleWithALinkOverTheQuotaHasEachPaymentOnce`.
+**Test.** `WatchesTest.aWatchedCycleWithALinkOverTheQuotaHasEachPaymentOnce`.

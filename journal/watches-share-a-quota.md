@@ -10,4 +10,4 @@
 
 **Cost.** The third bank learns which questions have one watcher, and whether that is the asker. A bank that passes on the questions of several sees more answers.
 
-**Test.** `FlowsTest.anotherBanksWatchesUseUpNoQuotaAtTheFarEndOfAFlow`.
+**Test.** `WatchesTest.anotherBanksWatchesUseUpNoQuotaAtTheFarEndOfAFlow`.

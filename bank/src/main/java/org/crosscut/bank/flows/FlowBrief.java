@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param watched the ids on the bank's watchlist
  * @param watchedBefore the remembered {@link WatchedFlows}; a voter of release 0.5 gives none
  * @param lastingKey the same in every round, for {@link Tracing.Step#pair}; likewise
+ * @param revisions the memory's {@link org.crosscut.bank.rings.RingMemory#revisions}; likewise
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record FlowBrief(
@@ -29,20 +30,22 @@ public record FlowBrief(
     byte[] memory,
     List<String> watched,
     byte @Nullable [] watchedBefore,
-    byte @Nullable [] lastingKey) {
-  /** Null if no row has a booking day. The past is as {@link FlowFile#remembered}. */
+    byte @Nullable [] lastingKey,
+    int @Nullable [] revisions) {
+  /** Null if no row has a booking day. */
   public static @Nullable FlowBrief of(
-      RoundSpec spec, Snapshot cut, byte[] secret, FlowFile past, List<String> watched) {
+      RoundSpec spec, Snapshot cut, byte[] secret, FlowFile.Past past, List<String> watched) {
     if (cut.newestDay() == Bins.UNDATED) return null;
     byte[] key = Greeting.keyFor("flows", secret, spec.round());
     return new FlowBrief(
         cut.newestDay(),
         cut.accounts().size(),
         key,
-        past.memory(),
+        past.file().memory(),
         watched,
-        past.watched().encode(),
-        Greeting.keyFor("traced pairs", secret, 0));
+        past.file().watched().encode(),
+        Greeting.keyFor("traced pairs", secret, 0),
+        past.revisions());
   }
 
   /** A number that looks random to whoever lacks the key. */

@@ -12,6 +12,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.protocol.outcome.FlowTable;
+import org.crosscut.protocol.outcome.Listing;
 import org.crosscut.protocol.outcome.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -143,16 +144,26 @@ public final class FlowFile {
   }
 
   /**
-   * One with no flows, which remembers all that this one knows. The next round's {@link FlowBrief}
-   * is made from it or, if that does not search, it is that round's file.
+   * What the next round's {@link FlowBrief} is made from.
    *
-   * @param outcome of this file's round
+   * @param file has no flows, and remembers all that the last one knew. If the next round does not
+   *     search, it is that round's file.
+   * @param revisions its memory's {@link RingMemory#revisions}
    */
-  public FlowFile remembered(Outcome outcome, int bank) {
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Past(FlowFile file, int[] revisions) {
+    /** Of a bank that has no earlier file. */
+    public static final Past NONE = new Past(FlowFile.NONE, new int[0]);
+  }
+
+  /** The outcome is of this file's round. */
+  public Past remembered(Outcome outcome, int bank) {
     long round = outcome.round();
-    RingMemory shared =
-        RingMemory.of(round, outcome.flows().known(round), memory, this::accounts, bank);
-    return new FlowFile(shared.encode(), watched.remembered(round), new int[0], List.of());
+    List<Listing> known = outcome.flows().known(round);
+    RingMemory shared = RingMemory.of(round, known, memory, this::accounts, bank);
+    return new Past(
+        new FlowFile(shared.encode(), watched.remembered(round), new int[0], List.of()),
+        RingMemory.revisions(known));
   }
 
   byte[] memory() {

@@ -145,8 +145,7 @@ public final class FlowSearch implements AutoCloseable {
           }
         }
       }
-      return RingOverlaps.count(
-          memory.round(), memory.forgotten(), sightings.toIntArray(), new int[0]);
+      return memory.overlaps(spec, brief.revisions(), sightings.toIntArray(), new int[0]);
     }
   }
 }

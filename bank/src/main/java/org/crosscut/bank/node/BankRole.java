@@ -340,11 +340,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** Null unless the bank takes part, and has booking days. */
   private @Nullable FlowBrief flows(Voter<BankState, ?, ?> voter, RoundSpec spec) {
     if (!voter.policies().searchesFlows()) return null;
-    FlowFile past = pastFlows(voter).orElse(FlowFile.NONE);
+    FlowFile.Past past = pastFlows(voter).orElse(FlowFile.Past.NONE);
     return FlowBrief.of(spec, ledger.snapshot(spec.round()), secret, past, desk.watched());
   }
 
-  private Optional<FlowFile> pastFlows(Voter<?, ?, ?> voter) {
+  private Optional<FlowFile.Past> pastFlows(Voter<?, ?, ?> voter) {
     Clustering last = voter.state().latest().orElse(null);
     if (last == null) return Optional.empty();
     int bank = last.manifest().banks().indexOf(config.site());
@@ -403,7 +403,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     String flows =
         result.flows() != null
             ? result.flows()
-            : pastFlows(voter).map(past -> voter.files().put(past.encode())).orElse(null);
+            : pastFlows(voter).map(past -> voter.files().put(past.file().encode())).orElse(null);
     return new Participant.Result(
         cut(spec),
         voter

@@ -5,19 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.store.ByteHash;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Listing;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.protocol.wire.RingOverlaps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bank's members of every ring that an outcome {@linkplain Outcome#known knows}, listed or not,
@@ -94,6 +99,32 @@ public record RingMemory(long round, int[] forgotten, List<Members> rings) {
       }
     }
     return pairs.toIntArray();
+  }
+
+  /** By place. They are not stored with the memory, since its outcome has them. */
+  public static int[] revisions(List<Listing> known) {
+    return known.stream().mapToInt(ring -> ring.trail().revision()).toArray();
+  }
+
+  /**
+   * What the hub is told, as in {@link RingOverlaps#count}. A bank cannot tell whether the rounds
+   * that it lacks were refused or lost with its disks, so after any it names its rings.
+   *
+   * @param revisions its outcome's {@link #revisions}; a voter of release 0.5 gives none
+   */
+  public RingOverlaps overlaps(
+      RoundSpec spec, int @Nullable [] revisions, int[] sightings, int[] withClusters) {
+    List<RingOverlaps.Name> names = new ArrayList<>();
+    if (spec.level() >= Levels.GUARDS && revisions != null && spec.round() > round + 1) {
+      for (int place = 0; place < rings.size(); place++) {
+        Members one = rings.get(place);
+        if (one.hashes.length > 0 && Arrays.binarySearch(forgotten, place) < 0) {
+          names.add(
+              new RingOverlaps.Name(place, one.ring.round(), one.ring.rank(), revisions[place]));
+        }
+      }
+    }
+    return RingOverlaps.count(round, forgotten, sightings, withClusters, names);
   }
 
   public byte[] encode() {

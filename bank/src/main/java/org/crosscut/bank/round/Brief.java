@@ -36,9 +36,11 @@ public record Brief(
    * @param checksums the table's, if this round has that one's {@link
    *     org.crosscut.protocol.RoundInput}; else empty
    * @param rings a {@link RingMemory}; only rank 0 needs it
+   * @param revisions its {@link RingMemory#revisions}; likewise
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Earlier(String table, long round, byte[] checksums, byte[] rings) {
+  public record Earlier(
+      String table, long round, byte[] checksums, byte[] rings, int @Nullable [] revisions) {
     /** Without its outcome, the table's rings are forgotten. */
     public static Earlier of(
         String name, LabelTable table, @Nullable Outcome outcome, int bank, boolean hasSameInput) {
@@ -46,7 +48,8 @@ public record Brief(
           name,
           table.round(),
           hasSameInput ? table.checksums() : new byte[0],
-          outcome == null ? new byte[0] : RingMemory.of(outcome, table, bank).encode());
+          outcome == null ? new byte[0] : RingMemory.of(outcome, table, bank).encode(),
+          outcome == null ? null : RingMemory.revisions(outcome.known()));
     }
   }
 
@@ -70,7 +73,7 @@ public record Brief(
 
   public Brief forRank(int rank) {
     if (rank == 0 || earlier == null) return this;
-    Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0]);
+    Earlier less = new Earlier(earlier.table, earlier.round, earlier.checksums, new byte[0], null);
     return new Brief(cut, accounts, greeting, less, blocks, null, null);
   }
 

@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * go first, so the larger part of a ring that splits keeps its id, and a part that had its own gets
  * that back. A pair that is passed over is a merge or a split, and is noted as one.
  *
- * <p>Only a ring's <em>witnesses</em> count: the banks that still know its members. Any other is
- * taken to have kept as many members as it could, and the trail is marked as uncertain.
+ * <p>Only a ring's <em>witnesses</em> count: the banks that still know its members. One that was
+ * restored does if the ring has the same revision as in its older outcome. Any other is taken to
+ * have kept as many members as it could, and the trail is marked as uncertain.
  */
 public final class Succession {
   /** So many lists' worth of unlisted rings are remembered. Every site gets them in each round. */
@@ -162,15 +163,15 @@ public final class Succession {
     IntStream.range(0, now.size()).forEach(place -> placeNow.put(groupAt.applyAsInt(place), place));
 
     for (RingOverlaps told : byBank) {
+      Map<Integer, Integer> placeBefore = witnessedBy(told);
       BitSet rings = new BitSet();
+      placeBefore.values().forEach(rings::set);
       witnessed.add(rings);
-      if (told.since() != since) continue;
-      rings.set(0, known.size());
-      Arrays.stream(told.forgotten()).forEach(rings::clear);
       for (RingOverlaps.Cell cell : told.cells()) {
         Integer place = placeNow.get(cell.group());
-        if (place != null && rings.get(cell.other())) {
-          shared.merge(new Pair(place, cell.other()), cell.accounts(), Integer::sum);
+        Integer before = placeBefore.get(cell.other());
+        if (place != null && before != null) {
+          shared.merge(new Pair(place, before), cell.accounts(), Integer::sum);
         }
       }
     }
@@ -182,6 +183,25 @@ public final class Succession {
             .thenComparingInt(Match::now)
             .thenComparingInt(Match::before));
     return matches;
+  }
+
+  /** The places of the known rings whose members a bank knows, by their places at that bank. */
+  private Map<Integer, Integer> witnessedBy(RingOverlaps told) {
+    Map<Integer, Integer> places = new HashMap<>();
+    if (told.since() == since) {
+      IntStream.range(0, known.size()).forEach(place -> places.put(place, place));
+      Arrays.stream(told.forgotten()).forEach(places::remove);
+      return places;
+    }
+    Map<Trail.Id, RingOverlaps.Name> names = new HashMap<>();
+    told.names()
+        .forEach(name -> names.put(new Trail.Id(name.firstRound(), name.firstRank()), name));
+    for (int before = 0; before < known.size(); before++) {
+      Trail trail = known.get(before).trail();
+      RingOverlaps.Name name = names.get(trail.ownId());
+      if (name != null && name.revision() == trail.revision()) places.put(name.place(), before);
+    }
+    return places;
   }
 
   private void addIfAlike(int place, int before, int both, List<Match> matches) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,9 @@ class RingAnswersTest {
   private @Nullable Result last;
   private List<LabelTable> tables = List.of();
   private long rounds;
-  private int forgetful = -1;
+
+  /** By bank, the round whose files it has in place of the last one's, or null if it has none. */
+  private final Map<Integer, @Nullable Result> restored = new HashMap<>();
 
   @BeforeEach
   void open(@TempDir Path folder) {
@@ -239,11 +242,58 @@ class RingAnswersTest {
     Trail begun = trail(round(3), RING);
     cycle(RING, 6, -9000);
     round(3);
-    forgetful = 1;
+    restored.put(1, null);
     round(3);
-    forgetful = -1;
     cycle(RING, 6, 9000);
     assertEquals(begun.next(begun.firstRank(), 0, 0, true).returningFrom(1), trail(round(3), RING));
+  }
+
+  /** A stronger ring has moved the others' places since the backup. */
+  @Test
+  void aRestoredBankIsAWitnessOfRingsThatHaveNotChangedSinceItsBackup() {
+    ringBesideTowns();
+    cycle(RING + 30, 6, 9000);
+    cycle(RING + 60, 6, 9000);
+    round(3);
+    Result backup = last;
+    cycle(RING + 90, 6, 90_000);
+    replace(RING + 61, RING + 67);
+    round(3);
+    restored.put(1, backup);
+    replace(RING + 31, RING + 37);
+    // It is as at the backup again, but not as in the last round.
+    pay(RING + 60, RING + 61, 9000);
+    pay(RING + 61, RING + 62, 9000);
+    pay(RING + 60, RING + 67, -9000);
+    pay(RING + 67, RING + 62, -9000);
+    Outcome after = round(3);
+
+    Trail same = trail(after, RING);
+    assertEquals(List.of(Trail.Change.STEADY, 0), List.of(same.change(), same.revision()));
+    Trail changed = trail(after, RING + 30);
+    assertEquals(
+        List.of(1, 1, false), List.of(changed.joined(), changed.left(), changed.isUncertain()));
+    assertEquals(2, trail(after, RING + 60).revision());
+  }
+
+  @Test
+  @KnownBug("a restored bank cannot tell that a ring listed since its backup has kept its members")
+  void andOfThoseThatWereListedSince() {
+    towns(3, 100, 10, 0.05, 0.5);
+    round(3);
+    Result backup = last;
+    cycle(RING, 6, 9000);
+    round(3);
+    restored.put(1, backup);
+    assertEquals(Trail.Change.STEADY, trail(round(3), RING).change());
+  }
+
+  /** In a cycle, by another account at the same bank. */
+  private void replace(int member, int other) {
+    pay(member - 1, member, -9000);
+    pay(member, member + 1, -9000);
+    pay(member - 1, other, 9000);
+    pay(other, member + 1, 9000);
   }
 
   @Test
@@ -415,9 +465,11 @@ class RingAnswersTest {
       round
           .after(earlier)
           .after(
-              Outcome.decode(earlier.hub().outcome()), bank -> bank == forgetful ? null : earlier);
+              Outcome.decode(earlier.hub().outcome()),
+              bank -> restored.getOrDefault(bank, earlier));
     }
     last = round.attempt(new Switchboard(), site -> 1 + site % 2);
+    restored.clear();
     tables = last.banks().stream().map(bank -> LabelTable.of(bank.labelTable())).toList();
     return Outcome.decode(last.hub().outcome());
   }

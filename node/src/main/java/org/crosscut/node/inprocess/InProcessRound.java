@@ -187,16 +187,16 @@ public final class InProcessRound {
                 : Brief.Earlier.of(
                     "", earlier, Outcome.decode(last.hub.outcome()), bank, hasSameInput),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
-    FlowFile past =
+    FlowFile.Past past =
         last == null
-            ? FlowFile.NONE
+            ? FlowFile.Past.NONE
             : last.banks.get(bank).flows().remembered(Outcome.decode(last.hub.outcome()), bank);
     List<String> watched = watchlists.apply(bank);
     FlowBrief flows = watched == null ? null : FlowBrief.of(spec, snapshot, secret, past, watched);
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     new BankRound(spec, bank)
         .run(team, courier, brief.withFlows(flows).forRank(team.rank()), voters, stages)
-        .ifPresent(result -> results.put(bank, files(result, input, past)));
+        .ifPresent(result -> results.put(bank, files(result, input, past.file())));
   }
 
   private BankFiles files(BankResult result, RoundInput input, FlowFile past) {

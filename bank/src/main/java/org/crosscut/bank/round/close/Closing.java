@@ -151,13 +151,17 @@ public record Closing(BuiltShare built, Post post, Voters voters, Progress progr
   }
 
   /** Of tonight's ring candidates with the remembered rings, and with tonight's clusters. */
-  private static RingOverlaps overlaps(List<Member> members, RingMemory memory) {
+  private RingOverlaps overlaps(List<Member> members, RingMemory memory) {
     Long2IntMap groupOfHash = new Long2IntOpenHashMap();
     members.forEach(
         m -> groupOfHash.put(RingMemory.hash(new String(m.name(), UTF_8)), m.candidate()));
     int[] labelled =
         members.stream().flatMapToInt(m -> IntStream.of(m.candidate(), m.cluster())).toArray();
-    return RingOverlaps.count(
-        memory.round(), memory.forgotten(), memory.sightings(groupOfHash), labelled);
+    Brief.Earlier earlier = brief.earlier();
+    return memory.overlaps(
+        post.spec(),
+        earlier == null ? null : earlier.revisions(),
+        memory.sightings(groupOfHash),
+        labelled);
   }
 }
