@@ -8,6 +8,6 @@
 
 **Cost.** The other runs' payments may be shown too, and use allowance and quota.
 
-**Still open.** The split stays hidden, with no `omitted`, among over 16 like payments on one day (`WatchesTest.fiveRunsOnOneDayHideNoSplit`), or if the other receipts are not within three times this one.
+**Still open.** The split stays hidden, though [`omitted` says so](missed-split-goes-unsaid.md), among over 16 like payments on one day (`WatchesTest.fiveRunsOnOneDayHideNoSplit`), or if the other receipts are not within three times this one.
 
 **Test.** `WatchesTest.aMulesRunsForOthersHideNoSplit`.

@@ -13,7 +13,9 @@ enum Gap {
       "Some onward payments are not shown, since at most %d continue each payment, and %d at one account."
           .formatted(Allowances.WHOLE, Allowances.MOST_AT_AN_ACCOUNT)),
   UNANSWERED(
-      "Some onward payments are not shown, since the next bank has no such payment under that date, or could not be asked.");
+      "Some onward payments are not shown, since the next bank has no such payment under that date, or could not be asked."),
+  PAYDAY(
+      "A split may be missing, since an account on the way has too many smaller like payments to tell which belong to it, as on a payday.");
 
   private final String sentence;
 

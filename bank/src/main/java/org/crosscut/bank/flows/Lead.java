@@ -27,7 +27,7 @@ final class Lead {
   List<Dealing> sequels = List.of();
   int granted;
   boolean isOverQuota;
-  boolean hasUnaskable;
+  Set<Gap> passedOver = Set.of();
 
   Lead(@Nullable Dealing link, int allowance, Asker asker) {
     this.link = link;
@@ -52,7 +52,7 @@ final class Lead {
   Set<Gap> gaps() {
     Set<Gap> gaps = EnumSet.noneOf(Gap.class);
     if (granted < sequels.size()) gaps.add(isOverQuota ? Gap.QUOTA : Gap.ALLOWANCE);
-    if (hasUnaskable) gaps.add(Gap.UNANSWERED);
+    gaps.addAll(passedOver);
     return gaps;
   }
 }

@@ -2,6 +2,7 @@ package org.crosscut.bank.flows;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,9 @@ final class Sequels {
 
   private static final int NO_JOINT = Integer.MIN_VALUE;
 
+  /** In place of points, for parts that could share an amount but are too many to tell. */
+  private static final int TOO_MANY = NO_JOINT + 1;
+
   /** The pairs that lead back, one in each direction. They continue nothing. */
   private static final int PAIRS_BACK = 2;
 
@@ -49,7 +53,7 @@ final class Sequels {
   /** The links of each of the best kinds, which questions share. */
   private final List<NavigableSet<Dealing>> best = new ArrayList<>();
 
-  private boolean hasUnaskable;
+  private final Set<Gap> passedOver = EnumSet.noneOf(Gap.class);
 
   private Sequels(Dealing from, int most) {
     this.from = from;
@@ -110,9 +114,9 @@ final class Sequels {
         .toList();
   }
 
-  /** Whether a link continues it whose other bank cannot be asked. */
-  boolean hasUnaskable() {
-    return hasUnaskable;
+  /** Why links that may continue it are not among the {@link #links}. */
+  Set<Gap> passedOver() {
+    return passedOver;
   }
 
   private void choose(Crowds crowds, Map<Place, NavigableSet<Dealing>> wanted) {
@@ -120,9 +124,10 @@ final class Sequels {
     for (Map.Entry<Kind, Crowds.Count> kind : crowds.kinds()) {
       int points = NO_JOINT;
       for (Kind start : starts) points = Math.max(points, points(start, kind.getKey(), crowds));
-      if (points == NO_JOINT) continue;
+      if (points == TOO_MANY) passedOver.add(Gap.PAYDAY);
+      if (points <= TOO_MANY) continue;
       claims.add(new Claim(kind.getKey(), kind.getValue(), points));
-      hasUnaskable |= kind.getValue().unaskable() > 0;
+      if (kind.getValue().unaskable() > 0) passedOver.add(Gap.UNANSWERED);
     }
     claims.sort(Claim.BEST_FIRST);
     int pairs = 0;
@@ -151,8 +156,10 @@ final class Sequels {
               Math.min(apart(start, next, crowd.equal()), apart(start, next, crowd.alike())));
     }
     if (!Scoring.areRoughlyAlike(apart)) {
+      int some = turn == 1 ? mostThatShare(start, next, crowd) : 0;
+      if (some == 0) return NO_JOINT;
       // One run of several is a guess, so it ranks below every joint.
-      return turn == 1 && isOneOfSeveralRuns(start, next, crowd, crowds) ? -days : NO_JOINT;
+      return isOneOfSeveralRuns(start, next, crowd, some, crowds) ? -days : TOO_MANY;
     }
     int points =
         Scoring.MAIN.joint(turn, apart, days)
@@ -162,18 +169,21 @@ final class Sequels {
     return points > 0 ? points : NO_JOINT;
   }
 
-  /**
-   * Whether some of the parts could share the whole, while other sums like it explain the rest.
-   * More parts at once than an account can show are a payday.
-   */
-  private boolean isOneOfSeveralRuns(Kind whole, Kind part, Crowd parts, Crowds crowds) {
+  /** How many of the parts could share the whole, or 0. */
+  private int mostThatShare(Kind whole, Kind part, Crowd parts) {
     for (int some = Math.min(parts.equal(), most); some > 1; some--) {
-      if (Scoring.areRoughlyAlike(apart(whole, part, some))) {
-        return some * crowds.like(whole, whole.bulk()).inAnyOrder() >= parts.equal()
-            && crowds.like(part, part.bulk()).atOnce() <= most;
-      }
+      if (Scoring.areRoughlyAlike(apart(whole, part, some))) return some;
     }
-    return false;
+    return 0;
+  }
+
+  /**
+   * Whether other sums like the whole explain the rest, if so many parts share it. More parts at
+   * once than an account can show are a payday.
+   */
+  private boolean isOneOfSeveralRuns(Kind whole, Kind part, Crowd parts, int some, Crowds crowds) {
+    return some * crowds.like(whole, whole.bulk()).inAnyOrder() >= parts.equal()
+        && crowds.like(part, part.bulk()).atOnce() <= most;
   }
 
   private static int apart(Kind whole, Kind part, int parts) {

@@ -223,7 +223,7 @@ final class Tracing {
             this::canAsk);
     for (int i = 0; i < found.size(); i++) {
       arrivals.get(i).sequels = found.get(i).links();
-      arrivals.get(i).hasUnaskable = found.get(i).hasUnaskable();
+      arrivals.get(i).passedOver = found.get(i).passedOver();
     }
   }
 

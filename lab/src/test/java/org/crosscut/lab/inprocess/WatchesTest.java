@@ -243,6 +243,32 @@ class WatchesTest extends FlowRounds {
     assertTrue(paymentsOf(1e10, around(at(0, 0), round())) >= 4);
   }
 
+  @Test
+  @KnownBug("a split passes for wages beside like payments that a far larger receipt explains")
+  void aRunOfAnUnlikeSumHidesNoSplit() {
+    splitBesideALargerRun();
+    assertTrue(paymentsOf(1e10, around(at(0, 0), round())) >= 4);
+  }
+
+  @Test
+  void aFlowSaysThatASplitMayBeAmongTooManyLikePayments() {
+    splitBesideALargerRun();
+    weeks.pay(at(0, 1), at(1, 1), 4e10, LAST_DAY - 5);
+    IntStream.range(0, 4).forEach(n -> weeks.pay(at(1, 1), at(0, 90 + n), 1e10, LAST_DAY - 4));
+    round();
+    assertTrue(omitted().contains("A split may be missing"), omitted());
+    String plain = file(0).omittedAround(Dataset.accountName(at(0, 1))).orElse("");
+    assertFalse(plain.contains("A split may be missing"), plain);
+  }
+
+  private void splitBesideALargerRun() {
+    weeks.pay(at(0, 0), at(1, 0), 4e10, LAST_DAY - 8);
+    weeks.pay(at(3, 0), at(1, 0), 16e10, LAST_DAY - 5);
+    IntStream.range(0, 20)
+        .forEach(n -> weeks.pay(at(1, 0), at(0, 50 + n), 1e10, LAST_DAY - (n < 4 ? 7 : 4)));
+    followOnlyTheLargestPayment();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {30, 100})
   void wagesDoNotCrowdOutMoneyThatIsPassedOnLater(int staff) {
@@ -266,6 +292,7 @@ class WatchesTest extends FlowRounds {
         .forEach(n -> weeks.pay(at(1, 0), at(0, 50 + n), 25e8, day + n % paydays));
     followOnlyTheLargestPayment();
     assertEquals(0, paymentsOf(25e8, around(at(0, 0), round())));
+    assertTrue(omitted().contains("as on a payday"), omitted());
   }
 
   @Test
