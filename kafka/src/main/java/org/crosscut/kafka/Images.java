@@ -59,7 +59,7 @@ final class Images {
     long from =
         Math.max(
             topic.starts().getOrDefault(first.partition(), 0L),
-            first.offset() - 2 * Updates.MOST_OFFSETS_APART);
+            first.offset() - 2 * Recent.MOST_OFFSETS_APART);
     RecordReader reader = new RecordReader(rules, settings.reading(), bank);
     try (Scanner scanner = new Scanner(settings, Scanner.BYTES_OF_MANY)) {
       scanner.scan(

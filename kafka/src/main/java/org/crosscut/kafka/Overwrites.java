@@ -1,9 +1,7 @@
 package org.crosscut.kafka;
 
 import java.math.BigInteger;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Facts;
 import org.crosscut.ledger.rows.FeedOrder;
@@ -17,23 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class Overwrites {
   private record Key(String id, long version, List<String> name) {}
 
-  private record Seen(long offset, boolean isDelete, @Nullable BigInteger position) {}
+  private record Seen(boolean isDelete, @Nullable BigInteger position) {}
 
-  private final SequencedMap<Key, Seen> latest = new LinkedHashMap<>();
+  private final Recent<Key, Seen> latest = new Recent<>();
 
   /** Takes the next insert or delete. */
   void see(Item item) {
     Judged row = item.row;
     if (row == null) return;
     long offset = item.record.offset();
-    while (!latest.isEmpty()
-        && latest.firstEntry().getValue().offset < offset - Updates.MOST_OFFSETS_APART) {
-      latest.pollFirstEntry();
-    }
     Facts facts = item.facts();
     Key key = new Key(facts.id(), facts.version(), row.name());
-    Seen now = new Seen(offset, facts.change() == Change.DELETE, facts.position());
-    Seen before = latest.get(key);
+    Seen now = new Seen(facts.change() == Change.DELETE, facts.position());
+    Seen before = latest.get(key, offset);
     if (before != null && before.isDelete != now.isDelete) {
       int order =
           now.position == null || before.position == null
@@ -48,6 +42,6 @@ final class Overwrites {
         return;
       }
     }
-    latest.putLast(key, now);
+    latest.put(key, offset, now);
   }
 }

@@ -1,5 +1,7 @@
 package org.crosscut.kafka;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -20,14 +22,9 @@ import org.jspecify.annotations.Nullable;
  * had more old images than new: then it is gone, or the image that brings it back is still to come.
  */
 final class Updates {
-  static final int MOST_OFFSETS_APART = 10_000;
-
   private static final int MOST_VERSIONS = 64;
 
   private record Key(String id, long version) {}
-
-  /** One id's images, of which the latest is at this offset. */
-  private record Versions(long offset, RowVersions<List<String>, Item> images) {}
 
   /** What the images of one name have shown. */
   private static final class Name {
@@ -70,10 +67,10 @@ final class Updates {
     }
   }
 
-  /** Both are in the order of their latest images. */
-  private final SequencedMap<Key, SequencedMap<List<String>, Name>> open = new LinkedHashMap<>();
+  /** An id's names are in the order of their latest images. */
+  private final Recent<Key, SequencedMap<List<String>, Name>> open = new Recent<>();
 
-  private final SequencedMap<String, Versions> versionsById = new LinkedHashMap<>();
+  private final Recent<String, RowVersions<List<String>, Item>> versionsById = new Recent<>();
   private final Overwrites overwrites = new Overwrites();
 
   /** Without the record's bytes, since it may be kept. */
@@ -102,13 +99,9 @@ final class Updates {
 
   private void pairAcrossVersions(Item item, Judged image, Facts facts, List<Item> unsaved) {
     long offset = item.record.offset();
-    while (!versionsById.isEmpty()
-        && versionsById.firstEntry().getValue().offset < offset - MOST_OFFSETS_APART) {
-      versionsById.pollFirstEntry();
-    }
-    Versions known = versionsById.get(facts.id());
-    RowVersions<List<String>, Item> versions = known == null ? new RowVersions<>() : known.images;
-    versionsById.putLast(facts.id(), new Versions(offset, versions));
+    RowVersions<List<String>, Item> versions =
+        requireNonNullElseGet(versionsById.get(facts.id(), offset), RowVersions::new);
+    versionsById.put(facts.id(), offset, versions);
     if (item.oldImage == null) {
       versions.addNew(image.name(), facts.version(), Name.contentOf(image));
     } else {
@@ -128,17 +121,15 @@ final class Updates {
   }
 
   private void pairInOneVersion(Item item, Judged image, Facts facts, List<Item> unsaved) {
-    long oldest = item.record.offset() - MOST_OFFSETS_APART;
-    while (!open.isEmpty() && open.firstEntry().getValue().lastEntry().getValue().offset < oldest) {
-      open.pollFirstEntry();
-    }
+    long offset = item.record.offset();
     Key key = new Key(facts.id(), facts.version());
-    SequencedMap<List<String>, Name> names = open.getOrDefault(key, new LinkedHashMap<>(2));
-    open.putLast(key, names);
-    names.values().removeIf(each -> each.offset < oldest);
+    SequencedMap<List<String>, Name> names =
+        requireNonNullElseGet(open.get(key, offset), () -> new LinkedHashMap<>(2));
+    open.put(key, offset, names);
+    names.values().removeIf(each -> !Recent.isNear(each.offset, offset));
     Name name = names.getOrDefault(image.name(), new Name());
     names.putLast(image.name(), name);
-    name.offset = item.record.offset();
+    name.offset = offset;
     if (item.oldImage == null) {
       name.seeNew(image);
     } else {

@@ -67,6 +67,7 @@ final class BatchParser {
   private final Meaning meaning;
   private final Way way;
   private final RowNames names;
+  private final SiblingNames siblingNames;
   private final FileColumns fileColumns;
   private final DoubtedDeletes deletes;
   private final int neededFields;
@@ -137,7 +138,8 @@ final class BatchParser {
     streamed = guarded && !ofFile && way.isById() && meaning.hasOperations();
     transfer.streamed = streamed;
     names = new RowNames(way, terms.source(), profile.idScope());
-    fileColumns = new FileColumns(terms.file() == null ? List.of() : header);
+    siblingNames = new SiblingNames(names, layout, meaning);
+    fileColumns = new FileColumns(header, terms.file());
     deletes = new DoubtedDeletes(layout, heading.operationsInDoubt);
     neededFields = heading.neededFields;
     isPlain = header.size() == 5 + fileColumns.counters() && heading.hasPlainProfile;
@@ -208,11 +210,8 @@ final class BatchParser {
   }
 
   private void leaveOut() {
-    transfer.clearAliases();
-    if (streamed && meaning.hasStatus()) {
-      names.addAsLeftOut(transfer, row, layout);
-      ids++;
-    }
+    if (streamed && meaning.hasStatus()) names.addAsLeftOut(transfer, row, layout);
+    if (transfer.hasAliases()) ids++;
     transfer.writeVoid(rows);
   }
 
@@ -296,6 +295,7 @@ final class BatchParser {
     to.read(row, layout.field(Column.TO_ACCOUNT), profile.literalIds());
     if (skips || from.isEmpty()) meaning.requireWholeIfChange(row);
     transfer.corrects = false;
+    transfer.clearAliases();
     if (skips && isDeclaredSkipped()) return false;
     int fromBank = readBank(Column.FROM_BANK);
     int toBank = readBank(Column.TO_BANK);
@@ -313,6 +313,7 @@ final class BatchParser {
                 toBank == members.self() || toBank == OUTSIDER);
     if (facts == null) {
       transfer.corrects = meaning.lastChange().compareTo(Change.UPDATE) >= 0;
+      if (streamed) siblingNames.addToVoid(transfer, row);
       return false;
     }
     transfer.beforeChangeover = meaning.isBeforeChangeover(facts.day());
@@ -421,6 +422,7 @@ final class BatchParser {
     names.addLeads(
         transfer, facts.id(), payeeIsHere ? payee : payer, ofFile ? Change.NONE : facts.change());
     if (streamed) addAliasesOfStream(facts, payer, payee, payeesEntry);
+    if (fileColumns.isImage(row)) transfer.set(Transfer.Alias.IMAGE, 0, 0);
     if (transfer.hasAliases()) ids++;
   }
 
@@ -431,6 +433,8 @@ final class BatchParser {
     boolean isNamedAlready = !facts.payment() && facts.version() != Facts.NO_VERSION;
     if ((meaning.hasStatus() && !isNamedAlready) || profile.idScope().contains(Scope.DAY))
       names.addAsWritten(transfer, row, layout);
+    siblingNames.add(transfer, row, facts);
+    if (deletes.needsSource(row, facts)) names.addSource(transfer);
   }
 
   private int readBank(Column end) {

@@ -58,6 +58,9 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   /** The rows that are the newest of their name, which stood for no payment. */
   final BitSet meetsNoPayment = new BitSet();
 
+  /** See {@link Siblings#isOfNoStream}. */
+  final BitSet ofNoStream = new BitSet();
+
   /** The rows that are saved as {@linkplain SavedRow#followed followed}. */
   final BitSet followed = new BitSet();
 

@@ -11,9 +11,9 @@ import org.crosscut.ledger.rows.Row;
 
 /**
  * A batch's rows with a D in an undeclared column {@code op}, which a statement has for debits.
- * They pass for deletes if the batch has an update, or if one of them names a payment. An I or a
- * version shows nothing, since a statement may have both. A topic's record has no neighbours, so
- * each must name a payment.
+ * They pass for deletes if the batch has an update. Otherwise their source must have sent an insert
+ * or an update, and one of them must name a payment, since a statement may have an I and repeat
+ * another source's ids. A topic's record has no neighbours, so each must name a payment.
  */
 final class DoubtedDeletes {
   private final Layout layout;
@@ -33,13 +33,22 @@ final class DoubtedDeletes {
     isUnpaid = field == Layout.ABSENT ? _ -> false : layout.saysUnpaid();
   }
 
+  /** Whether the next row is to show that its source is a stream, or to ask that. */
+  boolean needsSource(Row row, Facts facts) {
+    return field != Layout.ABSENT && (facts.payment() ? payments.isEmpty() : isD(row));
+  }
+
+  private boolean isD(Row row) {
+    return row.bare(field).strip().equals("D");
+  }
+
   /** A mirror never refuses a batch. A row that is no payment would not count as a debit either. */
   void see(Row row, int index, Facts facts, Transfer transfer) {
     if (field == Layout.ABSENT) return;
     hasUpdate |= facts.change() == Change.UPDATE;
     if (facts.payment()) {
       payments.set(index);
-    } else if (row.bare(field).strip().equals("D")) {
+    } else if (isD(row)) {
       deletes.set(index);
       doubted.set(
           index, transfer.role != Role.MIRROR && !transfer.beforeChangeover && !isUnpaid.test(row));
@@ -57,7 +66,7 @@ final class DoubtedDeletes {
     if (row < 0) return;
     throw new BadBatch(
         parsed.lines().getInt(row),
-        ("the D in column %s deletes no known row, so it may be a debit. If so, add \"columns\":"
+        ("the D in column %s deletes no known row of a change stream, so it may be a debit. If so, add \"columns\":"
                 + " {\"operation\": \"\", \"direction\": %1$s} to the source's profile. If it is a"
                 + " delete, add \"columns\": {\"operation\": %1$s}")
             .formatted(Misread.show(layout.header().get(field))));
@@ -74,8 +83,11 @@ final class DoubtedDeletes {
       // That is for the log to say.
       return -1;
     }
-    if (!eachAlone && oneNamesAPayment(decision)) return -1;
-    return doubted.stream().filter(decision.meetsNoPayment::get).findFirst().orElse(-1);
+    BitSet inDoubt = new BitSet();
+    if (eachAlone || payments.isEmpty()) inDoubt.or(decision.ofNoStream);
+    if (eachAlone || !oneNamesAPayment(decision)) inDoubt.or(decision.meetsNoPayment);
+    inDoubt.and(doubted);
+    return inDoubt.nextSetBit(0);
   }
 
   /** A name's second D may have met only its first. */

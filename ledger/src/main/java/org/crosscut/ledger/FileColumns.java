@@ -2,6 +2,7 @@ package org.crosscut.ledger;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns that only a file's batches have, because they take the whole file to fill in. No
@@ -12,6 +13,7 @@ import java.util.regex.Pattern;
  * copy             with no ids: this is the file's k-th equal row, so the bank is to have k
  * again            with no ids: "true" adds the row on top of equal ones, once for this file's id
  * payees_entry     with ids by account: "true" if the id is a number in the payee's statement
+ * image            with updates: "true" takes a non-member's receipt back only if this account paid
  * </pre>
  */
 final class FileColumns {
@@ -21,8 +23,14 @@ final class FileColumns {
   private final int copy;
   private final int again;
   private final int payeesEntry;
+  private final int image;
 
-  FileColumns(List<String> header) {
+  /**
+   * @param file null if the batch is no file's, and so has none of these columns
+   */
+  FileColumns(List<String> columns, @Nullable FileLoad file) {
+    List<String> header = file == null ? List.of() : columns;
+    image = file != null && file.hasUpdates() ? header.indexOf("image") : -1;
     writtenAmount = header.indexOf("written_amount");
     copy = header.indexOf("copy");
     again = header.indexOf("again");
@@ -56,6 +64,10 @@ final class FileColumns {
   /** {@code otherwise} is the answer if there is no such column. */
   boolean isPayeesEntry(CsvScanner row, boolean otherwise) {
     return payeesEntry < 0 ? otherwise : isTrue(row, payeesEntry, "payees_entry");
+  }
+
+  boolean isImage(CsvScanner row) {
+    return isTrue(row, image, "image");
   }
 
   private static boolean isTrue(CsvScanner row, int field, String name) {

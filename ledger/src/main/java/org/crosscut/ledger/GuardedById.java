@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.crosscut.ledger.SavedRow.Content;
 import org.crosscut.ledger.Terms.Unchecked;
@@ -33,6 +34,7 @@ final class GuardedById extends ById {
   private final Turns turns;
   private final Renames renames;
   private final NamelessReceipts nameless;
+  private final Siblings siblings;
 
   GuardedById(LedgerState state, Batch batch) {
     super(state, batch);
@@ -42,12 +44,14 @@ final class GuardedById extends ById {
     turns = new Turns(state, batch);
     renames = new Renames(this);
     nameless = new NamelessReceipts(this);
+    siblings = new Siblings(state.names);
   }
 
   @Override
   void find() throws IOException {
     super.find();
     formerDays.find();
+    siblings.find();
     boolean leadsOn = renames.follow();
     if (payers.follow(this::reread) || leadsOn) findSlots();
   }
@@ -60,6 +64,7 @@ final class GuardedById extends ById {
     addName(row, Alias.OTHER_ENTRY);
     addName(row, Alias.REVERSAL);
     renames.add(row);
+    siblings.add(row);
     if (hasOutside || row.role != Role.MIRROR) payers.add(row);
     var _ = slotApart(row);
   }
@@ -67,12 +72,15 @@ final class GuardedById extends ById {
   @Override
   void addLeftOut(Transfer row) {
     renames.add(row);
+    siblings.add(row);
   }
 
   @Override
   void leaveOut(Transfer row) {
     super.leaveOut(row);
-    if (!isAppliedAgain()) renames.await(row);
+    if (isAppliedAgain()) return;
+    renames.await(row);
+    siblings.seeVoid(row);
   }
 
   /** The name of a receipt whose id and account number another non-member has used before it. */
@@ -115,6 +123,13 @@ final class GuardedById extends ById {
       return;
     }
     meet(row, found == null ? null : found.known);
+    if (siblings.isOfNoStream(row)) ofNoStream.set(row.index);
+    Known paid = found != null && stands(found) ? found.known : null;
+    if (paid != null && isOfSibling(paid, row)) {
+      skipped++;
+      return;
+    }
+    if (row.hasAliases() && !isAppliedAgain()) siblings.see(row, paid);
     if (found == null) {
       if (row.payment && row.role != Role.MIRROR) turns.requireOrder(savedMark(home), row);
       decideUnknown(row);
@@ -126,6 +141,18 @@ final class GuardedById extends ById {
     } else if (adds[row.index] > 0 && turns.marksAdded(row)) {
       mark(home, row, turns.markOfAdded());
     }
+  }
+
+  /** Whether it deletes another row than the payment that has its name. */
+  private boolean isOfSibling(Known paid, Transfer row) {
+    if (row.payment || !row.hasAliases()) return false;
+    return (row.has(Alias.IMAGE) && !hasPayer(paid, row))
+        || (siblings.deletesUnpaid(row) && renames.awaitsLike(row))
+        || siblings.deletesOverwritten(row, batch.sender().correct());
+  }
+
+  private boolean hasPayer(Known paid, Transfer row) {
+    return Arrays.equals(paid.content().payer().id(), content(row).payer().id());
   }
 
   @Override
@@ -455,12 +482,20 @@ final class GuardedById extends ById {
   /** A zero has no sign, so it may speak of the payment with its id or of that one's reversal. */
   private @Nullable Found chooseForZero(
       Transfer row, @Nullable Found payment, @Nullable Found reversal) {
-    if (reversal == null || !stands(reversal))
+    if (reversal == null || !stands(reversal)) {
+      if (payment != null && siblings.mayZeroARefund(row) && wouldCorrect(payment.known, row))
+        refuseZero(row, payment);
       return payment == null && !row.payment ? reversal : payment;
+    }
     boolean corrects = wouldCorrect(reversal.known, row);
     if (payment == null)
       return areOrdered(reversal.known, row) || !weighs(reversal) ? reversal : null;
-    if (corrects && weighs(payment) && weighs(reversal) && row.role != Role.MIRROR) {
+    if (corrects && weighs(reversal)) refuseZero(row, payment);
+    return payment;
+  }
+
+  private static void refuseZero(Transfer row, Found payment) {
+    if (weighs(payment) && row.role != Role.MIRROR) {
       throw new Refused(
           Refusal.ofRow(
               Refusal.CONFLICT,
@@ -469,7 +504,6 @@ final class GuardedById extends ById {
                   + " either. Send the one that is to go with its old amount, as a delete or as a"
                   + " correction with the status cancelled"));
     }
-    return payment;
   }
 
   private static boolean stands(Found found) {
@@ -486,5 +520,6 @@ final class GuardedById extends ById {
     super.post(postings);
     payers.post(postings);
     renames.post(postings);
+    siblings.post(postings);
   }
 }

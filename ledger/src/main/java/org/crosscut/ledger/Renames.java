@@ -29,8 +29,13 @@ final class Renames {
   private static final List<Alias> LEADS =
       List.of(Alias.BY_OWN_ACCOUNT, Alias.ANY_DAY, Alias.ANY_ACCOUNT);
 
-  /** A correction of an unknown name, and the slots that its leads then gave. */
-  private record Suspect(int row, int receipt, int onOtherDay, int inOtherStatement) {}
+  /**
+   * A correction of an unknown name, and the slots that its leads then gave.
+   *
+   * @param elsewhere on another day, or in another statement
+   * @param failedOn the day of a failed row that it may book, which excuses all but a later payment
+   */
+  private record Suspect(int row, int receipt, IntList elsewhere, int failedOn) {}
 
   private final ById decision;
   private final NameSlots slots;
@@ -79,6 +84,7 @@ final class Renames {
     for (Alias kind : LEADS) {
       if (row.has(kind)) leads.add(lead(row, kind));
     }
+    if (row.has(Alias.OTHER_SIGN_ANY_DAY)) leads.add(lead(row, Alias.OTHER_SIGN_ANY_DAY));
   }
 
   /** Once the slots are looked up, adds those that they lead to. Says whether any is new. */
@@ -96,20 +102,31 @@ final class Renames {
     awaited.await(row);
   }
 
+  boolean awaitsLike(Transfer row) {
+    return awaited.hasLike(row);
+  }
+
   /** Hears of a payment that is added under a new name, before {@link #record}. */
   void added(Transfer row) {
+    int failedOn = awaited.failedOn(row);
     boolean wasAwaited = awaited.settle(row);
     if (row.streamed && (wasAwaited || !row.has(Alias.OTHER_SIGN)))
       decision.followed.set(row.index);
-    if (wasAwaited || !row.hasAliases()) return;
     boolean updates = row.has(Alias.OTHER_SIGN);
+    if (updates && failedOn != Bins.UNDATED && failedOn != row.day)
+      suspects.add(
+          new Suspect(row.index, ById.NONE, IntList.of(other(row, Alias.ANY_DAY)), failedOn));
+    if (wasAwaited || !row.hasAliases()) return;
     int receipt = updates || correctsEarlier(row) ? other(row, Alias.BY_OWN_ACCOUNT) : ById.NONE;
     if (updates) {
-      suspects.add(
-          new Suspect(
-              row.index, receipt, other(row, Alias.ANY_DAY), other(row, Alias.ANY_ACCOUNT)));
+      IntList elsewhere =
+          IntList.of(
+              other(row, Alias.ANY_DAY),
+              other(row, Alias.OTHER_SIGN_ANY_DAY),
+              other(row, Alias.ANY_ACCOUNT));
+      suspects.add(new Suspect(row.index, receipt, elsewhere, Bins.UNDATED));
     } else if (receipt != ById.NONE || earlyReceipt(row) != ById.NONE) {
-      suspects.add(new Suspect(row.index, receipt, ById.NONE, ById.NONE));
+      suspects.add(new Suspect(row.index, receipt, IntList.of(), Bins.UNDATED));
     }
   }
 
@@ -180,6 +197,13 @@ final class Renames {
   }
 
   private boolean hasOldRow(Transfer row, Suspect suspect) {
+    Predicate<ById.Known> isSinceFailure =
+        old -> suspect.failedOn == Bins.UNDATED || old.content().day() > suspect.failedOn;
+    if (suspect
+        .elsewhere
+        .intStream()
+        .anyMatch(slot -> stands(slot, row, isSinceFailure.and(this::isFollowed)))) return true;
+    if (suspect.failedOn != Bins.UNDATED) return false;
     Content sent = decision.content(row);
     // A reversal or a return has its payment's id, and is often pending at first.
     Predicate<ById.Known> isNotBooked = old -> !row.mayBook || isFollowed(old);
@@ -190,9 +214,7 @@ final class Renames {
             withOtherSign(row), row, isNotBooked.and(old -> old.content().amount().signum() != 0))
         || stands(asPaidFromHere(row), row, isLike.and(hasAccount))
         || stands(suspect.receipt, row, isLike)
-        || stands(earlyReceipt(row), row, isLike.and(old -> isNewer(row, old)))
-        || stands(suspect.onOtherDay, row, this::isFollowed)
-        || stands(suspect.inOtherStatement, row, this::isFollowed);
+        || stands(earlyReceipt(row), row, isLike.and(old -> isNewer(row, old)));
   }
 
   private boolean isNewer(Transfer row, ById.Known old) {

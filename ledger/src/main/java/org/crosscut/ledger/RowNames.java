@@ -29,9 +29,10 @@ import org.crosscut.ledger.store.Decimal;
  * By id      = way:u8 minus:u8 [day:u32] [payer:bytes [payee:bytes]] [source:bytes] id:string
  * By bank    = way+16:u8 minus:u8 [day:u32] [source:bytes] id:string bank:string
  * By account = way+32:u8 minus:u8 [day:u32] account:bytes [source:bytes] id:string
- * Any day    = way+48:u8 payer:bytes payee:bytes [source:bytes] id:string
+ * Any day    = way+48:u8 payer:bytes payee:bytes [source:bytes] id:string [1:u8 if minus]
  * Any account= way+64:u8 day:u32 other:bytes amount:Decimal [source:bytes] id:string
  * As written = way+80:u8 minus:u8 cell:string* [source:bytes] id:string
+ * Trace      = way+96:u8 what:string [minus:u8 cell:string* [source:bytes] id:string]
  * By content = way:u8 day:u32 payer:bytes payee:bytes (amount:Decimal | 255:u8 written:string)
  * way        = 0 for undated rows, 1 for dated ones, or 8 for ids plus 1, 2, 4 by day, account, source
  * </pre>
@@ -49,6 +50,7 @@ final class RowNames {
   private static final int ANY_DAY = 48;
   private static final int ANY_ACCOUNT = 64;
   private static final int AS_WRITTEN = 80;
+  private static final int TRACE = 96;
   private static final int WRITTEN = 255;
 
   private final MessageDigest sha = sha256();
@@ -157,11 +159,13 @@ final class RowNames {
       Transfer row, String id, AccountId payer, AccountId payee, boolean payeesEntry) {
     if (!row.payment || row.role == Role.MIRROR) return;
     if (ofPayer.day()) {
-      message.clear().writeByte(way | ANY_DAY);
-      add(payer);
-      add(payee);
-      endWith(id);
+      boolean minus = row.amount.signum() < 0;
+      spellOnAnyDay(id, payer, payee, minus);
       name(row, Alias.ANY_DAY);
+      if (row.has(Alias.OTHER_SIGN)) {
+        spellOnAnyDay(id, payer, payee, !minus);
+        name(row, Alias.OTHER_SIGN_ANY_DAY);
+      }
     }
     if (ofPayer.payer()) {
       message.clear().writeByte(way | ANY_ACCOUNT).writeInt(row.day);
@@ -172,24 +176,53 @@ final class RowNames {
     }
   }
 
+  private void spellOnAnyDay(String id, AccountId payer, AccountId payee, boolean minus) {
+    message.clear().writeByte(way | ANY_DAY);
+    add(payer);
+    add(payee);
+    endWith(id);
+    if (minus) message.writeBoolean(true);
+  }
+
   /** It reads no meaning into the cells, since those of a row that is left out may have none. */
   void addAsWritten(Transfer row, Row cells, Layout layout) {
-    boolean minus = cells.bare(layout.field(Column.AMOUNT)).startsWith("-");
-    addAsWritten(row, cells, layout, minus, Alias.AS_WRITTEN);
+    message.clear().writeByte(way | AS_WRITTEN);
+    endAsWritten(row, cells, layout, isWrittenWithMinus(cells, layout), Alias.AS_WRITTEN);
+  }
+
+  static boolean isWrittenWithMinus(Row cells, Layout layout) {
+    return cells.bare(layout.field(Column.AMOUNT)).startsWith("-");
+  }
+
+  /** One of the aliases for {@link Siblings}. */
+  void addTrace(Transfer row, String what, Alias alias) {
+    message.clear().writeByte(way | TRACE).writeString(what);
+    name(row, alias);
+  }
+
+  void addSource(Transfer row) {
+    message.clear().writeByte(TRACE).writeBytes(source);
+    name(row, Alias.SOURCE);
+  }
+
+  /** Such an alias, with the cells as they are written. */
+  void addTrace(Transfer row, Row cells, Layout layout, boolean minus, String what, Alias alias) {
+    message.clear().writeByte(way | TRACE).writeString(what);
+    endAsWritten(row, cells, layout, minus, alias);
   }
 
   /** A row that is pending with no amount may be booked with either sign. */
   void addAsLeftOut(Transfer row, Row cells, Layout layout) {
     addAsWritten(row, cells, layout);
     String written = cells.bare(layout.field(Column.AMOUNT));
-    if (written.chars().noneMatch(each -> each == '-' || (each >= '1' && each <= '9')))
-      addAsWritten(row, cells, layout, true, Alias.REVERSAL);
+    if (written.chars().anyMatch(each -> each == '-' || (each >= '1' && each <= '9'))) return;
+    message.clear().writeByte(way | AS_WRITTEN);
+    endAsWritten(row, cells, layout, true, Alias.REVERSAL);
   }
 
-  private void addAsWritten(Transfer row, Row cells, Layout layout, boolean minus, Alias alias) {
+  private void endAsWritten(Transfer row, Row cells, Layout layout, boolean minus, Alias alias) {
     String id = cells.bare(layout.field(Column.TRANSACTION_ID));
     if (id.isBlank()) return;
-    message.clear().writeByte(way | AS_WRITTEN);
     message.writeBoolean(minus);
     List<Column> telling =
         ofPayer.day() || ofPayer.payer()

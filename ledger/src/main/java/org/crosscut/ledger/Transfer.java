@@ -21,6 +21,7 @@ import org.crosscut.ledger.store.Decimal;
  * marks    = bits 0-2 which of those it has; 3 no payment, 4 corrects, 5 again, 6 Aliases,
  *            7 before the changeover
  * Aliases  = kinds:u8 name:u8{12}*                         a bit and a name for each Alias
+ *          | 0:u8 kinds:varint name:u8{12}*                the same, with more than eight bits
  * Account  = length:u8 bank:u8 id:u8{length - 1}
  *          | 245:u8 bank:u8 number:u32                     one of the {@link KnownAccounts}
  *          | 253:u8 bank:u8 number:u32 digest:u64          such a payee of a row between banks
@@ -71,14 +72,41 @@ final class Transfer {
     /** By its account at this bank, whoever is at the other end. See {@link Renames}. */
     BY_OWN_ACCOUNT(4),
 
-    /** In a change stream with ids by day: by its two accounts, on whatever day. */
+    /** In a change stream with ids by day: by its sign and its two accounts, on whatever day. */
     ANY_DAY(5),
 
     /** In one with ids by account: by its other end, day and amount, in whatever statement. */
     ANY_ACCOUNT(6),
 
     /** By cells that a row has while it is pending too. See {@link AwaitedUpdates}. */
-    AS_WRITTEN(7);
+    AS_WRITTEN(7),
+
+    /** Of a row that is no payment: as written, and by its status. See {@link Siblings}. */
+    UNPAID(8),
+
+    /** The same name, on a delete. */
+    UNPAID_DELETED(9),
+
+    /** Of a refund that is no payment, and of a zero that may be that refund's. */
+    UNPAID_REFUND(10),
+
+    /** Of an insert or a delete with a version of its own: by its name, version and commit. */
+    IN_COMMIT(11),
+
+    /** Of one with no version, in a stream of net effects: by the table's own id for its row. */
+    ROW_ID(12),
+
+    /** The same where the stream gives none: as written. */
+    NO_ROW_ID(13),
+
+    /** No name. It says that a non-member's receipt is taken back only if this account paid it. */
+    IMAGE(14),
+
+    /** Under a column that may mark debits: its source's name. See {@link DoubtedDeletes}. */
+    SOURCE(15),
+
+    /** Of an update: its {@link #ANY_DAY} with the other sign. */
+    OTHER_SIGN_ANY_DAY(16);
 
     private final int code;
 
@@ -180,7 +208,11 @@ final class Transfer {
 
   private void writeAliases(ByteWriter out) {
     if (aliases == 0) return;
-    out.writeByte(aliases);
+    if (aliases >> Byte.SIZE == 0) {
+      out.writeByte(aliases);
+    } else {
+      out.writeByte(0).writeVarInt(aliases);
+    }
     for (int at = 0; at < ALIASES; at++) {
       if ((aliases >> at & 1) != 0) out.writeInt(aliasHighs[at]).writeLong(aliasLows[at]);
     }
@@ -188,6 +220,7 @@ final class Transfer {
 
   private void readAliases(ByteReader in) {
     aliases = in.readByte();
+    if (aliases == 0) aliases = in.readVarInt();
     for (int at = 0; at < ALIASES; at++) {
       if ((aliases >> at & 1) == 0) continue;
       aliasHighs[at] = in.readInt();

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -77,10 +76,13 @@ class DoubtedDeletesTest extends OneBank {
   }
 
   @Test
-  @KnownBug("a debit with the id of a saved payment has the bytes of its delete")
   void aDebitThatRepeatsASavedPaymentDeletesNothing() {
     bank.post(ids("a,x,b,y,5,@0,1"));
-    assertDoubted(csv(OP, "a,x,b,y,5,@0,1,D"));
+    String lone = csv(OP, "a,x,b,y,5,@0,1,D");
+    assertDoubted(lone);
+    assertDoubted(lone, atOffset(0));
+    bank.post(csv(OP, "a,x,b,y,5,@0,2,I"));
+    assertCounts("corrected 1", bank.post(lone));
   }
 
   @Test

@@ -109,10 +109,19 @@ class NamesModelTest {
    *
    * @param awaited by name, how many rows that were no payment an update may yet book
    * @param followed the payments that came by an insert, or were no payment before
+   * @param traces of failed rows with no version, of failed refunds, and of the stream itself
    */
-  private record Kept(Map<String, Row> names, Map<String, Integer> awaited, Set<String> followed) {
+  private record Kept(
+      Map<String, Row> names,
+      Map<String, Integer> awaited,
+      Set<String> followed,
+      Set<String> traces) {
     Kept copy() {
-      return new Kept(new HashMap<>(names), new HashMap<>(awaited), new HashSet<>(followed));
+      return new Kept(
+          new HashMap<>(names),
+          new HashMap<>(awaited),
+          new HashSet<>(followed),
+          new HashSet<>(traces));
     }
 
     boolean isUnheardOf(Row row) {
@@ -140,7 +149,7 @@ class NamesModelTest {
   private final List<Row> sent = new ArrayList<>();
   private final List<Row> stream = new ArrayList<>();
   private final Set<Integer> offsets = new HashSet<>();
-  private Kept kept = new Kept(Map.of(), Map.of(), Set.of());
+  private Kept kept = new Kept(Map.of(), Map.of(), Set.of(), Set.of("stream"));
   private int refused;
 
   @ParameterizedTest
@@ -166,7 +175,8 @@ class NamesModelTest {
       }
       follower.position = bank.position;
       assertEquals(edges(), follower.graph());
-      assertEquals(kept.names.size() + kept.awaited.size(), bank.ledger.nameCount());
+      assertEquals(
+          kept.names.size() + kept.awaited.size() + kept.traces.size(), bank.ledger.nameCount());
       clean.add(
           kept.names.values().stream().filter(Row::payment).map(Row::five).toArray(String[]::new));
       assertEquals(clean.dealings(), bank.dealings());
@@ -244,6 +254,15 @@ class NamesModelTest {
       if (row.corrects(reversal, correct) && row.fromBank.equals("a")) return false;
     }
     Row known = names.get(name);
+    if (row.amount == 0 && (reversal == null || !reversal.payment) && known != null) {
+      boolean mayBeRefunds = kept.traces.contains("refund " + row.name(true));
+      if (mayBeRefunds
+          && known.weighs()
+          && row.corrects(known, correct)
+          && row.fromBank.equals("a")) return false;
+    }
+    if (!row.payment && row.version == NONE) kept.traces.add("failed " + row.name());
+    if (!row.payment && row.amount < 0) kept.traces.add("refund " + row.name());
     if (known == null) {
       kept.follow(name, row);
       if (row.payment || row.version != NONE) names.put(name, row);

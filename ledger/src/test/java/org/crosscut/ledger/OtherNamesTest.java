@@ -232,26 +232,34 @@ class OtherNamesTest extends OneBank {
   }
 
   @Test
-  @KnownBug("a row that never counted has the name of the payment that shares its id")
-  void deletingAPendingRowLeavesTheBookedOneWithItsId() {
-    bank.post(events("a,x,b,y,5,@0,1,pending,c", "a,x,b,y,5,@0,1,booked,c"));
-    bank.post(events("a,x,b,y,5,@0,1,pending,d"));
-    assertEquals(Map.of("x>b:y", 5f), bank.graph());
-  }
-
-  @Test
-  @KnownBug("a pending refund with no version has no name, so the zero is taken for the payment's")
-  void aZeroThatMayCancelAPendingRefundIsRefused() {
-    bank.post(events("a,x,b,y,5,@0,1,booked,c", "a,x,b,y,-3,,1,pending,c"));
-    assertRefused("conflict", () -> bank.post(events("a,x,b,y,0,,1,cancelled,u")));
-  }
-
-  @Test
-  @KnownBug("a failed row may yet be booked, on any day, and this update has those bytes")
   void aFailedOrderExcusesNoChangeOfTheNextOnesDay() {
     declareScope("day");
     bank.post(events("a,x,b,y,5,@0,1,failed,c", "a,x,b,y,5,@1,1,booked,c"));
     assertRefused("renamed", () -> bank.post(events("a,x,b,y,5,@2,1,booked,u")));
+    assertCounts("owned 1", bank.post(events("a,x,b,y,5,@0,1,booked,u")));
+    bank.post(events("a,x,b,y,5,@3,1,failed,c"));
+    assertCounts("owned 1", bank.post(events("a,x,b,y,5,@4,1,booked,u")));
+    bank.post(events("a,x,b,y,5,@5,1,failed,c", "a,x,b,y,5,@6,1,booked,c"));
+    bank.post(events("a,x,b,y,5,,1,pending,c"));
+    assertCounts("owned 1", bank.post(events("a,x,b,y,5,@7,1,booked,u")));
+  }
+
+  @Test
+  void norDoesADeletedRefund() {
+    declareScope("day");
+    bank.post(changes("a,x,b,y,5,@0,1,,c", "a,x,b,y,-3,@0,1,,c"));
+    bank.post(changes("a,x,b,y,-3,@0,1,,d"));
+    assertRefused("renamed", () -> bank.post(changes("a,x,b,y,5,@1,1,,u")));
+    bank.post(changes("a,x,b,y,5,@0,2,,c"));
+    assertRefused("renamed", () -> bank.post(changes("a,x,b,y,-5,@1,2,,u")));
+  }
+
+  @Test
+  @KnownBug("a topic deletes a refund and brings it back with these bytes")
+  void aDeletedRefundExcusesNoChangeOfItsPaymentsSign() {
+    bank.post(changes("a,x,b,y,5,@0,1,,c", "a,x,b,y,-3,@0,1,,c"));
+    bank.post(changes("a,x,b,y,-3,@0,1,,d"));
+    assertRefused("renamed", () -> bank.post(changes("a,x,b,y,-5,@0,1,,u")));
   }
 
   @Test

@@ -36,6 +36,7 @@ final class CheckedFile implements AutoCloseable {
   private final Set<Integer> days = new HashSet<>();
   private final long[] rowsWithBank;
   private final long[] onJoining;
+  private final long[] withoutBanks;
   private final boolean[] paidByOthers;
   private InputFile.@Nullable Summary summary;
   private long rows;
@@ -49,6 +50,7 @@ final class CheckedFile implements AutoCloseable {
    * @param digest of all, in any order
    * @param ownedDigest of the owned ones
    * @param lastingDigest of all and of their standing, as if every bank were a member
+   * @param withoutBanks see {@link Settlement.Line#withoutBanks}
    * @param days their booking days
    */
   record Content(
@@ -57,6 +59,7 @@ final class CheckedFile implements AutoCloseable {
       long digest,
       long ownedDigest,
       long lastingDigest,
+      long withoutBanks,
       Set<Integer> days) {
     long allRows() {
       return rows.stream().mapToLong(Long::longValue).sum();
@@ -89,6 +92,7 @@ final class CheckedFile implements AutoCloseable {
     }
     rowsWithBank = new long[banks.size()];
     onJoining = new long[banks.size()];
+    withoutBanks = new long[banks.size()];
     paidByOthers = new boolean[banks.size()];
   }
 
@@ -150,6 +154,7 @@ final class CheckedFile implements AutoCloseable {
     spools[bank].add(row, kind, bank != row.fromBank && input.owns(row.fromBank));
     rowsWithBank[bank]++;
     onJoining[bank] += row.onJoining;
+    withoutBanks[bank] += row.withoutBanks;
   }
 
   private void seal() {
@@ -181,6 +186,7 @@ final class CheckedFile implements AutoCloseable {
         digest,
         ownedDigest,
         digest + unpaid + onJoining[bank],
+        withoutBanks[bank],
         booked);
   }
 
@@ -247,6 +253,10 @@ final class CheckedFile implements AutoCloseable {
 
   boolean hasIds() {
     return settlement.hasIds();
+  }
+
+  boolean hasOperations() {
+    return settlement.hasOperations();
   }
 
   boolean hasVersions() {

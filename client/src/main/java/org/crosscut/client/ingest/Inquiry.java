@@ -38,6 +38,13 @@ final class Inquiry {
       }
 
       @Override
+      public boolean hasHadChanges() {
+        return asked.values().stream()
+            .flatMap(holdings -> holdings.loads().stream())
+            .anyMatch(load -> LoadNote.isOfChanges(load.note()));
+      }
+
+      @Override
       public boolean doubtsAreNew() {
         return order.doubts() == Doubts.NEW;
       }

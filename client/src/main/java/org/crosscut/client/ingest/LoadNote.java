@@ -16,10 +16,12 @@ import org.crosscut.client.Failure;
  * What a bank remembers of a file's first run, so that a later run knows the file and chooses as
  * that one did. As text it is {@code load/WHOLE/PART/MEMBERS/SOURCE/NAME/EXTENT/WORD/AGAIN/PATH}.
  * {@code EXTENT} is three fields. {@code AGAIN} is {@code *} for all the file's days, or runs of
- * days as {@code GAP+LENGTH}. The path is for people.
+ * days as {@code GAP+LENGTH}. The path is for people. It is followed by {@code ?WITHOUT_BANKS} if
+ * the rows have ids, and then by {@code ?op} if they have operations.
  *
  * @param whole a digest of the file's rows for all banks, in any order
  * @param part and of those for this bank, whichever other banks are members
+ * @param withoutBanks the same for rows with ids, whatever their banks are called; or 0
  * @param members a digest of their names
  * @param source a digest of its name
  * @param name a digest of its {@code --load-id}, or 0
@@ -28,6 +30,7 @@ import org.crosscut.client.Failure;
 record LoadNote(
     long whole,
     long part,
+    long withoutBanks,
     long members,
     long source,
     long name,
@@ -36,10 +39,15 @@ record LoadNote(
     Set<Integer> again) {
   private static final Pattern FORM =
       Pattern.compile(
-          "load/" + "(\\p{XDigit}{1,16})/".repeat(8) + "(NONE|SAME|FURTHER)/([-+*,0-9]*)/.*");
+          "load/"
+              + "(\\p{XDigit}{1,16})/".repeat(8)
+              + "(NONE|SAME|FURTHER)/([-+*,0-9]*)/"
+              + "[^?]*(?:\\?(\\p{XDigit}{1,16}))?.*");
   private static final Pattern RUN = Pattern.compile("(-?\\d{1,10})\\+(\\d{1,10})");
   private static final int MAX_PATH_CHARS = 200;
   private static final int MAX_AGAIN_CHARS = 2000;
+
+  private static final String OF_CHANGES = "?op";
 
   /** What the first run took the rows for that equalled saved ones. */
   enum Word {
@@ -82,6 +90,7 @@ record LoadNote(
         new LoadNote(
             digests[0],
             digests[1],
+            parts.group(11) == null ? 0 : Long.parseUnsignedLong(parts.group(11), 16),
             digests[2],
             digests[3],
             digests[4],
@@ -102,8 +111,12 @@ record LoadNote(
     return found;
   }
 
+  static boolean isOfChanges(String text) {
+    return text.endsWith(OF_CHANGES);
+  }
+
   /** {@code days} are all that the file has. */
-  String encode(Path file, Set<Integer> days) {
+  String encode(Path file, Set<Integer> days, boolean hasOperations) {
     String runs = again.equals(days) ? "*" : runs();
     if (runs.length() > MAX_AGAIN_CHARS) {
       throw new Failure(
@@ -124,7 +137,9 @@ record LoadNote(
             extent.digest,
             word,
             runs,
-            URLEncoder.encode(end, UTF_8).replace("%2F", "/"));
+            URLEncoder.encode(end, UTF_8).replace("%2F", "/")
+                + (withoutBanks == 0 ? "" : "?%x".formatted(withoutBanks))
+                + (hasOperations ? OF_CHANGES : ""));
   }
 
   private String runs() {

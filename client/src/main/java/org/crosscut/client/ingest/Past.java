@@ -31,10 +31,12 @@ final class Past {
    * A file's load at one bank.
    *
    * @param isFormer whether release 0.5 made it, whose note says nothing of other banks
+   * @param hasSameIds whether it had these rows with ids, when the members were others
    */
-  private record Earlier(Share share, Load load, LoadNote note, boolean isFormer) {
+  private record Earlier(
+      Share share, Load load, LoadNote note, boolean isFormer, boolean hasSameIds) {
     boolean hasSameRows() {
-      return note.part() == share.content.lastingDigest();
+      return hasSameIds || note.part() == share.content.lastingDigest();
     }
   }
 
@@ -103,7 +105,7 @@ final class Past {
     Matcher former = FORMER_NOTE.matcher(load.note());
     if (!former.matches()) {
       return LoadNote.of(load.note(), file.days())
-          .map(note -> new Earlier(share, load, note, false));
+          .map(note -> new Earlier(share, load, note, false, hasSameIds(share, note)));
     }
     CheckedFile.Content content = share.content;
     long owned = Long.parseLong(former.group(1));
@@ -120,13 +122,21 @@ final class Past {
         new LoadNote(
             0,
             same ? content.lastingDigest() : 0,
+            0,
             members,
             source,
             itsName,
             LoadNote.Extent.UNKNOWN,
             byName && added(load) < owned ? Word.FURTHER : Word.NONE,
             byName ? file.days() : Set.of());
-    return Optional.of(new Earlier(share, load, note, true));
+    return Optional.of(new Earlier(share, load, note, true, false));
+  }
+
+  private boolean hasSameIds(Share share, LoadNote note) {
+    return note.members() != members
+        && note.withoutBanks() != 0
+        && note.withoutBanks() == share.content.withoutBanks()
+        && note.extent().rows() == file.extent().rows();
   }
 
   private static long added(Load load) {
@@ -137,7 +147,7 @@ final class Past {
   private boolean isWholeFile(Earlier one) {
     return one.note.whole() == whole
         || (one.note.members() != members
-            && one.note.extent().mayBe(file.extent())
+            && (one.hasSameIds || one.note.extent().mayBe(file.extent()))
             && all.stream()
                 .allMatch(other -> other.hasSameRows() || !other.load.id().equals(one.load.id())));
   }
@@ -264,6 +274,14 @@ final class Past {
 
   LoadNote note(Share share, Word word, Set<Integer> again) {
     return new LoadNote(
-        whole, share.content.lastingDigest(), members, source, name, file.extent(), word, again);
+        whole,
+        share.content.lastingDigest(),
+        share.content.withoutBanks(),
+        members,
+        source,
+        name,
+        file.extent(),
+        word,
+        again);
   }
 }

@@ -123,7 +123,7 @@ final class Share {
     mirrorsAgain = new IntOpenHashSet(ofMirrors);
     // Without this header, a bank knows a batch by its key alone, and keeps no name for its rows.
     if (file.isCompared()) {
-      String text = note.encode(file.input.path(), file.days());
+      String text = note.encode(file.input.path(), file.days(), file.hasOperations());
       headers.put("File", new FileLoad(id, holdings.basis(), text).toString());
       if (file.notes().anyCorrects()) headers.put("File-Updates", "true");
     }

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * name.
  */
 final class Changes implements AutoCloseable {
-  private static final int WIDTH = 9;
+  private static final int WIDTH = 10;
   private static final long NO_POSITION = -1;
   private static final long PAYMENT = 1L << 39;
   private static final Change[] CHANGES = Change.values();
@@ -53,7 +54,8 @@ final class Changes implements AutoCloseable {
       int line,
       Change change,
       int sign,
-      int payer) {
+      int payer,
+      int unpaid) {
     /** What stands once it is applied. */
     long effect() {
       return payment ? image : 0;
@@ -104,7 +106,7 @@ final class Changes implements AutoCloseable {
             | (facts.payment() ? PAYMENT : 0)
             | (sign + 1L) << 40
             | (long) paid.fromBank() << 48);
-
+    record.add(facts.unpaid());
     orphans.see(facts.change());
   }
 
@@ -125,7 +127,8 @@ final class Changes implements AutoCloseable {
         (int) packed,
         CHANGES[(int) (packed >> 32) & 0xf],
         (byte) (packed >> 40) - 1,
-        (int) (packed >> 48));
+        (int) (packed >> 48),
+        (int) row[at + 9]);
   }
 
   /**
@@ -195,6 +198,7 @@ final class Changes implements AutoCloseable {
                 + " Take that row back with its own amount, as a delete or as cancelled.");
       }
     }
+    byName.values().forEach(namesakes -> leaveOutPurges(namesakes, notes));
     findOrphans(events, byName.values());
     for (List<Event> namesakes : byName.values()) {
       if (namesakes.size() > 1 && namesakes.getFirst().change != Change.NONE) {
@@ -202,6 +206,28 @@ final class Changes implements AutoCloseable {
             .collect(groupingBy(Event::version))
             .values()
             .forEach(tied -> order(tied, events, notes));
+      }
+    }
+  }
+
+  /** The delete of a failed row leaves the payment that was inserted beside that. */
+  private static void leaveOutPurges(List<Event> namesakes, Notes notes) {
+    Set<Integer> shown = new HashSet<>();
+    Set<Integer> besidePayment = new HashSet<>();
+    for (Iterator<Event> events = namesakes.iterator(); events.hasNext(); ) {
+      Event event = events.next();
+      if (event.version != Facts.NO_VERSION) continue;
+      if (event.change == Change.DELETE && besidePayment.contains(event.unpaid)) {
+        notes.leaveOut(event.line, Notes.Reason.REPLACED);
+        events.remove();
+      } else if (removes(event)) {
+        shown.remove(event.unpaid);
+      } else if (event.unpaid != 0) {
+        shown.add(event.unpaid);
+      } else if (event.payment && event.change == Change.INSERT) {
+        besidePayment.addAll(shown);
+      } else if (event.payment && besidePayment.isEmpty()) {
+        shown.clear();
       }
     }
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file's updates and deletes whose earlier row it lacks, so that only the banks can say whether
  * they are what they seem. An update that turns a row's sign or its payer's bank has a new name,
- * and would leave the old row standing. And a D that deletes nothing may be a debit.
+ * and would leave the old row standing. And a D may be a debit, unless it deletes something and
+ * this file or an earlier one has shown a change stream.
  */
 final class Orphans {
   private final InputFile file;
@@ -27,6 +28,8 @@ final class Orphans {
   /** The column of operations, as long as its D and C may be debits and credits. */
   private @Nullable String doubted;
 
+  private boolean hasInserts;
+
   Orphans(InputFile file, Layout layout) {
     this.file = file;
     doubted = layout.operationsInDoubt();
@@ -34,6 +37,7 @@ final class Orphans {
 
   void see(Change change) {
     if (change == Change.UPDATE) doubted = null;
+    hasInserts |= change == Change.INSERT || change == Change.STATE;
   }
 
   /**
@@ -63,8 +67,9 @@ final class Orphans {
     checkWaiting(banks);
     if (doubted != null && !deletes.isEmpty() && file.withTable(this::hasCapitalD)) {
       throw new Failure(
-          ("%s: no D in column %s deletes a known row, so they may be debits. If so, add --columns"
-                  + " 'operation=,direction=%2$s'. If they are deletes, add --columns 'operation=%2$s'.")
+          ("%s: no D in column %s deletes a known row of a change stream, so they may be debits."
+                  + " If so, add --columns 'operation=,direction=%2$s'. If they are deletes, add"
+                  + " --columns 'operation=%2$s'.")
               .formatted(file.at(deletes.nextSetBit(0)), doubted));
     }
   }
@@ -82,7 +87,7 @@ final class Orphans {
   private void checkWaiting(Lookup banks) {
     BitSet known = banks.paid(each(Orphans::unpaid));
     if (known.cardinality() < waiting.size()) known.or(banks.same(each(Orphans::unpaid)));
-    if (!known.isEmpty()) doubted = null;
+    if (!known.isEmpty() && (hasInserts || banks.saved.hasHadChanges())) doubted = null;
     for (int at = waiting.size() - 1; at >= 0; at--) {
       Posting row = waiting.get(at);
       if (known.get(at)

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.ledger.rows.Change;
 import org.crosscut.ledger.rows.Column;
 import org.crosscut.ledger.rows.Facts;
+import org.crosscut.ledger.rows.FeedOrder;
 import org.crosscut.ledger.rows.Layout;
 import org.crosscut.ledger.rows.NameParts;
 import org.crosscut.ledger.rows.Profile;
@@ -18,10 +20,13 @@ final class RowForm {
   /** What was written last. */
   final RowText text = new RowText();
 
+  final boolean hasOperations;
   private final InputFile file;
   private final Profile profile;
   private final Layout layout;
   private final boolean hasTraces;
+  private final boolean hasImages;
+  private final boolean isNet;
   private int lastDay = Facts.UNDATED;
   private String lastDate = "";
 
@@ -33,6 +38,9 @@ final class RowForm {
     this.layout = layout;
     this.hasTraces = hasTraces;
     profile = file.profile();
+    hasOperations = layout.fieldsOf(Column.OPERATION).findAny().isPresent();
+    hasImages = hasIds() && hasOperations && profile.outsiders();
+    isNet = new FeedOrder(layout).by() == FeedOrder.By.NET;
   }
 
   boolean hasIds() {
@@ -57,6 +65,7 @@ final class RowForm {
     names.add(file.hasRates() ? "written_amount" : "");
     names.add(hasIds() ? "transaction_id,status" : "");
     names.add(numbersEntries() ? "payees_entry" : "");
+    names.add(hasImages ? "image" : "");
     names.add(hasDates() ? "booking_date" : "");
     names.add(hasVersions() ? "version" : "");
     names.removeIf(String::isEmpty);
@@ -105,6 +114,17 @@ final class RowForm {
         || !file.owns(row.transfer().fromBank());
   }
 
+  /**
+   * A bank would follow it to the receipt that its update or its overwrite has put in its place.
+   */
+  private boolean isImage(Posting row) {
+    Change change = row.facts().change();
+    boolean isOverwritten =
+        isNet && change == Change.DELETE && row.facts().version() == Facts.NO_VERSION;
+    return row.transfer().fromBank() == Transfer.OUTSIDER
+        && (change == Change.OLD_IMAGE || isOverwritten);
+  }
+
   private String bankName(int bank, String outsider) {
     return bank == Transfer.OUTSIDER ? outsider : file.banks().get(bank);
   }
@@ -120,6 +140,9 @@ final class RowForm {
     }
     if (numbersEntries()) {
       text.add(isPayeesEntry(row) ? "true" : "");
+    }
+    if (hasImages) {
+      text.add(isImage(row) ? "true" : "");
     }
     if (hasDates()) {
       if (facts.day() != lastDay) {

@@ -57,7 +57,6 @@ final class RowReader {
   private final Map<String, Sum> skipped = new TreeMap<>();
   private final Map<String, Long> outsiders = new HashMap<>();
   private final Map<Unread, BigDecimal> unread = new HashMap<>();
-  private final LateImages lateImages = new LateImages();
   private final Currencies currencies = new Currencies();
   private final String heading;
   private final boolean oneByteEncoding;
@@ -230,12 +229,8 @@ final class RowReader {
             ? new Transfer(to, payee, from, payer, value)
             : new Transfer(from, payer, to, payee, value);
     String compared = shortest(foreign.isEmpty() ? value : written);
-    Posting posting =
-        new Posting(
-            transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
-    return transfer.fromBank() == OUTSIDER && pays(OUTSIDER, outsider)
-        ? lateImages.see(posting)
-        : posting;
+    return new Posting(
+        transfer, outsider, compared, foreign, facts, (int) row.line(), table.reference());
   }
 
   /** Whether what this bank pays is no mirror: the file speaks for it, or it never was a member. */

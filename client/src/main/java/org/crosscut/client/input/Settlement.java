@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.crosscut.base.Hashing;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Scratch;
 import org.crosscut.client.input.InputFile.Summary;
@@ -51,6 +52,9 @@ public final class Settlement implements AutoCloseable {
 
     /** What the digest would gain if the row's non-member joined; 0 if it has none, or an id. */
     public long onJoining;
+
+    /** Of a row with an id: a digest of all but its banks, whose names a join may change; or 0. */
+    public long withoutBanks;
   }
 
   private final InputFile file;
@@ -71,6 +75,7 @@ public final class Settlement implements AutoCloseable {
   private final BitSet reported = new BitSet();
 
   private final RowText text;
+  private final RowText cells = new RowText();
   private final Worth worth = new Worth();
   private final Line shown = new Line();
   private int lastLine;
@@ -115,6 +120,10 @@ public final class Settlement implements AutoCloseable {
   /** If not, banks are to take the rows as they come, and {@link Line}s may have no digest. */
   public boolean isCompared() {
     return compared;
+  }
+
+  public boolean hasOperations() {
+    return form.hasOperations;
   }
 
   public boolean hasVersions() {
@@ -267,6 +276,7 @@ public final class Settlement implements AutoCloseable {
     }
     if (lines != null) {
       shown.onJoining = 0;
+      shown.withoutBanks = name == null ? 0 : withoutBanks(row);
       if (transfer.isOutside()) {
         ends = form.addEnds(transfer, row.outsider());
         text.add(written.isEmpty() ? row.written() : written);
@@ -282,6 +292,13 @@ public final class Settlement implements AutoCloseable {
     }
   }
 
+  private long withoutBanks(Posting row) {
+    Facts facts = row.facts();
+    cells.clear().add(row.transfer().fromAccount()).add(row.transfer().toAccount());
+    long digest = cells.add(row.written()).add(facts.id()).digest(facts.day())[0];
+    return Hashing.mix(digest, facts.version(), facts.payment() ? 1 : 0);
+  }
+
   private void addReported(Posting row, boolean counted, List<Posting> traces) {
     if (counted) {
       lastLine = row.line();
@@ -292,6 +309,7 @@ public final class Settlement implements AutoCloseable {
     }
     if (lines == null) return;
     shown.trace = true;
+    shown.withoutBanks = 0;
     for (Posting trace : traces) {
       byte[] bytes = form.textOf(trace).getBytes(UTF_8);
       shown.day = trace.facts().day();

@@ -205,11 +205,12 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
-  @KnownBug("under a row's own version, an overwrite's late delete looks like a plain one")
   void alsoIfTheDeleteComesInALaterBatch() {
     post(DELTA + ",version", row(1, "T", "insert,6,1"));
     post(DELTA + ",version", row(1, "T", "delete,6,1"));
     assertSaved(1, "1");
+    post(DELTA + ",version", row(1, "T", "delete,7,1"));
+    assertSaved(0, "0");
   }
 
   @Test
@@ -246,7 +247,6 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
-  @KnownBug("a plain delete is followed to the receipt that its commit has put in its place")
   void soDoesItsDeleteInAnOverwrite() {
     correctReceiptsPayer(false);
   }
@@ -286,6 +286,28 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
+  void deletingARowThatNeverCountedLeavesThePaymentWithItsId() {
+    String columns = OP + ",status";
+    load(file(columns, row(1, "T1", "c,pending"), row(1, "T1", "c,booked")));
+    load(file(columns, row(1, "T1", "d,pending")));
+    String[] retried = {
+      row(2, "T2", "c,failed"), row(2, "T2", "c,booked"), row(2, "T2", "d,failed")
+    };
+    load(file(columns, retried));
+    assertSaved(2, "3");
+    load(file(columns, row(2, "T2", "d,cancelled")));
+    assertSaved(1, "1");
+  }
+
+  @Test
+  @KnownBug("a file's failed row leaves no trace, so its delete looks like the payment's")
+  void alsoIfAnEarlierFileHadTheFailedRow() {
+    load(file(OP + ",status", row(2, "T", "c,failed"), row(2, "T", "c,booked")));
+    load(file(OP + ",status", row(2, "T", "d,failed")));
+    assertSaved(1, "2");
+  }
+
+  @Test
   void aDeleteOfAFailedPaymentIsNoDebit() {
     load(file(OP + ",status", row(100, "T1", "D,failed"), row(20, "T2", "I,booked")));
     assertSaved(1, "20");
@@ -311,8 +333,11 @@ class ChangeFeedsTest extends Loading {
     assertRefused(debits, "", "operation=,direction=op_type");
     load(debits, "--columns operation=,direction=op_type");
     assertSaved(1, "1");
-    load(file(OP, row(1, "T1", "D")));
-    assertSaved(0, "0");
+    Path deletes = file(OP, row(1, "T1", "D"));
+    assertRefused(deletes, "", "may be debits");
+    load(file(OP, row(2, "T2", "I")));
+    load(deletes);
+    assertSaved(1, "2");
   }
 
   @Test

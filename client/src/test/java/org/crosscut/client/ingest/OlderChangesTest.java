@@ -61,6 +61,20 @@ class OlderChangesTest extends Loading {
     assertEquals(2040, banks.totals(1).getFirst().mirroredAmount().intValueExact());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"u", "c"})
+  void itIsKnownAgainOnceABankOfItsRowsHasJoined(String op) {
+    String columns = ",op,transaction_id";
+    Path monday = file(columns, "a,1,a,2,100," + op + ",T", "a,1,CCCCNL2A,3,7,c,U");
+    load(monday, "--outsiders");
+    banks.post(0, "feed", PlainLines.HEADER + columns + "\na,1,a,2,300,u,T\n");
+    banks.seatThird(true);
+    for (int time = 0; time < 2; time++) {
+      load(monday, "--bank-names CCCCNL2A=c --resume");
+      assertSaved(2, "307");
+    }
+  }
+
   @Test
   void itHasItsPlaceThoughItChangedNothing() {
     String columns = ",op,transaction_id";

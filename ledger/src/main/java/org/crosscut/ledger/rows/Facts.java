@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param swapped whether the money went from {@code to_account} to {@code from_account}
  * @param negated whether the amount's sign must be turned
  * @param credit whether it is a statement's credit
+ * @param unpaid see {@link Meaning#unpaid}
  * @param position see {@link FeedOrder#position}
  */
 public record Facts(
@@ -27,13 +28,14 @@ public record Facts(
     boolean negated,
     boolean credit,
     Change change,
+    int unpaid,
     @Nullable BigInteger position) {
   public static final int UNDATED = Integer.MIN_VALUE;
   public static final long NO_VERSION = -1;
 
   /** Those of a row that has only the five columns. */
   public static final Facts PLAIN =
-      new Facts("", UNDATED, NO_VERSION, true, false, false, false, false, Change.NONE, null);
+      new Facts("", UNDATED, NO_VERSION, true, false, false, false, false, Change.NONE, 0, null);
 
   /** Those of another row on the same side of a statement, which corrects nothing. */
   public Facts as(String otherId, int otherDay, long otherVersion, boolean isPayment) {
@@ -47,10 +49,12 @@ public record Facts(
         negated,
         credit,
         Change.NONE,
+        0,
         null);
   }
 
   Facts correcting() {
-    return new Facts(id, day, version, payment, true, swapped, negated, credit, change, position);
+    return new Facts(
+        id, day, version, payment, true, swapped, negated, credit, change, unpaid, position);
   }
 }

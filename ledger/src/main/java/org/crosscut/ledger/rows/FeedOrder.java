@@ -24,6 +24,9 @@ public final class FeedOrder {
                   + " abcdcupdatedat opts")
               .split(" "));
 
+  /** Snowflake's id for a row of its table, which an overwrite changes. */
+  static final String ROW_ID = "metadatarowid";
+
   private static final Predicate<String> MAY_ORDER =
       Pattern.compile(
               "(cdc|change|event)?(seq|sequence)(no|num|number)?"
@@ -60,6 +63,7 @@ public final class FeedOrder {
   private final By by;
   private final int field;
   private final boolean isHex;
+  private final int rowId;
 
   /** Whether the version is plainly the table's own, which an old image carries unchanged. */
   final boolean hasRowVersions;
@@ -79,6 +83,7 @@ public final class FeedOrder {
                 .orElse(Layout.ABSENT);
     int[] hints = operations.isEmpty() ? new int[0] : layout.unusedNamed(MAY_ORDER);
     field = position != Layout.ABSENT || hints.length == 0 ? position : hints[0];
+    rowId = IntStream.of(layout.unusedNamed(ROW_ID::equals)).findFirst().orElse(Layout.ABSENT);
     isHex = nameOf(field).equals("startlsn");
     hasRowVersions = OF_THE_ROW.test(nameOf(layout.field(Column.VERSION)));
     boolean byCommit = COMMITS.contains(nameOf(layout.field(Column.VERSION)));
@@ -107,6 +112,11 @@ public final class FeedOrder {
   /** The column that may be declared as the version. */
   public String column() {
     return field == Layout.ABSENT ? "NAME" : layout.header().get(field);
+  }
+
+  /** The table's own id for the row, or "". */
+  public String rowId(Row row) {
+    return row.bare(rowId).strip();
   }
 
   /** Below 2^127, or null if the row gives none that can be read. */

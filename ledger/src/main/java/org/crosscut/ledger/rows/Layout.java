@@ -163,7 +163,9 @@ public final class Layout {
 
   /** Whether the field says anything of a transfer. */
   public boolean uses(int field) {
-    return needs(field) || Standing.of(this).stream().anyMatch(standing -> standing.field == field);
+    return needs(field)
+        || names.get(field).equals(FeedOrder.ROW_ID)
+        || Standing.of(this).stream().anyMatch(standing -> standing.field == field);
   }
 
   /** Whether rows cannot be read without the field. */

@@ -199,6 +199,7 @@ public final class Meaning {
     boolean payment = !isOld;
     boolean corrects = isOld || change == Change.UPDATE;
     boolean undone = false;
+    boolean pending = false;
     for (Standing standing : isOld ? List.<Standing>of() : standings) {
       Says says = standing.of(row);
       if (says == Says.IGNORE) {
@@ -207,6 +208,7 @@ public final class Meaning {
       payment &= says != Says.NONE && says != Says.DELETE;
       corrects |= says == Says.UPDATE || says == Says.DELETE;
       undone |= says == Says.NONE && !standing.saysPending(row);
+      pending |= says == Says.NONE && standing.saysTheWordPending(row);
     }
     boolean credit = profile.minus() == Minus.DEBIT ? sign > 0 : readsMarks && isCredit(row);
     if (credit && profile.skip().contains(Skip.CREDITS)) {
@@ -227,6 +229,9 @@ public final class Meaning {
     }
     // A payment is pending before it is booked, so only a version can put such a row after that.
     if (!payment && !corrects && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
+      return leave(LeftOut.NO_PAYMENT);
+    }
+    if (change == Change.DELETE && pending && !undone && version(row) == Facts.NO_VERSION) {
       return leave(LeftOut.NO_PAYMENT);
     }
     boolean swapped = credit && swapsCredits();
@@ -272,6 +277,7 @@ public final class Meaning {
                     && layout.has(Column.DIRECTION)
                     && direction(row) == Direction.CREDIT),
             change,
+            payment || isOld ? 0 : unpaid(row),
             medium == Medium.FILE || alone || feed.order.by() == FeedOrder.By.UNKNOWN
                 ? feed.order.position(row)
                 : null);
@@ -279,6 +285,23 @@ public final class Meaning {
     return medium == Medium.FILE || alone || !named
         ? facts
         : feed.inBatch(row, facts, () -> nameBesideId(row, facts, sign));
+  }
+
+  /**
+   * Of a row that {@link #read} has seen: a check of the words, other than "pending", that say it
+   * is no payment. It is 0 if there are none, and is stored.
+   */
+  public int unpaid(Row row) {
+    int check = 0;
+    for (Standing standing : standings) {
+      if (standing.of(row) == Says.NONE && !standing.saysTheWordPending(row))
+        check += 2 * standing.wordOf(row).hashCode() + 1;
+    }
+    return check;
+  }
+
+  public FeedOrder order() {
+    return feed.order;
   }
 
   private boolean needsDay() {

@@ -57,6 +57,9 @@ final class Standing {
   private final boolean flagsPending;
   private final boolean isFlag;
 
+  /** Whether it is a flag that is set while a row is a payment. */
+  private final boolean mayBeCleared;
+
   /** Whether it holds the time at which a row was deleted. */
   private final boolean holdsTimes;
 
@@ -87,6 +90,7 @@ final class Standing {
     Matcher flag = FLAG.matcher(simple);
     flagsPending = NOT_YET.test(simple);
     isFlag = column != Column.OPERATION && flag.matches();
+    mayBeCleared = isFlag && flag.group("paid") != null;
     holdsTimes = isFlag && flag.group("since") != null;
     isAlone = others.isEmpty();
     mayMarkSides =
@@ -242,8 +246,17 @@ final class Standing {
 
   /** Of a row that it calls no payment: whether that only means not yet. */
   boolean saysPending(Row row) {
-    String value = word(row.bare(field));
-    return flagsPending || value.equals("pending") || value.equals("pdng");
+    return flagsPending || saysTheWordPending(row);
+  }
+
+  /** The same in so many words, which no table writes into a payment as it deletes it. */
+  boolean saysTheWordPending(Row row) {
+    String value = wordOf(row);
+    return value.equals("pending") || value.equals("pdng") || (flagsPending && !mayBeCleared);
+  }
+
+  String wordOf(Row row) {
+    return word(row.bare(field));
   }
 
   /** Whether any of its values means that a row is no payment. */

@@ -1,0 +1,160 @@
+package org.crosscut.ledger;
+
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.IOException;
+import java.util.List;
+import org.crosscut.ledger.SavedNames.Shelf;
+import org.crosscut.ledger.Transfer.Alias;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For one batch, what a change stream has shown of other rows that have a payment's id: a failed
+ * attempt, a pending refund, or the row that an overwrite has replaced. A change of such a row must
+ * leave the payment standing. {@link SiblingNames} gives rows the aliases that this goes by.
+ *
+ * <pre>
+ * Value = 1:varint       under one of the {@link #TRACES}
+ *       | row:varint     beside a payment's name: the row that was inserted over it, if any
+ * </pre>
+ */
+final class Siblings {
+  private static final List<Alias> TRACES =
+      List.of(
+          Alias.UNPAID, Alias.UNPAID_DELETED, Alias.UNPAID_REFUND, Alias.IN_COMMIT, Alias.SOURCE);
+
+  private static final long NOTHING = 0;
+  private static final long SHOWN = 1;
+  private static final long UNKNOWN_ROW = 1;
+
+  private final NameSlots slots;
+  private final Int2LongMap changed = new Int2LongLinkedOpenHashMap(0);
+
+  /** By their {@link Alias#NO_ROW_ID}, the slots of the batch's inserts over a payment. */
+  private final Long2IntMap overwriting = new Long2IntOpenHashMap(0);
+
+  Siblings(SavedNames names) {
+    slots = new NameSlots(names, 0);
+  }
+
+  private int slot(Transfer row, Alias trace) {
+    long space = trace == Alias.IN_COMMIT ? ById.space(row, row.role) : 0;
+    return slots.add(row.high(trace), row.low(trace), space);
+  }
+
+  private int besideName(Transfer row) {
+    return slots.add(row, ~ById.space(row, row.role));
+  }
+
+  private static boolean mayOverwrite(Transfer row) {
+    return !row.isVoid && (row.has(Alias.ROW_ID) || row.has(Alias.NO_ROW_ID));
+  }
+
+  private static long rowOf(Transfer row) {
+    return row.has(Alias.ROW_ID) ? row.low(Alias.ROW_ID) >>> 1 | 2 : UNKNOWN_ROW;
+  }
+
+  /** Every row with aliases comes here before {@link #find}. */
+  void add(Transfer row) {
+    for (Alias trace : TRACES) {
+      if (row.has(trace)) {
+        var _ = slot(row, trace);
+      }
+    }
+    if (mayOverwrite(row)) {
+      var _ = besideName(row);
+    }
+  }
+
+  void find() throws IOException {
+    if (slots.size() > 0) slots.find();
+  }
+
+  private long get(int slot) {
+    if (changed.containsKey(slot)) return changed.get(slot);
+    return slots.shelf(slot) == null ? NOTHING : slots.value(slot).readVarLong();
+  }
+
+  private void set(int slot, long value) {
+    if (get(slot) != value) changed.put(slot, value);
+  }
+
+  private boolean isShown(Transfer row, Alias trace) {
+    return row.has(trace) && get(slot(row, trace)) == SHOWN;
+  }
+
+  private void show(Transfer row, Alias trace) {
+    if (row.has(trace)) set(slot(row, trace), SHOWN);
+  }
+
+  void seeVoid(Transfer row) {
+    show(row, Alias.UNPAID);
+    show(row, Alias.UNPAID_REFUND);
+    if (row.has(Alias.NO_ROW_ID) && overwriting.containsKey(row.low(Alias.NO_ROW_ID)))
+      set(overwriting.remove(row.low(Alias.NO_ROW_ID)), NOTHING);
+  }
+
+  /**
+   * Hears of a row that is about to take effect.
+   *
+   * @param paid the payment that has its name, if one has
+   */
+  void see(Transfer row, ById.@Nullable Known paid) {
+    show(row, Alias.UNPAID);
+    if (row.amount.signum() != 0) show(row, Alias.UNPAID_REFUND);
+    if (row.payment) show(row, Alias.IN_COMMIT);
+    // It is written each time, so that it is never on a shelf that is old enough to be forgotten.
+    if (row.payment && row.has(Alias.SOURCE)) changed.put(slot(row, Alias.SOURCE), SHOWN);
+    if (!mayOverwrite(row)) return;
+    // A stream may begin with rows that a snapshot has brought already.
+    boolean overwrites = row.payment && paid != null && (paid.followed() || row.has(Alias.ROW_ID));
+    set(besideName(row), overwrites ? rowOf(row) : NOTHING);
+    if (overwrites && row.has(Alias.NO_ROW_ID))
+      overwriting.put(row.low(Alias.NO_ROW_ID), besideName(row));
+  }
+
+  /** Whether it is a D in doubt, from a source that has shown no insert or update yet. */
+  boolean isOfNoStream(Transfer row) {
+    return !row.payment && row.has(Alias.SOURCE) && !isShown(row, Alias.SOURCE);
+  }
+
+  /** Of an amount of zero: whether the stream has shown a refund with its id as no payment. */
+  boolean mayZeroARefund(Transfer row) {
+    return isShown(row, Alias.UNPAID_REFUND);
+  }
+
+  /** Whether the stream has shown a row with this delete's name and its status. */
+  boolean deletesUnpaid(Transfer row) {
+    return isShown(row, Alias.UNPAID_DELETED);
+  }
+
+  /**
+   * Whether it deletes the row that an insert has taken the place of.
+   *
+   * @param correct whether its sender has said that it corrects the payment
+   * @throws Refused if that insert may only have come twice
+   */
+  boolean deletesOverwritten(Transfer row, boolean correct) {
+    if (isShown(row, Alias.IN_COMMIT)) return true;
+    long inserted = mayOverwrite(row) ? get(besideName(row)) : NOTHING;
+    if (inserted == NOTHING) return false;
+    if (inserted != UNKNOWN_ROW && row.has(Alias.ROW_ID)) return inserted != rowOf(row);
+    if (correct || row.role == Role.MIRROR) return false;
+    throw new Refused(
+        Refusal.ofRow(
+            Refusal.CONFLICT,
+            row,
+            "this id was inserted twice, so this may delete only the row that an overwrite has"
+                + " replaced. If so, leave it out, and send METADATA$ROW_ID in future. If it deletes"
+                + " the payment, send the header Correct: true"));
+  }
+
+  void post(Postings postings) {
+    changed.forEach((slot, value) ->
+        slots
+            .put(slot, postings.shelf(postings.bin(Bins.UNDATED), Shelf.Kind.OFFSETS))
+            .writeVarLong(value));
+  }
+}

@@ -1,0 +1,127 @@
+package org.crosscut.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.crosscut.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A change of one row leaves another that has its id. Each step is one row's cells. */
+class SiblingsTest extends OneBank {
+  private static final String EVENTS = "status,op";
+  private static final String SNOWFLAKE = "METADATA$ACTION,METADATA$ROW_ID";
+
+  SiblingsTest(@TempDir Path folder) {
+    super(folder);
+  }
+
+  private static String batch(String columns, String... steps) {
+    String rows = "a,x,b,y," + String.join(",T\na,x,b,y,", steps) + ",T";
+    return csv("," + columns + ",transaction_id", rows);
+  }
+
+  private void send(String columns, String steps) {
+    for (String step : steps.split(" ")) bank.post(batch(columns, step.split("\\+")));
+  }
+
+  private void assertPaid(float amount) {
+    assertEquals(amount == 0 ? Map.of() : Map.of("x>b:y", amount), bank.graph());
+    bank.replay();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'5,pending,c 5,booked,c 5,pending,d', 5",
+    "'5,booked,c 5,pending,c 5,pending,d 5,pending,d', 5",
+    "'5,failed,c 5,booked,c 5,failed,d 5,failed,d', 5",
+    "'5,failed,c+5,booked,c+5,failed,d', 5",
+    "'5,pending,c 5,failed,u 5,pending,c 6,booked,u 7,booked,u 5,failed,d', 7",
+    "'5,failed,c 5,booked,c 5,failed,d 5,booked,d', 0",
+    "'5,failed,c 5,booked,c 5,cancelled,d', 0",
+    "'5,failed,c 5,booked,u 5,failed,d', 0",
+    "'5,pending,c 5,pending,c 5,booked,u 5,cancelled,d', 0",
+    "'5,booked,c 5,pending,u 5,pending,d', 0",
+    "'0,pending,c 5,booked,u 0,cancelled,u', 0"
+  })
+  void aDeleteOfARowThatNeverCountedLeavesThePayment(String steps, float amount) {
+    send(EVENTS, steps);
+    assertPaid(amount);
+  }
+
+  @Test
+  void aZeroThatMayCancelAPendingRefundIsRefused() throws IOException {
+    send(EVENTS, "5,booked,c -3,pending,c");
+    bank.restart();
+    assertRefused("conflict", () -> send(EVENTS, "0,cancelled,u"));
+    send(EVENTS, "-3,cancelled,u");
+    assertPaid(5);
+    send(EVENTS, "5,cancelled,u");
+    assertPaid(0);
+  }
+
+  @Test
+  void soIsOneWithAVersion() {
+    String columns = EVENTS + ",version";
+    send(columns, "5,booked,c,1 -3,pending,c,2");
+    assertRefused("conflict", () -> send(columns, "0,cancelled,u,3"));
+  }
+
+  @Test
+  @KnownBug("an update of either row has these bytes, as has that of one row inserted twice")
+  void cancellingAPendingRowLeavesTheBookedOneWithItsId() {
+    send(EVENTS, "5,pending,c 5,booked,c 5,cancelled,u");
+    assertPaid(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'5,INSERT,r1 5,INSERT,r2 5,DELETE,r1', 5",
+    "'5,INSERT,r1 6,INSERT,r2 5,DELETE,r1 7,INSERT,r3 6,DELETE,r2', 7",
+    "'5,INSERT,r1 5,INSERT,r2 5,DELETE,r1 5,DELETE,r2', 0",
+    "'5,INSERT,r1 5,INSERT,r1 5,DELETE,r1', 0",
+    "'5,INSERT,r1 5,INSERT,r2+5,DELETE,r1 5,DELETE,r2 5,INSERT,r3 5,DELETE,r3', 0",
+    "'5,INSERT, 5,DELETE,', 0",
+    "'5,INSERT, 5,INSERT,+5,DELETE, 5,DELETE,', 0",
+    "'5,INSERT, 5,DELETE,+5,INSERT, 5,DELETE,', 0"
+  })
+  void anOverwritesLateDeleteLeavesItsInsert(String steps, float amount) {
+    send(SNOWFLAKE, steps);
+    assertPaid(amount);
+  }
+
+  @Test
+  void withNoRowIdItIsRefusedUntilItsSenderSaysThatItCorrects() {
+    send(SNOWFLAKE, "5,INSERT, 5,INSERT,");
+    assertRefused("conflict", () -> send(SNOWFLAKE, "5,DELETE,"));
+    bank.post(batch(SNOWFLAKE, "5,DELETE,"), CORRECT);
+    assertPaid(0);
+  }
+
+  @Test
+  void aStreamMayBeginWithTheRowsOfASnapshot() {
+    bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
+    send(SNOWFLAKE, "5,INSERT, 5,DELETE,");
+    assertPaid(0);
+  }
+
+  @Test
+  @KnownBug("with no row ids, this is also a stream that begins with the rows of a snapshot")
+  void anOverwriteOfAFilesRowKeepsIt() {
+    bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
+    send(SNOWFLAKE, "5,INSERT, 5,DELETE,");
+    assertPaid(5);
+  }
+
+  @Test
+  void anOverwriteMayChangeANonMembersPayingAccount() {
+    for (String row : new String[] {"p,a,y,5,INSERT", "q,a,y,6,INSERT", "p,a,y,5,DELETE"}) {
+      bank.post(csv(",METADATA$ACTION,transaction_id", "ZZ," + row + ",T"), OUTSIDERS);
+    }
+    assertEquals("y<6", bank.outsideTotals());
+  }
+}
