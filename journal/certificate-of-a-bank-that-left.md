@@ -12,3 +12,8 @@ The list does not say who has left. Filling every gap unasked would turn a forgo
 **Cost.** None.
 
 **Test.** `ChangingMembersTest.aRemovedBankLearnsOfItAndTellsARebuiltHub`.
+
+## A hub's new keys did not list the bank
+
+**Found by** reading. `trust --left` wrote no `keys/left`, so a hub with a new folder and that bank's certificate [counted its word](removed-banks-take-a-rebuilt-hub.md).
+It now does. A certificate that later replaces another of that bank takes it off the list, or a mistaken `--left` would silence a member for good. The test is `TrustCommandTest`.

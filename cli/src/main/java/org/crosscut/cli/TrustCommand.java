@@ -38,6 +38,7 @@ final class TrustCommand extends FolderAction {
     ClusterFolder made = new ClusterFolder(folder);
     SiteKeys.doWithout(made, left);
     List<String> missing = SiteKeys.trust(made, files);
+    left.forEach(bank -> SiteKeys.noteDeparture(made, bank));
     Columns table = new Columns("SITE", "SHA-256");
     for (String site : ClusterFile.read(folder).sites().keySet()) {
       table.add(site, missing.contains(site) ? "missing" : SiteKeys.fingerprint(made, site));

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,14 @@ public final class SiteKeys {
       }
     }
     for (Path file : files) {
-      KeyFolders.copyAuthority(file, folder.certificate(siteOf(file, cluster)));
+      String site = siteOf(file, cluster);
+      Path held = folder.certificate(site);
+      byte[] before = Files.exists(held) ? Files.readAllBytes(held) : null;
+      KeyFolders.copyAuthority(file, held);
+      // The bank may have been named as having left only for want of this certificate.
+      if (before != null && !Arrays.equals(before, Files.readAllBytes(held))) {
+        for (KeyFolders.Site hub : keysOfHubs(folder)) KeyFolders.forgetDeparture(hub, site);
+      }
     }
     return missing;
   }
@@ -92,16 +100,20 @@ public final class SiteKeys {
   }
 
   /** Lists a bank that has left in the keys of the hubs here, for when one is rebuilt. */
-  static void noteDeparture(ClusterFolder folder, String bank) {
-    ClusterFile cluster = ClusterFile.read(folder.path());
+  public static void noteDeparture(ClusterFolder folder, String bank) {
     try {
-      for (String hub : cluster.hubs()) {
-        if (Files.isDirectory(folder.authority(hub)))
-          KeyFolders.noteDeparture(presentKeys(folder, cluster, hub), bank);
-      }
+      for (KeyFolders.Site hub : keysOfHubs(folder)) KeyFolders.noteDeparture(hub, bank);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static List<KeyFolders.Site> keysOfHubs(ClusterFolder folder) {
+    ClusterFile cluster = ClusterFile.read(folder.path());
+    return cluster.hubs().stream()
+        .filter(hub -> Files.isDirectory(folder.authority(hub)))
+        .map(hub -> presentKeys(folder, cluster, hub))
+        .toList();
   }
 
   /** The fingerprint of the certificate that the folder holds for a site. */

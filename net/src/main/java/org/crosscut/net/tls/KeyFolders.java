@@ -27,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.base.files.Disk;
 
@@ -128,9 +129,7 @@ public final class KeyFolders {
         throw new IOException(file + " is not signed by " + certificates.get(own));
       }
     }
-    List<Path> folders = new ArrayList<>(List.of(site.authorityFolder()));
-    site.nodes().forEach(node -> folders.add(node.keyFolder()));
-    for (Path folder : folders) {
+    for (Path folder : foldersOf(site)) {
       writeAuthority(folder, consortium.get(own));
       Pem.writeCertificates(folder.resolve(CONSORTIUM), consortium);
     }
@@ -202,19 +201,34 @@ public final class KeyFolders {
 
   /** Adds a name to the authority's list of retired nodes, and gives the site's nodes that list. */
   public static void retire(Site site, String name) throws IOException {
-    addName(site, RETIRED, name);
+    edit(site, RETIRED, names -> names.add(name));
   }
 
   /** The same for its list of banks that have left. */
   public static void noteDeparture(Site site, String bank) throws IOException {
-    addName(site, LEFT, bank);
+    edit(site, LEFT, names -> names.add(bank));
   }
 
-  private static void addName(Site site, String list, String name) throws IOException {
+  /** Takes a bank off that list. */
+  public static void forgetDeparture(Site site, String bank) throws IOException {
+    if (departed(site.authorityFolder()).contains(bank))
+      edit(site, LEFT, names -> names.remove(bank));
+  }
+
+  private static void edit(Site site, String list, Consumer<SortedSet<String>> change)
+      throws IOException {
     SortedSet<String> names = names(site.authorityFolder(), list);
-    names.add(name);
-    writeNames(site.authorityFolder(), list, names);
-    for (Node node : site.nodes()) writeNames(node.keyFolder(), list, names);
+    change.accept(names);
+    for (Path folder : foldersOf(site)) {
+      if (names.isEmpty()) Files.deleteIfExists(folder.resolve(list));
+      writeNames(folder, list, names);
+    }
+  }
+
+  private static List<Path> foldersOf(Site site) {
+    List<Path> all = new ArrayList<>(List.of(site.authorityFolder()));
+    site.nodes().forEach(node -> all.add(node.keyFolder()));
+    return all;
   }
 
   /** The names in a folder's list. */
