@@ -11,8 +11,9 @@ Only synced lines are served, so a power cut takes back none that a collector ha
 
 **What failed.** At first only `restore` leapt. A tester of the core put a stopped voter's folder back by hand, and the collector missed `accept_loss` again. An empty disk began at 1.
 Then an overrule counted only at a start, and a tester of voters gave it to running ones, as the runbook does. The floor now also follows the log's last overrule.
+It follows a bank's last loss too, since a watermark can show a rollback that no operator has told of. A bank that has had a loss gets one gap for it after the upgrade.
 
-**What is left.** A snapshot that is rolled back in place looks, until an overrule, like a restart. Leaping at every start would cover it, but a gap would then no longer tell of lost lines.
+**What is left.** A snapshot that is rolled back in place looks, until an overrule or a watermark tells, like a restart, after which the numbers must go on without a gap. Leaping at every start would cover it, but a gap would then no longer tell of lost lines.
 
 **Cost.** A new voter cannot know that it never had a trail, so its numbers have 15 digits too. A read of the log may wait for a sync.
 

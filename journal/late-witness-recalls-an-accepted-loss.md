@@ -8,3 +8,8 @@
 My first version used the newest leap, and a reviewer showed that this could leave a proven loss a mere doubt. The second only let testimony name that loss, and the test failed again: a loss's id changes while it is logged.
 
 **Test.** `LateWitnessTest`.
+
+## A replay recalled it too
+
+A voter that is catching up passes through the entries between a loss and its acceptance, and showed `lost_data` meanwhile. That trouble now goes by a state that has caught up.
+No test shows it: a voter that was started alone, on a log that ends before the acceptance, showed no trouble before the fix either.

@@ -21,7 +21,12 @@ final class LossRoutes {
         .node()
         .troubles()
         .watch(
-            "lost_data", () -> voter.state().unacceptedLoss().map(role.aftermath(voter)::describe));
+            "lost_data",
+            () ->
+                voter
+                    .known()
+                    .flatMap(BankState::unacceptedLoss)
+                    .map(role.aftermath(voter)::describe));
     api.post(
         "/v1/accept-loss", Api.ADMIN, Action.ACCEPT_LOSS, request -> accept(voter, role, request));
   }

@@ -123,6 +123,11 @@ public record BankState(
     }
   }
 
+  @Override
+  public long lossId() {
+    return loss == null ? 0 : loss.id();
+  }
+
   /** The loss that keeps this bank from taking part in rounds, if any. */
   public Optional<Loss> unacceptedLoss() {
     return Optional.ofNullable(loss).filter(found -> !found.accepted);

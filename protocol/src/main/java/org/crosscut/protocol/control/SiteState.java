@@ -28,6 +28,11 @@ public interface SiteState {
   /** The members that the site has logged, or else those. */
   Membership membersOr(Membership configured);
 
+  /** Tells the log's last loss of data from others; 0 if it knows of none. */
+  default long lossId() {
+    return 0;
+  }
+
   /** The clusterings that are kept, oldest first. */
   List<Clustering> clusterings();
 

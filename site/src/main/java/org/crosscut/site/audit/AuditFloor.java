@@ -31,28 +31,34 @@ public final class AuditFloor implements LongSupplier {
   /** More than any trail takes for long, and few enough for JSON's readers to count exactly. */
   private static final long LINES_A_MILLISECOND = 100;
 
-  /** {@code overrule} is the id of the last one that the floor allows for. */
-  private record Saved(String place, long floor, @Nullable String overrule) {
-    static final Saved NONE = new Saved("", 0, null);
+  /** {@code overrule} and {@code loss} are the ids of the last ones that the floor allows for. */
+  private record Saved(String place, long floor, @Nullable String overrule, @Nullable Long loss) {
+    static final Saved NONE = new Saved("", 0, null, null);
 
     Saved raised() {
-      return raisedFor(overrule);
+      return raisedFor(overrule, loss);
     }
 
-    Saved raisedFor(@Nullable String id) {
+    Saved raisedFor(@Nullable String id, @Nullable Long lossId) {
       return new Saved(
-          place, Math.max(floor, System.currentTimeMillis() * LINES_A_MILLISECOND), id);
+          place, Math.max(floor, System.currentTimeMillis() * LINES_A_MILLISECOND), id, lossId);
     }
   }
 
   private final Path trail;
   private final Supplier<Optional<String>> lastOverrule;
+  private final LongSupplier lastLoss;
   private Saved saved;
 
-  /** For the trail in that folder, as its voter starts. The site may be overruled at any time. */
-  public AuditFloor(Path trail, Supplier<Optional<String>> lastOverrule) throws IOException {
+  /**
+   * For the trail in that folder, as its voter starts. The site may be overruled, or learn of a
+   * loss, at any time.
+   */
+  public AuditFloor(Path trail, Supplier<Optional<String>> lastOverrule, LongSupplier lastLoss)
+      throws IOException {
     this.trail = trail;
     this.lastOverrule = lastOverrule;
+    this.lastLoss = lastLoss;
     saved = find(trail);
     tryToSave(saved);
   }
@@ -61,7 +67,12 @@ public final class AuditFloor implements LongSupplier {
   public synchronized long getAsLong() {
     Optional<String> news = lastOverrule.get().filter(id -> !id.equals(saved.overrule));
     if (news.isPresent()) {
-      saved = saved.raisedFor(news.get());
+      saved = saved.raisedFor(news.get(), saved.loss);
+      tryToSave(saved);
+    }
+    long loss = lastLoss.getAsLong();
+    if (loss != 0 && (saved.loss == null || saved.loss != loss)) {
+      saved = saved.raisedFor(saved.overrule, loss);
       tryToSave(saved);
     }
     return saved.floor;
@@ -106,7 +117,9 @@ public final class AuditFloor implements LongSupplier {
     Disk.createFolder(Disk.parent(trail));
     Original.write(
         fileOf(trail),
-        place -> Envelope.seal(FORMAT, 1, Json.write(new Saved(place, now.floor, now.overrule))));
+        place ->
+            Envelope.seal(
+                FORMAT, 1, Json.write(new Saved(place, now.floor, now.overrule, now.loss))));
   }
 
   private static Path fileOf(Path trail) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.crosscut.net.raft.FolderUse;
+import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.audit.AuditFloor;
@@ -78,7 +79,11 @@ public final class Auditor {
   private static AuditTrail open(Voter<?, ?, ?> voter, String name, int files, Duration leastAge)
       throws IOException {
     Path folder = voter.node().path("audit/" + name);
-    AuditFloor floor = new AuditFloor(folder, voter.log()::lastOverrule);
+    AuditFloor floor =
+        new AuditFloor(
+            folder,
+            voter.log()::lastOverrule,
+            () -> voter.served().map(SiteState::lossId).orElse(0L));
     return voter.node().own(new AuditTrail(folder, floor, FILE_BYTES, files, leastAge));
   }
 

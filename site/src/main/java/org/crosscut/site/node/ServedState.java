@@ -94,6 +94,11 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
     return Optional.ofNullable(served);
   }
 
+  /** The newest state that is not merely being replayed, whether or not its files are here. */
+  Optional<S> known() {
+    return caughtUp.getAsBoolean() ? Optional.of(logged.get()) : served();
+  }
+
   /** Waits until the latest logged clustering is served, unless nothing is served yet. */
   synchronized void awaitFiles(long deadlineMillis) throws InterruptedException {
     while (served().filter(state -> state.version() < logged.get().version()).isPresent()) {

@@ -279,6 +279,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return servedState.served();
   }
 
+  /** As {@link #state}, but never one that a replay of the log only passes through. */
+  public Optional<S> known() {
+    return servedState.known();
+  }
+
   public NewestServed newestServed() {
     return newestServed;
   }

@@ -23,6 +23,7 @@ class AuditFloorTest {
   @TempDir Path data;
   @TempDir Path otherDisk;
   private Optional<String> overrule = Optional.empty();
+  private long loss;
 
   @Test
   void aRestartLeavesNoGapAndNorDoesAnUpgrade() throws IOException {
@@ -70,6 +71,15 @@ class AuditFloorTest {
   }
 
   @Test
+  void norOneThatItsBankHasNoticed() throws IOException {
+    long place = loseALineInPlace();
+    loss = 7;
+    long next = runOn(data);
+    assertTrue(next > place + 1);
+    assertEquals(next + 1, runOn(data));
+  }
+
+  @Test
   @KnownBug("a disk that is rolled back in place, with no overrule, gives audit numbers again")
   void norAnyOtherSnapshot() throws IOException {
     long place = loseALineInPlace();
@@ -93,7 +103,8 @@ class AuditFloorTest {
 
   private AuditTrail open(Path disk) throws IOException {
     Path folder = disk.resolve(MAIN);
-    return new AuditTrail(folder, new AuditFloor(folder, () -> overrule), 9000, 4, Duration.ZERO);
+    return new AuditTrail(
+        folder, new AuditFloor(folder, () -> overrule, () -> loss), 9000, 4, Duration.ZERO);
   }
 
   /** Returns the new line's number, once the clock has ticked. */
