@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.crosscut.base.Levels;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LevelsTest {
   private static final int OLD = Levels.OFFERED.oldest();
 
-  @Test
-  void roundsWaitForEveryBankAndForAStandbyThatNobodyHears() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void roundsWaitForEveryBankAndForAStandbyThatNobodyHears(boolean keepsProposals) {
     Simulation world = StandbyTest.calm(Long.MAX_VALUE);
     SimulatedHub standby = world.hubs.getLast();
     world.hub.level = OLD + 1;
@@ -25,7 +27,7 @@ class LevelsTest {
       world.broken.add(Set.of(bank.site, standby.site));
     });
     world.time.runFor(1000);
-    world.banks.forEach(SimulatedSite::restart);
+    world.banks.forEach(bank -> bank.restart(keepsProposals));
     standby.level = OLD + 1;
     assertEquals(new CommonLevel(OLD, List.of(HubSite.STANDBY.site())), settled(world));
 

@@ -14,6 +14,7 @@ import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A whole site comes back with an old copy of its log, or with none. */
@@ -116,13 +117,13 @@ class RestoredDataTest {
 
   /** Its disks are the same as if they had been restored, so it needs one bank's word. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHubThatOnlyRestartedRefusesForTheTrueCause(boolean hearsABank) {
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aHubThatOnlyRestartedRefusesForTheTrueCause(boolean hearsABank, boolean keepsProposals) {
     Simulation world = Simulation.calm(each -> each.banks.size() == 3);
     world.hub.request();
     world.time.runFor(500);
     Arrays.fill(world.cutSince, hearsABank ? 1 : 0, 3, world.time.now());
-    world.hub.restart();
+    world.hub.restart(keepsProposals);
     world.time.runFor(14_000);
     assertNull(world.hub.state.current());
     assertEquals(hearsABank, world.hub.state.unconfirmed().isEmpty());
@@ -245,8 +246,9 @@ class RestoredDataTest {
     assertPublishes(world, 3);
   }
 
-  @Test
-  void aBankFromAfterThePublishedCutIsRefusedEachTimeThatItLacksWhatTheHubSaw() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBankFromAfterThePublishedCutIsRefusedEachTimeThatItLacksWhatTheHubSaw(boolean keepsProposals) {
     Simulation world = new Simulation(3);
     SimulatedBank bank = world.banks.getFirst();
     List<String> history = new ArrayList<>(List.of("backed up"));
@@ -268,7 +270,7 @@ class RestoredDataTest {
 
     bank.commit(new BankEvent.LossAccepted(0));
     assertPublishes(world, 4);
-    bank.restart();
+    bank.restart(keepsProposals);
     assertPublishes(world, 5);
   }
 
@@ -293,8 +295,9 @@ class RestoredDataTest {
     assertTrue(bank.state.unacceptedLoss().isPresent());
   }
 
-  @Test
-  void eachCopyOrOverruleStopsRoundsOnceThoughTheHubSawNothingThatIsLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachCopyOrOverruleStopsRoundsOnceThoughTheHubSawNothingThatIsLost(boolean keepsProposals) {
     Simulation world = witnessed(new ArrayList<>(List.of("all that the hub saw")));
     SimulatedBank bank = world.banks.getFirst();
     long round = 1;
@@ -304,7 +307,7 @@ class RestoredDataTest {
             new BankEvent.Doubted("first", null),
             new BankEvent.Doubted("second", "another copy"))) {
       bank.doubt = doubt;
-      bank.restart();
+      bank.restart(keepsProposals);
       world.time.runFor(3_000);
       world.hub.request();
       world.time.runFor(10_000);
@@ -312,7 +315,7 @@ class RestoredDataTest {
       assertEquals("bank0: " + detail, world.hub.state.ended().getLast().refusal());
       bank.commit(new BankEvent.LossAccepted(0));
       bank.doubt = new BankEvent.Doubted(doubt.overrule(), null);
-      bank.restart();
+      bank.restart(keepsProposals);
       assertPublishes(world, round += 2);
     }
   }

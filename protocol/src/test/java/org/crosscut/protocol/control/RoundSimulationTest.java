@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 import org.crosscut.protocol.Json;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** To replay one schedule, add {@code -Dsimulation.first=SEED -Dsimulation.count=1}. */
 class RoundSimulationTest {
@@ -64,8 +66,9 @@ class RoundSimulationTest {
     assertNull(world.hub.state.current());
   }
 
-  @Test
-  void theVerticesThatAllowedTheBytesOutliveEverySite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theVerticesThatAllowedTheBytesOutliveEverySite(boolean keepsProposals) {
     Simulation world = Simulation.calm(each -> each.vertices > 100 && each.banks.size() == 2);
     world.forgottenTopic = SimulatedSite.ROW_COUNT;
     world.hub.request();
@@ -73,8 +76,8 @@ class RoundSimulationTest {
       world.time.runFor(4_000);
       world.hub.loseLeader(0, 500);
     }
-    world.banks.forEach(SimulatedSite::restart);
-    world.hub.restart();
+    world.banks.forEach(bank -> bank.restart(keepsProposals));
+    world.hub.restart(keepsProposals);
     world.forgottenTopic = "";
     world.time.runFor(60_000);
     assertNull(world.hub.state.ended().getLast().refusal());

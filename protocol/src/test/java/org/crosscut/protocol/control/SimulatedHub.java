@@ -117,9 +117,9 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   }
 
   @Override
-  void restart() {
+  void restart(boolean keepsProposals) {
     restartedAfter = state.attempt().round();
-    super.restart();
+    super.restart(keepsProposals);
   }
 
   @Override

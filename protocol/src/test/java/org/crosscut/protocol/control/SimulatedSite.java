@@ -40,7 +40,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   final Set<String> lost = new HashSet<>();
 
   int piecesSupplied;
-  private int restores;
+  private int purges;
 
   SimulatedSite(Simulation world, int site, S empty) {
     this.world = world;
@@ -81,13 +81,13 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
   /** Every node stops, and the site comes back on other disks, with this state. */
   void restore(S backup) {
-    restores++;
     state = backup;
-    restart();
+    restart(false);
   }
 
-  /** Every node stops, and comes back on its own disk. What was proposed may yet take effect. */
-  void restart() {
+  /** Every node stops, and comes back on its own disk, which may have what was being proposed. */
+  void restart(boolean keepsProposals) {
+    if (!keepsProposals) purges++;
     leaders.clear();
     world.invariants.restored(site);
     standby = new Tally(_ -> Traffic.NONE);
@@ -288,13 +288,12 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     @Override
     public void propose(E event) {
-      int log = restores;
+      int log = purges;
       for (int copies = world.copies(); copies > 0; copies--) {
         time.after(
             world.delayMillis(10),
             () -> {
-              // No entry outlasts all of its site's processes and disks.
-              if (log == restores) commit(event);
+              if (log == purges) commit(event);
               tick();
             });
       }

@@ -10,13 +10,14 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Any site that has heard of what a bank then loses is enough to show the loss. */
 class WitnessesTest {
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noRoundIsPublishedIfOnlyAnotherBankOrTheStandbyHeardOfTheLoss(boolean standby) {
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void noRoundIsPublishedIfOnlyAnotherBankOrTheStandbyHeardOfTheLoss(boolean standby, boolean keepsProposals) {
     for (long seed = 0; seed < 30; seed++) {
       Simulation world = witnessed(new Simulation(seed, standby, Long.MAX_VALUE, 1, 0));
       world.runCalmly();
@@ -27,7 +28,7 @@ class WitnessesTest {
       // The evidence must outlast a tenure that never hears the hub.
       world.time.runFor(world.time.between(0, 8_000));
       if (standby) world.banks.forEach(each -> each.marks.clear());
-      bank.restart();
+      bank.restart(keepsProposals);
       world.cutSince[world.hub.site] = -1;
       world.hub.request();
       world.time.runFor(15_000);
@@ -36,13 +37,14 @@ class WitnessesTest {
     }
   }
 
-  @Test
-  void aLeaderThatHasNeverHeardTheHubHasWitnessesToo() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderThatHasNeverHeardTheHubHasWitnessesToo(boolean keepsProposals) {
     Simulation world = witnessed(new Simulation(1, false, Long.MAX_VALUE, 1, 0));
     world.runCalmly();
     SimulatedBank bank = world.banks.getFirst();
     world.cutSince[world.hub.site] = world.time.now();
-    bank.restart();
+    bank.restart(keepsProposals);
     saveAndRollBack(world, bank);
     world.cutSince[world.hub.site] = -1;
     world.time.runFor(5_000);
@@ -83,7 +85,7 @@ class WitnessesTest {
     history(bank).add("acknowledged");
     world.time.runFor(5_000);
     history(bank).removeLast();
-    bank.restart();
+    bank.restore(bank.state);
   }
 
   private static List<String> history(SimulatedBank bank) {
