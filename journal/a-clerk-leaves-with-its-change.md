@@ -22,4 +22,4 @@ The entries `Pledged` and `Bequeathed` are new at level 3.
 
 **Tests.** Five scenes in `FormerMembersTest`, which all failed before. The seeds' schedules have shifted, so the scenes are the evidence.
 
-The simulation dropped a site's proposed entries at a plain restart too. It now does so only when disks are lost.
+The simulation dropped a site's proposed entries at every plain restart. Its tests now restart both with and without them.

@@ -109,6 +109,8 @@ final class Delegate {
   Stance stance(List<Motion> motions, boolean seconded) {
     Long confirms = agenda.poll();
     if (confirms != null && (isLogging() || !sworn)) confirms = ABSTAINS;
+    // A pledge that stops a motion also ends its poll, and the hub would open one again and again.
+    boolean mayObject = !motions.isEmpty() && pledges != null && !pledges.isEmpty();
     return new Stance(
         circle.edition(),
         motions,
@@ -116,7 +118,7 @@ final class Delegate {
         confirms,
         seconded && !motions.isEmpty() ? true : null,
         effects.isUnrivalled() ? null : true,
-        confirms == null ? null : pledges);
+        confirms != null || mayObject ? pledges : null);
   }
 
   /** The last that the hub told, however long ago, unless the members have changed since. */

@@ -54,7 +54,7 @@ final class Stances {
         .filter(pledge -> pledge.isOpen(circle.members()));
   }
 
-  /** Empty if the bank names no poll, or its level has no pledges. */
+  /** Present if the bank names a poll, unless its level has no pledges. */
   Optional<List<Pledge>> pledgesOf(int bank) {
     return of(bank).map(heard -> heard.stance.pledges());
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirms the {@linkplain Agenda#poll poll} since which all this has been read from the log
  * @param seconded present if the other hub stands by with these members, on a log that is whole
  * @param rivalled present if a later leader of the bank may have logged more
- * @param pledges the log's, while it names a poll, from level 3 on
+ * @param pledges the log's, from level 3 on: while it names a poll, or has both these and motions
  */
 public record Stance(
     Membership.Edition edition,

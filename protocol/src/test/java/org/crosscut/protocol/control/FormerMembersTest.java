@@ -223,6 +223,22 @@ class FormerMembersTest {
   }
 
   @Test
+  void aLeaderThatNeverHeardThatClerkTellsOfTheWaitWithoutABreak() {
+    Scene scene = new Scene(3, 1);
+    scene.expel(1, 0, 2);
+    scene.until(() -> scene.admins.hasLeft(1));
+    scene.cut(0);
+    scene.hub.loseLeader(0, 1000);
+    scene.expel(0, 1, 2);
+    scene.pass(30);
+    for (int look = 0; look < 100; look++) {
+      scene.assertImpasse(scene.hub.site, "--without bank0");
+      scene.assertImpasse(2, "--without bank0");
+      scene.world.time.runFor(100);
+    }
+  }
+
+  @Test
   void aLeaverPassesOnWhatThatClerkMayHaveLogged() {
     Scene scene = new Scene(3, 1);
     scene.expel(1, 0, 2);
