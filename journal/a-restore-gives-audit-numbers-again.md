@@ -14,7 +14,11 @@ Then an overrule counted only at a start, and a tester of voters gave it to runn
 It follows a bank's last loss too, since a watermark can show a rollback that no operator has told of. A bank that has had a loss gets one gap for it after the upgrade.
 
 **What is left.** A snapshot that is rolled back in place looks, until an overrule or a watermark tells, like a restart, after which the numbers must go on without a gap. Leaping at every start would cover it, but a gap would then no longer tell of lost lines.
+Leaping only after a crash would miss a stopped voter's snapshot, and have every `kill -9` tell of a loss.
 
-**Cost.** A new voter cannot know that it never had a trail, so its numbers have 15 digits too. A read of the log may wait for a sync.
+**The collector as a witness.** It got 409 only until the trail had grown past its place, and then missed lines in silence. A voter now saves the highest number that it has told any reader, before it answers,
+and an `after` above that and the floor gets 409. A second collector is still misled if the first has read past its place by then.
 
-**Test.** `AuditFloorTest`, which has what is left as a known bug, and `AuditTrailTest`.
+**Cost.** A new voter cannot know that it never had a trail, so its numbers have 15 digits too. A read of the log may wait for a sync, and for a small file's.
+
+**Test.** `AuditFloorTest`, which has what is left as a known bug, `AuditTrailTest` and `AuditTest`.

@@ -61,6 +61,18 @@ class AuditTest {
   }
 
   @Test
+  void aPlaceOfWhichNoReaderWasToldIsTakenForOneFromBeforeARollback() {
+    Caller bank = cluster.at("bank0");
+    long told = bank.json("/v1/audit?limit=0").path("last").asLong();
+    bank.get(LATEST + "/accounts/007");
+    bank.get(LATEST + "/accounts/007");
+    bank.expect(409, "/v1/audit?after=" + (told + 1));
+    bank.expect(409, "/v1/audit?after=" + (told + 1));
+    bank.expect(200, "/v1/audit?after=" + told);
+    bank.expect(200, "/v1/audit?after=" + (told + 1));
+  }
+
+  @Test
   void noRouteChangesASiteWhoseAuditLogFails() throws IOException {
     Caller bank = cluster.at("bank0");
     String pinned = "/v1/cases/" + Published.CASE;

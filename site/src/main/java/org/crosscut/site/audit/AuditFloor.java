@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * have given numbers that it no longer has, and a collector would miss new lines under those. So
  * its floor is taken from the clock, which no trail outruns.
  *
+ * <p>A disk that is rolled back in place looks like one that was restarted. Only a collector can
+ * show it, by asking for the lines after one of which no reader was told.
+ *
  * <pre>
  * TRAIL.floor   Envelope("crosscut.audit-floor", 1, Saved as JSON), an {@link Original}
  * </pre>
@@ -31,24 +35,44 @@ public final class AuditFloor implements LongSupplier {
   /** More than any trail takes for long, and few enough for JSON's readers to count exactly. */
   private static final long LINES_A_MILLISECOND = 100;
 
-  /** {@code overrule} and {@code loss} are the ids of the last ones that the floor allows for. */
-  private record Saved(String place, long floor, @Nullable String overrule, @Nullable Long loss) {
-    static final Saved NONE = new Saved("", 0, null, null);
+  /**
+   * {@code overrule} and {@code loss} are the ids of the last ones that the floor allows for.
+   *
+   * @param told no reader has had a higher number, unless it is under the floor. Absent if an
+   *     earlier build has served lines.
+   */
+  private record Saved(
+      String place,
+      long floor,
+      @Nullable String overrule,
+      @Nullable Long loss,
+      @Nullable Long told) {
+    static final Saved NONE = new Saved("", 0, null, null, null);
 
     Saved raised() {
       return raisedFor(overrule, loss);
     }
 
     Saved raisedFor(@Nullable String id, @Nullable Long lossId) {
-      return new Saved(
-          place, Math.max(floor, System.currentTimeMillis() * LINES_A_MILLISECOND), id, lossId);
+      long higher = Math.max(floor, System.currentTimeMillis() * LINES_A_MILLISECOND);
+      return new Saved(place, higher, id, lossId, told == null ? 0 : told);
+    }
+
+    Saved telling(long number) {
+      return told != null && told >= number
+          ? this
+          : new Saved(place, floor, overrule, loss, number);
+    }
+
+    Saved at(String newPlace) {
+      return new Saved(newPlace, floor, overrule, loss, told);
     }
   }
 
   private final Path trail;
   private final Supplier<Optional<String>> lastOverrule;
   private final LongSupplier lastLoss;
-  private Saved saved;
+  private volatile Saved saved;
 
   /**
    * For the trail in that folder, as its voter starts. The site may be overruled, or learn of a
@@ -64,18 +88,36 @@ public final class AuditFloor implements LongSupplier {
   }
 
   @Override
-  public synchronized long getAsLong() {
-    Optional<String> news = lastOverrule.get().filter(id -> !id.equals(saved.overrule));
-    if (news.isPresent()) {
-      saved = saved.raisedFor(news.get(), saved.loss);
-      tryToSave(saved);
-    }
-    long loss = lastLoss.getAsLong();
-    if (loss != 0 && (saved.loss == null || saved.loss != loss)) {
-      saved = saved.raisedFor(saved.overrule, loss);
-      tryToSave(saved);
-    }
+  public long getAsLong() {
+    lastOverrule
+        .get()
+        .ifPresent(
+            id -> update(now -> id.equals(now.overrule) ? now : now.raisedFor(id, now.loss)));
+    Long loss = lastLoss.getAsLong();
+    if (loss != 0) update(now -> loss.equals(now.loss) ? now : now.raisedFor(now.overrule, loss));
     return saved.floor;
+  }
+
+  /** Comes before a reader is given any number up to this one. */
+  public void noteTold(long number) {
+    update(now -> now.telling(number));
+  }
+
+  /** If not, a reader that has this number has it from lines that the disk has lost. */
+  public boolean mayHaveTold(long number) {
+    Saved now = saved;
+    return now.told == null || number <= Math.max(now.told, now.floor);
+  }
+
+  /** With nothing to change, this waits for no other thread's write. */
+  private void update(UnaryOperator<Saved> change) {
+    Saved before = saved;
+    if (change.apply(before).equals(before)) return;
+    synchronized (this) {
+      Saved next = change.apply(saved);
+      tryToSave(next);
+      saved = next;
+    }
   }
 
   /** A voter with a full disk must still run. Its next start then raises the floor again. */
@@ -115,11 +157,7 @@ public final class AuditFloor implements LongSupplier {
 
   private static void save(Path trail, Saved now) throws IOException {
     Disk.createFolder(Disk.parent(trail));
-    Original.write(
-        fileOf(trail),
-        place ->
-            Envelope.seal(
-                FORMAT, 1, Json.write(new Saved(place, now.floor, now.overrule, now.loss))));
+    Original.write(fileOf(trail), place -> Envelope.seal(FORMAT, 1, Json.write(now.at(place))));
   }
 
   private static Path fileOf(Path trail) {

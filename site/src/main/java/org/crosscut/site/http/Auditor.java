@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.crosscut.net.raft.FolderUse;
@@ -57,6 +59,7 @@ public final class Auditor {
   private record Page(String node, long last, int damaged, List<Row> entries) {}
 
   private final String nodeName;
+  private final Map<String, AuditFloor> floors = new HashMap<>();
   private final AuditTrail main;
   private final AuditTrail anonymous;
   private final SiteLevel level;
@@ -76,7 +79,7 @@ public final class Auditor {
     failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
   }
 
-  private static AuditTrail open(Voter<?, ?, ?> voter, String name, int files, Duration leastAge)
+  private AuditTrail open(Voter<?, ?, ?> voter, String name, int files, Duration leastAge)
       throws IOException {
     Path folder = voter.node().path("audit/" + name);
     AuditFloor floor =
@@ -84,6 +87,7 @@ public final class Auditor {
             folder,
             voter.log()::lastOverrule,
             () -> voter.served().map(SiteState::lossId).orElse(0L));
+    floors.put(name, floor);
     return voter.node().own(new AuditTrail(folder, floor, FILE_BYTES, files, leastAge));
   }
 
@@ -187,12 +191,14 @@ public final class Auditor {
     } catch (IOException e) {
       throw new ApiError(503, "this node cannot read its audit log: " + e.getMessage());
     }
-    if (after > trail.highestNumber()) {
+    AuditFloor floor = Objects.requireNonNull(floors.get(name));
+    if (after > trail.highestNumber() || !floor.mayHaveTold(after)) {
       throw new ApiError(
           409,
-          "this trail ends at %d. If you have had later lines, its disk was replaced: read it again from 0"
-              .formatted(excerpt.last()));
+          "this trail has given no reader line %d. If you have had it, the disk was replaced or rolled back: read the trail again from 0"
+              .formatted(after));
     }
+    floor.noteTold(excerpt.last());
     List<Row> rows =
         excerpt.lines().stream().map(line -> new Row(line.number(), line.entry())).toList();
     Api.page(request, rows.size(), new Page(nodeName, excerpt.last(), excerpt.damaged(), rows));

@@ -1,11 +1,13 @@
 package org.crosscut.site.audit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -86,6 +88,32 @@ class AuditFloorTest {
     assertTrue(runOn(data) > place);
   }
 
+  @Test
+  void itsCollectorShowsThatThoughTheTrailHasGrownPastItsPlace() throws IOException {
+    long first = runOn(data);
+    floorOn(data).noteTold(first);
+    Path file = data.resolve(MAIN + ".floor");
+    Path snapshot = Files.createLink(otherDisk.resolve("floor"), file);
+    long place = loseALineInPlace();
+    floorOn(data).noteTold(place);
+    assertTrue(floorOn(data).mayHaveTold(place));
+
+    Files.move(snapshot, file, StandardCopyOption.REPLACE_EXISTING);
+    runOn(data);
+    assertEquals(place + 1, runOn(data));
+    assertFalse(floorOn(data).mayHaveTold(place));
+    assertTrue(floorOn(data).mayHaveTold(first));
+  }
+
+  @Test
+  void aCollectorKeepsItsPlaceThroughAnUpgradeAndARestore() throws IOException {
+    long place = runOn(data);
+    Files.delete(data.resolve(MAIN + ".floor"));
+    assertTrue(floorOn(data).mayHaveTold(place));
+    AuditFloor.raise(data);
+    assertTrue(floorOn(data).mayHaveTold(place));
+  }
+
   private long loseALineInPlace() throws IOException {
     runOn(data);
     Path file = Disk.list(data.resolve(MAIN)).getLast();
@@ -102,9 +130,11 @@ class AuditFloorTest {
   }
 
   private AuditTrail open(Path disk) throws IOException {
-    Path folder = disk.resolve(MAIN);
-    return new AuditTrail(
-        folder, new AuditFloor(folder, () -> overrule, () -> loss), 9000, 4, Duration.ZERO);
+    return new AuditTrail(disk.resolve(MAIN), floorOn(disk), 9000, 4, Duration.ZERO);
+  }
+
+  private AuditFloor floorOn(Path disk) throws IOException {
+    return new AuditFloor(disk.resolve(MAIN), () -> overrule, () -> loss);
   }
 
   /** Returns the new line's number, once the clock has ticked. */
