@@ -7,7 +7,8 @@
 **Fix.** A hub leaves its card at each member that does not call. A bank that has left now answers a card with its list of members, so it need not call for ever.
 A hub with an offer that no member is left to take up gives that round an unknown ending, and can then log them.
 
-**What stays.** If those banks are all stopped, no running site has a key that the hub has reason to trust. It is made again from today's list, as the runbook says. While the simulation did that, it showed four bugs.
+**What stays.** If those banks are all stopped, no running site has a key that the hub has reason to trust. Having `leave` put today's banks into the hub's settings was rejected on paper: a data folder is tied to the list with which it began, so a sound hub could not start again.
+It is made again from today's list, as the runbook says. While the simulation did that, it showed four bugs.
 
 | Bug | Fix |
 |---|---|

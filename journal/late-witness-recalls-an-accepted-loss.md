@@ -12,4 +12,4 @@ My first version used the newest leap, and a reviewer showed that this could lea
 ## A replay recalled it too
 
 A voter that is catching up passes through the entries between a loss and its acceptance, and showed `lost_data` meanwhile. That trouble now goes by a state that has caught up.
-No test shows it: a voter that was started alone, on a log that ends before the acceptance, showed no trouble before the fix either.
+The test is `ServedStateTest`.

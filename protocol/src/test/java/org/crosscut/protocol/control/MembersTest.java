@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.members.Contact;
 import org.crosscut.protocol.members.Motion;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,16 @@ class MembersTest {
     assertEquals(List.of(0, 1, 2, 3), world.members().numbers());
     assertFalse(world.banks.getLast().stale());
     publish(world, 3);
+  }
+
+  @Test
+  @KnownBug("only its certificate can tell the members a newcomer's own number, and it may not")
+  void aNewcomerJoinsUnderNoNumberButItsOwn() {
+    Scene scene = new Scene(3, 1);
+    Motion outOfTurn = new Motion(3, "bank4", Admins.admit(4).contact());
+    IntStream.range(0, 3).forEach(bank -> scene.admins.move(bank, outOfTurn));
+    scene.pass(30);
+    scene.assertMembers(0, 1, 2);
   }
 
   @Test

@@ -248,7 +248,8 @@ class RestoredDataTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBankFromAfterThePublishedCutIsRefusedEachTimeThatItLacksWhatTheHubSaw(boolean keepsProposals) {
+  void aBankFromAfterThePublishedCutIsRefusedEachTimeThatItLacksWhatTheHubSaw(
+      boolean keepsProposals) {
     Simulation world = new Simulation(3);
     SimulatedBank bank = world.banks.getFirst();
     List<String> history = new ArrayList<>(List.of("backed up"));

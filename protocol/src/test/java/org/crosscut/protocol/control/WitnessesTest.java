@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WitnessesTest {
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void noRoundIsPublishedIfOnlyAnotherBankOrTheStandbyHeardOfTheLoss(boolean standby, boolean keepsProposals) {
+  void noRoundIsPublishedIfOnlyAnotherBankOrTheStandbyHeardOfTheLoss(
+      boolean standby, boolean keepsProposals) {
     for (long seed = 0; seed < 30; seed++) {
       Simulation world = witnessed(new Simulation(seed, standby, Long.MAX_VALUE, 1, 0));
       world.runCalmly();
