@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,7 +37,7 @@ class ExertionTest {
 
   @Test
   void aStarvedThreadComputes() {
-    assertTrue(look() || look() || look());
+    assertTrue(IntStream.range(0, 3).anyMatch(_ -> look()));
   }
 
   private boolean look() {
