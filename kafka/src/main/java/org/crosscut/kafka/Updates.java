@@ -89,12 +89,19 @@ final class Updates {
     if (image == null || image.facts() == null) return;
     Facts facts = image.facts();
     if (facts.change() != Change.UPDATE && facts.change() != Change.OLD_IMAGE) {
+      if (facts.change() != Change.DELETE) forget(item, image, facts);
       overwrites.see(item);
       return;
     }
     pairInOneVersion(item, image, facts, unsaved);
     if (facts.version() != Facts.NO_VERSION && item.problem == null)
       pairAcrossVersions(item, image, facts, unsaved);
+  }
+
+  /** A row that starts anew has nothing to do with its name's earlier images. */
+  private void forget(Item item, Judged row, Facts facts) {
+    var names = open.get(new Key(facts.id(), facts.version()), item.record.offset());
+    if (names != null) names.remove(row.name());
   }
 
   private void pairAcrossVersions(Item item, Judged image, Facts facts, List<Item> unsaved) {

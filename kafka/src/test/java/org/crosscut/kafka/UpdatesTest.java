@@ -102,6 +102,16 @@ class UpdatesTest {
   }
 
   @Test
+  void aRowThatIsInsertedAgainMayThenChangeItsSign() {
+    List<List<String>> commits = new ArrayList<>();
+    for (String step : "100,3 110,4 110,1 120,2 120,3 -120,4".split(" ")) {
+      String fields = "'tx_id':'t','amount':" + step.replace(",", ",'__$operation':");
+      commits.add(List.of(json(fields)));
+    }
+    assertEquals(Set.of(-120), apply(Set.of(100), commits, new Random(3)));
+  }
+
+  @Test
   void aRowWhoseSignChangesNeverStandsTwice() {
     Random random = new Random(2);
     for (int round = 0; round < 1000; round++) {

@@ -147,6 +147,7 @@ final class GuardedById extends ById {
   private boolean isOfSibling(Known paid, Transfer row) {
     if (row.payment || !row.hasAliases()) return false;
     return (row.has(Alias.IMAGE) && !hasPayer(paid, row))
+        || (row.has(Alias.YIELDS) && row.version == paid.version())
         || (siblings.deletesUnpaid(row) && renames.awaitsLike(row))
         || siblings.deletesOverwritten(row, batch.sender().correct());
   }

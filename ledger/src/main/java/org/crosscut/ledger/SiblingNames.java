@@ -51,6 +51,8 @@ final class SiblingNames {
     } else if (order.by() == FeedOrder.By.NET && !hasVersion) {
       addRowId(row, cells);
       if (deletes && row.role == Role.FROM_OUTSIDER) row.set(Alias.IMAGE, 0, 0);
+    } else if (order.isNetOfCommits() && deletes) {
+      row.set(Alias.YIELDS, 0, 0);
     }
   }
 

@@ -106,7 +106,10 @@ final class Transfer {
     SOURCE(15),
 
     /** Of an update: its {@link #ANY_DAY} with the other sign. */
-    OTHER_SIGN_ANY_DAY(16);
+    OTHER_SIGN_ANY_DAY(16),
+
+    /** No name. It says that a delete yields to a payment of its own version, which is a commit. */
+    YIELDS(17);
 
     private final int code;
 

@@ -35,7 +35,7 @@ final class CheckedFile implements AutoCloseable {
   private final List<Content> contents = new ArrayList<>();
   private final Set<Integer> days = new HashSet<>();
   private final long[] rowsWithBank;
-  private final long[] onJoining;
+  private final long[] beyondDigest;
   private final long[] withoutBanks;
   private final boolean[] paidByOthers;
   private InputFile.@Nullable Summary summary;
@@ -49,7 +49,8 @@ final class CheckedFile implements AutoCloseable {
    * @param rows how many of each {@link Kind}
    * @param digest of all, in any order
    * @param ownedDigest of the owned ones
-   * @param lastingDigest of all and of their standing, as if every bank were a member
+   * @param lastingDigest of all, of their standing and of their events, as if every bank were a
+   *     member
    * @param withoutBanks see {@link Settlement.Line#withoutBanks}
    * @param days their booking days
    */
@@ -91,7 +92,7 @@ final class CheckedFile implements AutoCloseable {
               });
     }
     rowsWithBank = new long[banks.size()];
-    onJoining = new long[banks.size()];
+    beyondDigest = new long[banks.size()];
     withoutBanks = new long[banks.size()];
     paidByOthers = new boolean[banks.size()];
   }
@@ -147,13 +148,13 @@ final class CheckedFile implements AutoCloseable {
       paidByOthers[payee] |= payer != Transfer.OUTSIDER;
     }
     rows++;
-    digestOfRows += row.digest + row.onJoining;
+    digestOfRows += row.digest + row.onJoining + row.event;
   }
 
   private void spool(int bank, Settlement.Line row, Kind kind) {
     spools[bank].add(row, kind, bank != row.fromBank && input.owns(row.fromBank));
     rowsWithBank[bank]++;
-    onJoining[bank] += row.onJoining;
+    beyondDigest[bank] += row.onJoining + row.event;
     withoutBanks[bank] += row.withoutBanks;
   }
 
@@ -185,7 +186,7 @@ final class CheckedFile implements AutoCloseable {
         Arrays.stream(counts).boxed().toList(),
         digest,
         ownedDigest,
-        digest + unpaid + onJoining[bank],
+        digest + unpaid + beyondDigest[bank],
         withoutBanks[bank],
         booked);
   }

@@ -53,6 +53,9 @@ public final class Settlement implements AutoCloseable {
     /** What the digest would gain if the row's non-member joined; 0 if it has none, or an id. */
     public long onJoining;
 
+    /** Of an update or a delete: what tells it from another change with the same effect; or 0. */
+    public long event;
+
     /** Of a row with an id: a digest of all but its banks, whose names a join may change; or 0. */
     public long withoutBanks;
   }
@@ -276,7 +279,8 @@ public final class Settlement implements AutoCloseable {
     }
     if (lines != null) {
       shown.onJoining = 0;
-      shown.withoutBanks = name == null ? 0 : withoutBanks(row);
+      shown.event = facts.corrects() ? eventOf(facts) : 0;
+      shown.withoutBanks = name == null ? 0 : withoutBanks(row) + shown.event;
       if (transfer.isOutside()) {
         ends = form.addEnds(transfer, row.outsider());
         text.add(written.isEmpty() ? row.written() : written);
@@ -290,6 +294,13 @@ public final class Settlement implements AutoCloseable {
       lines.accept(
           show(transfer.fromBank(), transfer.toBank(), text.bytes, 0, text.length - 1, both));
     }
+  }
+
+  private long eventOf(Facts facts) {
+    boolean deletes = facts.change() == Change.DELETE;
+    if (facts.position() == null && facts.unpaid() == 0 && !deletes) return 0;
+    cells.clear().add(facts.id()).add(String.valueOf(facts.position())).add(deletes ? "d" : "");
+    return cells.digest(facts.unpaid())[0];
   }
 
   private long withoutBanks(Posting row) {
@@ -309,6 +320,7 @@ public final class Settlement implements AutoCloseable {
     }
     if (lines == null) return;
     shown.trace = true;
+    shown.event = 0;
     shown.withoutBanks = 0;
     for (Posting trace : traces) {
       byte[] bytes = form.textOf(trace).getBytes(UTF_8);

@@ -183,6 +183,42 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
+  void aRowMayBeRenamedAfterAnUpdateThatKeptItsVersion() {
+    String old = row(100, "T", "1,3");
+    load(
+        file(
+            WITH_IDS + ",version,__$operation",
+            row(100, "T", "1,2"),
+            old,
+            row(100, "T", "1,4"),
+            old,
+            "b,y,a,x,90,2027-03-01,T,2,4"));
+    assertSaved(1, "90");
+  }
+
+  @Test
+  void oneBatchMayUpdateAPaymentAndItsRefundWithVersionsOfTheirOwn() {
+    String columns = WITH_IDS + ",version,row_kind";
+    post(columns, row(100, "T", "2,+I"), row(-30, "T", "1,+I"));
+    post(
+        columns,
+        row(100, "T", "2,-U"),
+        row(110, "T", "3,+U"),
+        row(-30, "T", "1,-U"),
+        row(-20, "T", "2,+U"));
+    assertSaved(2, "90");
+  }
+
+  @Test
+  void aCommitsDeleteYieldsToItsInsertInAnEarlierBatch() {
+    post(DELTA, row(1, "T", "insert,2"));
+    post(DELTA, row(1, "T", "delete,2"));
+    assertSaved(1, "1");
+    post(DELTA, row(1, "T", "delete,3"));
+    assertSaved(0, "0");
+  }
+
+  @Test
   void aLaterCommitsUpdateOfARefundLeavesItsPayment() {
     load(file(DELTA, row(100, "T", "insert,1"), row(-30, "T", "insert,1")));
     String[] rows = {

@@ -75,6 +75,19 @@ class OlderChangesTest extends Loading {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'pending,u, booked,u, cancelled,u,', 0",
+    "'cancelled,u, booked,u, booked,d,', 0",
+    "'booked,u,1 failed,u,2 booked,u,3', 100"
+  })
+  void aNewFileMayHaveTheEffectOfAnOlderOne(String steps, long amount) {
+    for (String step : steps.split(" ")) {
+      load(file(",transaction_id,status,op,__lsn", "a,1,a,2,100,T," + step));
+    }
+    assertEquals(amount, banks.amount().longValueExact());
+  }
+
   @Test
   void itHasItsPlaceThoughItChangedNothing() {
     String columns = ",op,transaction_id";

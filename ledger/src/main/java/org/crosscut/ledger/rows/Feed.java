@@ -43,13 +43,15 @@ final class Feed {
 
   private final Set<Image> staying = new HashSet<>();
   private final Set<Image> deleted = new HashSet<>();
-  private final Set<String> updated = new HashSet<>();
+  private final Set<Key> updated = new HashSet<>();
   private final Map<Image, Long> oldImages = new LinkedHashMap<>();
   private final Map<String, List<Versioned>> imagesById = new LinkedHashMap<>();
   private final Map<Image, BigInteger> commitsOfInserts = new HashMap<>();
 
+  private record Key(long version, String id) {}
+
   /** A row of a batch: its version and id, and the rest of its name. */
-  private record Image(String key, String name) {}
+  private record Image(Key key, String name) {}
 
   private record Versioned(String name, long version, String amount, boolean isOld, long line) {}
 
@@ -161,7 +163,7 @@ final class Feed {
     BigInteger commit = facts.position();
     if (change == Change.NONE
         || (change == Change.INSERT && !isNet && commit == null && deleted.isEmpty())) return facts;
-    Image image = new Image(facts.version() + " " + facts.id(), name.get());
+    Image image = new Image(new Key(facts.version(), facts.id()), name.get());
     boolean isOld = change == Change.OLD_IMAGE;
     if ((isOld || change == Change.UPDATE) && facts.version() != Facts.NO_VERSION) {
       imagesById
@@ -217,10 +219,19 @@ final class Feed {
     if (!lines.isEmpty()) throw renamedAt(lines.getFirst());
   }
 
+  /** A row's own version may be that which its refund's update has just reached. */
+  private boolean isUpdatedLater(Image old) {
+    return old.key.version != Facts.NO_VERSION
+        && imagesById.getOrDefault(old.key.id, List.of()).stream()
+            .anyMatch(each ->
+                !each.isOld && each.name.equals(old.name) && each.version > old.key.version);
+  }
+
   /** After the last row. */
   void finish() {
     oldImages.forEach((old, line) -> {
-      if (updated.contains(old.key) && !staying.contains(old)) throw renamedAt(line);
+      if (updated.contains(old.key) && !staying.contains(old) && !isUpdatedLater(old))
+        throw renamedAt(line);
     });
     imagesById.values().forEach(Feed::requireSameNames);
     for (Suspect suspect : suspects) {

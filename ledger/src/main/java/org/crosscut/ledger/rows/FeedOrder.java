@@ -68,6 +68,7 @@ public final class FeedOrder {
   /** Whether the version is plainly the table's own, which an old image carries unchanged. */
   final boolean hasRowVersions;
 
+  private final boolean byCommit;
   private final Times times;
 
   public FeedOrder(Layout layout) {
@@ -86,7 +87,7 @@ public final class FeedOrder {
     rowId = IntStream.of(layout.unusedNamed(ROW_ID::equals)).findFirst().orElse(Layout.ABSENT);
     isHex = nameOf(field).equals("startlsn");
     hasRowVersions = OF_THE_ROW.test(nameOf(layout.field(Column.VERSION)));
-    boolean byCommit = COMMITS.contains(nameOf(layout.field(Column.VERSION)));
+    byCommit = COMMITS.contains(nameOf(layout.field(Column.VERSION)));
     boolean isDelta =
         operations.contains("changetype")
             && (byCommit || layout.header().stream().anyMatch("_change_type"::equalsIgnoreCase));
@@ -107,6 +108,11 @@ public final class FeedOrder {
 
   public By by() {
     return by;
+  }
+
+  /** Whether a version is a commit's, and all rows of one version are its net effect. */
+  public boolean isNetOfCommits() {
+    return by == By.NET && byCommit;
   }
 
   /** The column that may be declared as the version. */

@@ -24,6 +24,12 @@ public final class RowVersions<N, T> {
     /** The names whose old image may be the last of their row. */
     final Set<N> ending = new HashSet<>(2);
 
+    /** The names whose new image has followed their old one. */
+    final Set<N> answered = new HashSet<>(2);
+
+    /** Those of them that have had an old image since: a second update's, or one sent again. */
+    final Set<N> reopened = new HashSet<>(2);
+
     int unanswered() {
       return old.size() - updated.size();
     }
@@ -37,13 +43,17 @@ public final class RowVersions<N, T> {
     if (version == Facts.NO_VERSION) return;
     Images images = at(version);
     images.old.put(name, image);
+    if (images.answered.contains(name)) images.reopened.add(name);
     if (images.updated.getOrDefault(name, content).equals(content)) images.ending.add(name);
   }
 
   public void addNew(N name, long version, Object content) {
     if (version == Facts.NO_VERSION) return;
-    at(version).updated.put(name, content);
-    at(version).ending.remove(name);
+    Images images = at(version);
+    images.updated.put(name, content);
+    images.ending.remove(name);
+    images.reopened.remove(name);
+    if (images.old.containsKey(name)) images.answered.add(name);
   }
 
   private Images at(long version) {
@@ -60,16 +70,19 @@ public final class RowVersions<N, T> {
   public List<T> takeRenamed() {
     int unanswered =
         unansweredBefore + byVersion.values().stream().mapToInt(Images::unanswered).sum();
+    int unansweredLater = 0;
     Set<N> later = new HashSet<>();
     List<T> renamed = new ArrayList<>();
     for (Images images : byVersion.reversed().values()) {
-      if (unanswered > 0 && !later.isEmpty()) {
-        images.old.forEach((name, image) -> {
-          if (!later.contains(name) && images.ending.remove(name)) renamed.add(image);
-        });
-      }
+      boolean isOpen = unanswered > 0 && !later.isEmpty();
+      boolean hasSpareUpdate = unansweredLater < 0;
+      images.old.forEach((name, image) -> {
+        boolean mayBeGone = isOpen || (hasSpareUpdate && images.reopened.contains(name));
+        if (mayBeGone && !later.contains(name) && images.ending.remove(name)) renamed.add(image);
+      });
       later.addAll(images.updated.keySet());
       unanswered -= images.unanswered();
+      unansweredLater += images.unanswered();
     }
     return renamed;
   }
