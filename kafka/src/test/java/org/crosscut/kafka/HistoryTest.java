@@ -193,6 +193,15 @@ class HistoryTest extends OnABroker {
   }
 
   @Test
+  @KnownBug("with no commit behind it, a letter of release 0.5 may be another bank's")
+  void aLetterHoldsThoughTheEarlierReleaseWasKilledAfterWritingIt() {
+    Command command = new Command(scene, "killed", 1);
+    sendWithLetter(command, _ -> "killed-0@0", "");
+    command.once();
+    assertEquals(before, scene.books());
+  }
+
+  @Test
   void noBatchIsSavedByMembersThatItsTrailWouldNotNote() {
     FeedSettings settings = new Command(scene, "joining", 1).settings();
     Bank bank = new Bank(scene.bank(), settings.reading());

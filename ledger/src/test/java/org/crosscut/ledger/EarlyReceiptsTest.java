@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,25 @@ class EarlyReceiptsTest extends OneBank {
       String right = ids("ZZ,right,a,q,3,," + id);
       assertRefused("renamed", () -> bank.post(right, CORRECT));
     }
+  }
+
+  @Test
+  @KnownBug("with ids by account, the old name is a digest of an account that is not kept")
+  void aCorrectedPayerIsRefusedWithIdsByAccountToo() {
+    bank.intake.declare("default", "{\"id_scope\": [\"account\"], \"outsiders\": true}");
+    bank.post(ids("ZZ,wrong,a,q,3,@0,1"));
+    bank.mayGuard = true;
+    assertRefused("renamed", () -> bank.post(ids("ZZ,right,a,q,3,@0,1"), CORRECT));
+  }
+
+  @Test
+  @KnownBug("below level 3 a bank does not number files with updates")
+  void aFileWithUpdatesFromBeforeTheGuardsKeepsLaterChanges() {
+    String monday = changes("a,x,b,y,5,@0,1,,update");
+    bank.postFile("monday", monday, "File-Updates", "true");
+    bank.mayGuard = true;
+    bank.post(changes("a,x,b,y,7,@0,1,,update"));
+    assertCounts("skipped 1", bank.postFile("monday", monday, "File-Updates", "true"));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -269,6 +270,30 @@ class OtherNamesTest extends OneBank {
     bank.post(rows, "Load", "s 0 0");
     bank.seat(Replica.BANKS, Set.of(2));
     assertCounts("owned 1", bank.post(rows, "Load", "s 0 0"));
+  }
+
+  @Test
+  @KnownBug("an update that comes before its insert looks like a change of the last order's day")
+  void aRecurringIdsVersionsMayComeInAnyOrder() {
+    declareScope("day");
+    bank.post(changes("a,x,b,y,5,@0,1,1,insert"));
+    assertDoesNotThrow(() -> bank.post(changes("a,x,b,y,5,@1,1,2,update")));
+  }
+
+  @Test
+  @KnownBug("it looks like a change of the owned row's payer and amount")
+  void aMirrorsUpdateWithNoInsertMayHaveAnOwnedRowsId() {
+    bank.post(changes("a,x,a,y,5,@0,1,,insert"));
+    assertDoesNotThrow(() -> bank.post(changes("b,z,a,y,7,@0,1,,update")));
+  }
+
+  @Test
+  @KnownBug("a restored bank does not know who was a member when a batch first came")
+  void aLostBatchIsReplayedByTheMembersOfItsTime() {
+    bank.seat(WITH_D, Set.of(2));
+    Terms replay = Replica.terms(OUTSIDERS).during(new Recovery(Recovery.Turn.IN_ORDER, false));
+    byte[] lost = csv("", "a,x,c,y,5", "a,x,c,z,5", "a,x,d,y,5").getBytes(UTF_8);
+    assertCounts("owned 2 outside 1", bank.intake.submit("lost", lost, replay));
   }
 
   private static String events(String... rows) {

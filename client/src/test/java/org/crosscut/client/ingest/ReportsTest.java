@@ -27,12 +27,14 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** ISO 20022 messages that speak of the same payments, in one load or in several. */
 class ReportsTest extends Loading {
+  private static final String BY_IBANS = NAMES + " --iban-banks NLABNA=b,DE37040044=a";
   private static final String IBAN = "DE89370400440532013000";
   private static final String UETR = in("UETR", "u");
 
@@ -203,20 +205,32 @@ class ReportsTest extends Loading {
       for (boolean hasAgents : List.of(true, false)) {
         String refs = in("UETR", "u" + ++way);
         String back = hasAgents ? parties : parties.replaceFirst("<RltdAgts>.*", "");
-        List<String> both =
-            Stream.of(
-                    entry(1, "P" + way, -3, detail(refs, X_TO_Y)),
-                    entry(2, "R" + way, 2, detail(refs, back, RETURN)))
-                .map(entry -> entry.replace(in("Othr/Id", "x"), in("IBAN", IBAN)))
-                .map(entry -> entry.replace(in("Othr/Id", "y"), in("IBAN", "NL91ABNA0417164300")))
-                .map(entry -> camt(String.valueOf(entry.hashCode()), entry))
-                .toList();
-        String options = NAMES + " --iban-banks NLABNA=b,DE37040044=a";
-        load(messages(both.get(0)), options);
-        load(hasAgents ? messages(both.get(1)) : messages(both.get(0), both.get(1)), options);
+        List<String> both = paidAndReturned(way, refs, back);
+        load(messages(both.get(0)), BY_IBANS);
+        load(hasAgents ? messages(both.get(1)) : messages(both.get(0), both.get(1)), BY_IBANS);
         assertEquals(Map.of("x,b,NL91ABNA0417164300", new BigDecimal(way)), banks.pairs(0));
       }
     }
+  }
+
+  @Test
+  @KnownBug("neither the banks nor the input show which party is the account itself")
+  void alsoIfItNamesNoBanksAndComesAlone() throws IOException {
+    String back = Y_TO_X.replaceFirst("<RltdAgts>.*", "");
+    for (String statement : paidAndReturned(1, in("UETR", "u"), back)) {
+      load(messages(statement), BY_IBANS);
+    }
+    assertEquals(Map.of("x,b,NL91ABNA0417164300", BigDecimal.ONE), banks.pairs(0));
+  }
+
+  private static List<String> paidAndReturned(int id, String refs, String back) {
+    return Stream.of(
+            entry(1, "P" + id, -3, detail(refs, X_TO_Y)),
+            entry(2, "R" + id, 2, detail(refs, back, RETURN)))
+        .map(entry -> entry.replace(in("Othr/Id", "x"), in("IBAN", IBAN)))
+        .map(entry -> entry.replace(in("Othr/Id", "y"), in("IBAN", "NL91ABNA0417164300")))
+        .map(entry -> camt(String.valueOf(entry.hashCode()), entry))
+        .toList();
   }
 
   private Path paidFromIban(String number) throws IOException {
