@@ -154,6 +154,9 @@ class BackupTest {
     Reply early = north.ask("north-1", paymentToNewcomer());
     assertEquals(503, early.status(), early.text());
     assertContains(early.text(), "which banks are members");
+    Reply none = north.send(Request.get("/v1/clusterings/latest"));
+    assertEquals(404, none.status(), none.text());
+    assertEquals(List.of("true"), none.headers().allValues("Crosscut-Stale"));
     succeed("start", dir, "hub-1");
     assertEquals(1, north.send(paymentToNewcomer()).orFail().json().path("owned").asInt());
   }

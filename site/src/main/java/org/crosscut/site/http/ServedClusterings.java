@@ -73,7 +73,7 @@ public final class ServedClusterings {
               call.idle(voter::tryToCatchUp);
               return find(id);
             })
-            .orElseThrow(() -> mayBeNewer(id) ? new CatchingUp() : missing(id));
+            .orElseThrow(() -> mayBeNewer(id) ? new CatchingUp() : missing(request, id));
     Call.of(request).aboutRound(picked.id());
     request.header(CLUSTERING_HEADER, Long.toString(picked.id()));
     request.header(STALE_HEADER, Boolean.toString(picked.stale));
@@ -130,12 +130,12 @@ public final class ServedClusterings {
     return FALLBACK.isBound() ? FALLBACK.get() : voter.served().orElseThrow(CatchingUp::new);
   }
 
-  private static ApiError missing(String id) {
-    return new ApiError(
-        404,
-        id.equals("latest")
-            ? "no clustering has been published yet"
-            : "this site keeps no clustering " + id);
+  /** A bank that is new, restored or cut off may lack a clustering that the others have. */
+  private ApiError missing(Context request, String id) {
+    if (!id.equals("latest")) return new ApiError(404, "this site keeps no clustering " + id);
+    if (!voter.stale()) return new ApiError(404, "no clustering has been published yet");
+    request.header(STALE_HEADER, "true");
+    return new ApiError(404, "this site has no clustering. It is stale, so others may have one");
   }
 
   /** The clusterings that this voter can serve, oldest first. */
