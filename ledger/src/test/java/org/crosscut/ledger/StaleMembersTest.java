@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.crosscut.base.Unavailable;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +32,14 @@ class StaleMembersTest {
   @Test
   void aVoterThatCannotCatchUpAsksForTheBatchAgain() {
     assertThrows(Unavailable.class, () -> send(Replica.BANKS, Set.of(2), false, "a,x,c,y,1"));
+  }
+
+  @Test
+  @KnownBug("after a restore, a batch from before a join is read by today's members")
+  void aBatchThatIsSentAgainAfterARestoreIsReadAsAtFirst() {
+    String first = send(Replica.BANKS, Set.of(), true, "a,x,d,y,1", "Outsiders", "true");
+    folder = folder.resolve("restored");
+    assertEquals(first, send(WITH_NEWCOMER, Set.of(), true, "a,x,d,y,1", "Outsiders", "true"));
   }
 
   private String send(
