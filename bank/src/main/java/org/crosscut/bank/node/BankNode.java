@@ -74,7 +74,7 @@ public final class BankNode {
       Intake intake = new Intake(ledger, voter.log()::append);
       intake.guardOnce(() -> voter.level().allows(Levels.GUARDS));
       intake.beforeRefusing(() -> catchUp(voter));
-      intake.beforeOutsiders(role::requireKnownMembers);
+      intake.beforeOutsiders(role::requireCertainMembers);
       currency.start(node, voter.log(), intake);
       new TransferRoutes(api, voter, intake, role.aftermath(voter)).add(api);
       new SourceRoutes(voter, ledger, intake, role.aftermath(voter).profiles(intake)).add(api);

@@ -257,6 +257,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     marks.requireKnownMembers();
   }
 
+  void requireCertainMembers() {
+    marks.requireCertainMembers();
+  }
+
   /** To be called once, as soon as the voter has started. */
   void servedBy(Voter<BankState, ?, ?> voter) {
     windowDays = voter.policies()::windowDays;

@@ -115,6 +115,15 @@ final class LedgerMarks {
     }
   }
 
+  /** A hub that was rebuilt may lack that admission too, until it has heard all banks. */
+  void requireCertainMembers() {
+    requireKnownMembers();
+    if (site.join().voter.state().register().provisional() != null) {
+      throw new Unavailable(
+          "this bank was restored, and the hub cannot tell it which banks are members until it has heard from them all; send the batch again once they run, or have been removed");
+    }
+  }
+
   private Optional<Inquiry> settled(Voter<?, ?, ?> voter) {
     return present(voter).filter(inquiry -> inquiry.settled);
   }

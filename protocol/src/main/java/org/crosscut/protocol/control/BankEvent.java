@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "Withdrawn", value = BankEvent.Withdrawn.class),
   @JsonSubTypes.Type(name = "Introduced", value = BankEvent.Introduced.class),
   @JsonSubTypes.Type(name = "Sworn", value = BankEvent.Sworn.class),
+  @JsonSubTypes.Type(name = "Provisional", value = BankEvent.Provisional.class),
   @JsonSubTypes.Type(name = "Pledged", value = BankEvent.Pledged.class),
   @JsonSubTypes.Type(name = "Seated", value = BankEvent.Seated.class),
   @JsonSubTypes.Type(name = "Missed", value = BankEvent.Missed.class),
@@ -104,8 +105,11 @@ public sealed interface BankEvent {
    */
   record Seated(Membership members, Register.@Nullable Clerk by) implements BankEvent {}
 
-  /** The hub goes by the same members as this log, for the first time. */
+  /** The hub goes by the same members as this log: for the first time, or now for certain. */
   record Introduced() implements BankEvent {}
+
+  /** This log is an old copy, and so may be the hub's, which agrees with it. From level 3 on. */
+  record Provisional() implements BankEvent {}
 
   /** This round was published with a cut that this log lacks: the log is an old copy, or new. */
   record Missed(long round) implements BankEvent {}

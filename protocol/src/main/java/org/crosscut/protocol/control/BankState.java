@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * any              → the same  Spending, in the newest round joined
  * any              → the same  Fenced, unless its epoch is older
- * any              → the same  Moved, Withdrawn, Sworn, Pledged, Introduced
+ * any              → the same  Moved, Withdrawn, Sworn, Pledged, Introduced, Provisional
  * any              → the same  Seated, unless by an earlier clerk
  * </pre>
  *
@@ -261,6 +261,7 @@ public record BankState(
           when e.by() == null || (e.by().equals(register.clerk()) && e.by().epoch() == epoch()) ->
           with(register.learning(e.members()));
       case BankEvent.Introduced() -> with(register.afterIntroduction());
+      case BankEvent.Provisional() -> with(register.asProvisional());
       case BankEvent.Missed e when missed(e.round()) ->
           with(new Loss(e.round(), false, lostMark(), doubt()));
       case BankEvent.Lost e when !hasLost(e.mark()) ->

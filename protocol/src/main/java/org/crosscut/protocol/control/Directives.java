@@ -91,7 +91,7 @@ final class Directives {
                 new Fence(state.epoch(), state.nextRound() - 1),
                 state.version(),
                 circle.edition(),
-                registrar.agenda().unlessEmpty(),
+                registrar.toldAgenda(),
                 keepsLabels ? AttemptId.NONE : state.attemptAt(place),
                 state.attempts().since(),
                 state.open().map(HubState.Current::spec).orElse(null),

@@ -431,10 +431,16 @@ public final class Participant implements Decider<BankState> {
   /** What the log must learn of its own past. It first learns of the members that it had missed. */
   private Optional<BankEvent> reckoning(BankState state) {
     if (!delegate.agrees()) return Optional.empty();
-    if (!state.register().introduced()) return Optional.of(new BankEvent.Introduced());
-    return witness == null || witness.isSettled()
-        ? Optional.empty()
-        : witness.loss(state).map(loss -> afterWithdrawals(state, loss));
+    boolean certain = delegate.agenda().provisional() == null;
+    boolean noted = state.register().provisional() != null;
+    if (!state.register().introduced() || (noted && certain))
+      return Optional.of(new BankEvent.Introduced());
+    if (witness == null || witness.isSettled()) return Optional.empty();
+    // The loss cannot wait for the hub to hear all banks: this one may have to remove some first.
+    boolean mustNote = !certain && !noted && effects.level() >= Levels.GUARDS;
+    return witness
+        .loss(state)
+        .map(loss -> mustNote ? new BankEvent.Provisional() : afterWithdrawals(state, loss));
   }
 
   /** The admin may have withdrawn any motion in the entries that were lost. */

@@ -63,6 +63,7 @@ final class Registrar {
   private long decided;
   private @Nullable Poll poll;
   private Agenda agenda = Agenda.NONE;
+  private boolean provisional;
 
   /** The pledges for which the poll's change waits. */
   private @Nullable List<Pledge> asked;
@@ -87,6 +88,8 @@ final class Registrar {
     Membership.Edition before = circle.edition();
     circle.follow(state);
     taken = Math.max(taken, Objects.requireNonNullElse(state.office().taken(), 0L));
+    // A hub opens a round only once it has heard all members.
+    provisional = isBetweenRounds(state) && !mandate.isWhole(state);
     if (!before.equals(circle.edition())) {
       entrusted.clear();
       poll = null;
@@ -116,6 +119,11 @@ final class Registrar {
 
   Agenda agenda() {
     return agenda;
+  }
+
+  /** As it goes with a heartbeat. That it is no longer provisional can wait for the next. */
+  @Nullable Agenda toldAgenda() {
+    return (provisional ? agenda.asProvisional() : agenda).unlessEmpty();
   }
 
   boolean vouches(HubState state) {
@@ -161,8 +169,7 @@ final class Registrar {
     if (shrinks) return;
     known = Membership.configured(List.of());
     mandate.step(state, nowMillis);
-    if (state.current() == null
-        && state.office().duty() != Office.Duty.STANDING_BY
+    if (isBetweenRounds(state)
         && !(entrusted.isEmpty()
             && stances.where(heard -> !heard.stance().motions().isEmpty()).isEmpty())) {
       count(state, nowMillis);
@@ -170,6 +177,11 @@ final class Registrar {
       poll = null;
       agenda = Agenda.NONE;
     }
+  }
+
+  /** A hub that stands by cannot tell. */
+  private static boolean isBetweenRounds(HubState state) {
+    return state.current() == null && state.office().duty() != Office.Duty.STANDING_BY;
   }
 
   private void count(HubState state, long nowMillis) {
@@ -195,7 +207,7 @@ final class Registrar {
             .flatMap(change -> mandate.objection(change, state, present).stream())
             .findFirst()
             .or(ballot::impasse);
-    agenda = new Agenda(poll == null ? null : poll.id, awaited, impasse.orElse(null), asked);
+    agenda = new Agenda(poll == null ? null : poll.id, awaited, impasse.orElse(null), asked, null);
   }
 
   /** A poll decides one change. The next shows whether its clerk has logged that. */

@@ -94,7 +94,7 @@ final class Understudy implements Decider<HubState> {
             effects.level(),
             circle.edition(),
             registrar.vouches(state),
-            registrar.agenda().unlessEmpty(),
+            registrar.toldAgenda(),
             state.office().duty() == Office.Duty.TAKING_OVER && !allHaveTaken() ? taken() : null,
             0);
     if (calls.due(call, nowMillis)) {

@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  *     while the change is being made.
  * @param impasse why some change cannot happen until an operator acts
  * @param pledges present while the poll's change waits for banks to log these
+ * @param provisional present while the hub's log may lack a change that only an unheard bank has
  */
 public record Agenda(
     @Nullable Long poll,
     Map<String, List<String>> awaited,
     @Nullable String impasse,
-    @Nullable List<Pledge> pledges) {
-  public static final Agenda NONE = new Agenda(null, Map.of(), null, null);
+    @Nullable List<Pledge> pledges,
+    @Nullable Boolean provisional) {
+  public static final Agenda NONE = new Agenda(null, Map.of(), null, null, null);
+
+  public Agenda asProvisional() {
+    return new Agenda(poll, awaited, impasse, pledges, true);
+  }
 
   /** For a heartbeat: absent if there is nothing on it. */
   public @Nullable Agenda unlessEmpty() {

@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
  *     be on the new disks of an old bank, whose settings miss those that joined since.
  * @param clerk the last, from level 3 on
  * @param pledges the open ones, if any, from level 3 on
+ * @param provisional present if the log is an old copy, and has only a hub's {@linkplain
+ *     Agenda#provisional provisional} word that it missed no newcomer; from level 3 on
  */
 public record Register(
     @Nullable Membership members,
     List<Motion> motions,
     boolean introduced,
     @Nullable Clerk clerk,
-    @Nullable List<Pledge> pledges) {
-  public static final Register EMPTY = new Register(null, List.of(), false, null, null);
+    @Nullable List<Pledge> pledges,
+    @Nullable Boolean provisional) {
+  public static final Register EMPTY = new Register(null, List.of(), false, null, null, null);
 
   /**
    * A leader that answers the polls of an epoch. What an earlier one was sent is void, so it cannot
@@ -44,11 +47,15 @@ public record Register(
   }
 
   public Register afterIntroduction() {
-    return new Register(members, motions, true, clerk, pledges);
+    return new Register(members, motions, true, clerk, pledges, null);
+  }
+
+  public Register asProvisional() {
+    return new Register(members, motions, introduced, clerk, pledges, true);
   }
 
   public Register keptBy(Clerk next) {
-    return new Register(members, motions, introduced, next, pledges);
+    return new Register(members, motions, introduced, next, pledges, provisional);
   }
 
   public List<Pledge> pledged() {
@@ -61,7 +68,8 @@ public record Register(
         motions,
         introduced,
         clerk,
-        open(members, Stream.concat(pledged().stream(), more.stream())));
+        open(members, Stream.concat(pledged().stream(), more.stream())),
+        provisional);
   }
 
   private Register of(@Nullable Membership members, Stream<Motion> motions) {
@@ -70,7 +78,8 @@ public record Register(
         motions.filter(motion -> members == null || members.isOpen(motion)).toList(),
         introduced,
         clerk,
-        open(members, pledged().stream()));
+        open(members, pledged().stream()),
+        provisional);
   }
 
   private static @Nullable List<Pledge> open(@Nullable Membership members, Stream<Pledge> all) {

@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -317,6 +318,54 @@ class LostSitesTest {
 
     String reason = Endings.find(scene.standby.state.ended(), 2).orElseThrow().reason();
     assertTrue(String.valueOf(reason).contains("only the one that ran it can tell"), reason);
+  }
+
+  @Test
+  void aRestoredBankTakesARebuiltHubsMembersForCertainOnlyOnceThatHasHeardAll() {
+    Scene scene = restoredFromBeforeAnAdmission();
+    scene.hub.wipe();
+    scene.until(() -> scene.bank(0).state.loss() != null);
+    assertNotNull(scene.bank(0).state.register().provisional());
+    scene.bank(0).loseLeader(0, 1000);
+    scene.pass(60);
+    assertNotNull(scene.bank(0).state.register().provisional());
+
+    scene.heal(1, 2);
+    scene.until(() -> scene.bank(0).state.register().provisional() == null);
+    assertEquals(scene.world.members(), scene.bank(0).state.register().members());
+  }
+
+  @Test
+  void orOnceTheUnheardAreRemoved() {
+    Scene scene = restoredFromBeforeAnAdmission();
+    scene.hub.wipe();
+    scene.heal(1);
+    scene.until(() -> scene.bank(0).state.loss() != null);
+    scene.pass(30);
+    assertNotNull(scene.bank(0).state.register().provisional());
+    scene.expel(2, 0, 1);
+    scene.until(() -> scene.bank(0).state.register().provisional() == null);
+  }
+
+  @Test
+  void aHubThatHasItsDataIsBelievedThoughBanksAreAway() {
+    Scene scene = restoredFromBeforeAnAdmission();
+    scene.until(() -> scene.bank(0).state.loss() != null);
+    assertNull(scene.bank(0).state.register().provisional());
+    assertEquals(scene.world.members(), scene.bank(0).state.register().members());
+  }
+
+  /** The other two banks are cut off. */
+  private static Scene restoredFromBeforeAnAdmission() {
+    Scene scene = new Scene(2, 1);
+    BankState backup = scene.bank(0).state;
+    for (int bank = 0; bank < 2; bank++) scene.admins.move(bank, Admins.admit(2));
+    scene.pass(5);
+    scene.cut(1, 2);
+    scene.pass(1);
+    scene.bank(0).doubt = new BankEvent.Doubted("an order", null);
+    scene.bank(0).restore(backup);
+    return scene;
   }
 
   @Test
