@@ -65,14 +65,19 @@ public record RingMemory(long round, int[] forgotten, List<Members> rings) {
   public static RingMemory of(
       long round, List<Listing> known, byte[] earlier, IntFunction<List<String>> listed, int bank) {
     Map<Trail.Id, long[]> stored = new HashMap<>();
-    decode(earlier).rings.forEach(ring -> stored.put(ring.ring, ring.hashes));
+    RingMemory before = decode(earlier);
+    before.rings.forEach(ring -> stored.put(ring.ring, ring.hashes));
     List<Members> rings = new ArrayList<>();
     for (Listing listing : known) {
       Trail.Id id = listing.trail().ownId();
+      long[] kept = stored.getOrDefault(id, new long[0]);
+      // A restored bank's memory may be of an older listing, which had other members.
+      boolean isOfListing =
+          listing.round() <= before.round && kept.length == listing.accountsAt(bank);
       long[] hashes =
           listing.round() == round
               ? listed.apply(listing.rank()).stream().mapToLong(RingMemory::hash).toArray()
-              : stored.getOrDefault(id, new long[0]);
+              : isOfListing ? kept : new long[0];
       rings.add(new Members(id, hashes));
     }
     int[] forgotten =
