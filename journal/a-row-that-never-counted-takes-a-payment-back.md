@@ -1,10 +1,22 @@
-# A change of a row that never counted takes a payment back (KE9, open)
+# A change of a row that never counted took a payment back (KE9)
 
 **Found by** a tester of clients. A stream with no versions had a booked row, and a pending or failed one with the same id. Deleting the second erased the first. So did setting a pending refund to 0.
 
 **Cause.** Both rows have one name, and an update or a delete corrects whatever stands under it.
 
-**Why it stays.** No fix was built. A table with one row an id may set its status as it deletes it, so leaving out a delete for its status would keep those payments.
-The zero could be [refused](zeroed-refund.md) while a [mark](updates-that-rename-a-payment.md) shows a pending refund. But a cancelled refund keeps its mark, so every later zero for the payment would be refused too.
+**Fix.** A payment is pending before it is booked, so a delete that says "pending" and has no version leaves a payment standing.
+Other statuses cannot be left out so, since a table with one row an id may set "cancelled" as it deletes a payment. So a failed row leaves a trace with its status (`Siblings`).
+A delete is skipped if it has that status, and no update has booked that row since. One file's rows are judged alike.
+A pending or failed refund leaves a trace too, and a zero that may be its own is refused, as beside a booked refund.
 
-**Tests.** `OtherNamesTest` has both as known bugs.
+**My regressions (FG1, FG4).** At first the readers dropped such a delete. A tester of the changes showed that an insert after it then lost its place, in silence in a Delta file. Now the bank skips it, and a file's reader only where nothing needs it.
+If the payment came in another way, it may be the very row, so a batch's delete is refused until `Correct: true`. A file's is still left out.
+
+**Wrong guess.** The [marks for renames](updates-that-rename-a-payment.md) alone seemed enough. But old images and repeated rows leave spare ones, and a row that is pending with 0 leaves one for each sign.
+
+**Cost.** One more name for each failed row and each unpaid refund of a stream. A payment's zero is refused for as long as its refund's trace is kept. Rows have further aliases, which older entries lack and so keep their rule.
+
+**What stays.** An update to "cancelled" takes the payment back even if it is the pending twin's. Insert pending, insert booked, update cancelled is also the life of one row in a feed that writes each new state as an insert, and there it must. To refuse it would stop such a feed at every cancellation.
+A failed row from an earlier file leaves no trace. Its delete then looks like that of a payment which failed and was deleted between two exports.
+
+**Tests.** `SiblingsTest`, `ChangeFeedsTest`. `NamesModelTest` has the rule for zeros.

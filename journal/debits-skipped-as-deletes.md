@@ -22,4 +22,12 @@ Files had that fault too, and took an `R` for evidence. In a topic, a `D` in dou
 
 **Cost.** A stream with an undeclared `op` is refused, with the remedy, where all of a batch's deletes are of unknown rows and it has no update.
 
-**What cannot be told.** A debit with the id of a saved payment has the bytes of that payment's delete, and meets the same ledger. Only refusing every undeclared `D` would catch it, and that stops each stream that writes `I`, `U` and `D`.
+## With a saved payment's id
+
+A statement of debits that repeated another source's ids deleted those payments. Each has the bytes of a delete, and refusing every undeclared `D` would stop each stream that writes `I`, `U` and `D`.
+
+**Fix.** Such a stream has also sent an insert or an update. A source's batches leave a trace of that at the bank, and a file with operations says so in its note. With neither, a text that has only `D` is refused until its column is declared.
+
+**Cost.** An undeclared stream is asked if its first text has only deletes, or if it goes over from files to batches with one. Payments from before level 3, and files of earlier releases, left no trace, so they are taken for a stream's. At first they were not, which stopped a feed at its upgrade (FG6).
+
+**What stays.** A source that sends both a stream and statements under one undeclared `op` cannot be told apart.

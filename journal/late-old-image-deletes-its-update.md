@@ -11,8 +11,8 @@
 ## In a file (KE7)
 
 A tester of clients corrected the paying account of a non-member's receipt. The reader saw two names and sent a delete, which the bank followed to the updated row, by the payer's bank.
-Leaving the delete out would keep both rows where the receipt is from before level 3. So it is sent under a bank's name that leads nowhere, and takes back only what its own account paid, in any order.
+Leaving the delete out would keep both rows where the receipt is from before level 3. So it is marked as an image, and takes back only what its own account paid, in any order.
 The test is `ChangeFeedsTest.aReceiptsOldImageTakesBackOnlyWhatItsOwnAccountPaid`.
 
-At first a net stream's plain deletes went so too, and missed a receipt whose id and account number another non-member had used (FE7). That is undone, so an overwrite that changes the paying account still loses the receipt: a known bug beside that test.
-For the same reason, `LateImages` renames only an old image that follows an update of its account.
+At first it went under a bank's name that led nowhere. That missed a receipt whose id and account number another non-member had used (FE7), so it could not serve a net stream's plain deletes, and an overwrite that changed the paying account lost the receipt.
+With the mark, the bank finds the receipt as ever and then compares the account. `soDoesItsDeleteInAnOverwrite` and `SiblingsTest` show that.

@@ -14,3 +14,15 @@ In a net stream, an old image at the saved version applies if the column's name 
 **A second fault (FE8).** That tester also had a payment's update keep its version while its refund's rose, and the payment was deleted. A row now stays if its new image at that version follows the old one, or differs from it.
 
 **Tests.** `anOldImageMayHaveALowerVersionThanItsUpdate` in `ChangeFeedsTest` and `RecordsTest`, and `ChangeFeedsTest.aSnowflakeDeleteCarriesItsRowsOwnVersion`.
+
+## Three more (KG4, KG5, KG6)
+
+A second tester of clients found these.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A rename left the old row, after an update that had kept its version | Names were counted, so the second old image showed nothing | An old image that follows a whole update counts, if a higher version has a new image to spare |
+| In a topic, a rename left the old row after a delete and a new insert | The old image differed from the last update's, and passed for late | An insert ends what was known of its name |
+| One batch's updates of a payment and its refund were refused | The refund's new version was the payment's old one | An old image is no rename if its name is updated at a higher version |
+
+**Tests.** `ChangeFeedsTest`, `UpdatesTest.aRowThatIsInsertedAgainMayThenChangeItsSign`.

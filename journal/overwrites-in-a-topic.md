@@ -9,6 +9,29 @@ An insert with no version waits for its id's older records in other partitions. 
 
 A tester of the fixes then revived a payment by sending its insert again (FE9). An insert whose position is before its delete's is no upsert.
 
-**What stays.** An insert whose delete is in another partition, or over 10,000 offsets back, is a dead letter. A delete in a later batch still erases its commit's insert, since a bank keeps no commit. Declaring `version=_commit_version` avoids that.
+**What stays.** An insert whose delete is in another partition, or over 10,000 offsets back, is a dead letter.
 
 **Tests.** `RecordsTest.aRowStartsAnewAfterItsDelete`, and `anInsertBeatsTheDeleteOfItsCommitInATableWithVersionsOfItsOwn` there and in `ChangeFeedsTest`.
+
+## A delete in a later batch (KG7, and the rest of KE8)
+
+Such a delete still erased its insert. Where the commit was the version it was a conflict instead, and a tester of clients stopped a topic with those dead letters.
+
+| The stream has | The bank now |
+|---|---|
+| The commit as its version | Skips a delete at its payment's version |
+| A version of its own, and a commit | Keeps a trace of each insert's commit, and skips a delete of that commit |
+| No version, and `METADATA$ROW_ID` | Keeps the row id of an insert that meets a payment, and skips another row's delete |
+| None of these | Refuses the delete of an id that it has inserted twice, until `Correct: true` |
+
+The last is ambiguous: an insert that is sent again, and then truly deleted, has the same bytes.
+
+**My regression (FG2).** A kept row id went stale, and a true delete was skipped. Now the overwrite's delete uses it up, and the insert of a row id that has been deleted sets none.
+
+**Not taken.** The commit in place of the row's own version, since saved versions would be on another scale. And the highest commit in place of a trace for each, since a table that is made again counts from 0.
+
+**Cost.** One more name for each insert in the second case, and for each delete in the third. In the last, a feed that has started again under new keys is asked about each delete of a row that it repeated, and a topic about each later delete of an overwritten row (FG3).
+
+**What stays.** With no row ids, the overwrite of a row from a file or from before level 3 still loses it if its delete comes later. A stream that begins with the rows of a snapshot has the same history, and all its deletes would be refused.
+
+**Tests.** `SiblingsTest`, `ChangeFeedsTest`.

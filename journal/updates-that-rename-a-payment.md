@@ -17,7 +17,10 @@ A tester of the changes found that the marks were miscounted (FE1, FE2). Two pen
 **Cost.** In a change stream, one more name for a non-member's receipt, for each pending or deleted row with no version, and for each of the scopes `day` and `account`.
 A stream that starts with no snapshot may be asked about an older payment's update, if a new payment has its id and account, and its amount or day.
 
+**A failed order (FE10).** With ids by day, its mark excused a change of the next order's day, and a refund took over its payment's lead. Now a lead has the sign, and a failed row that waits alone keeps its day.
+An update for another day is refused if a later payment stands, since it may be either row's. Beside several waiting rows, it is still excused.
+
 **What stays.** A row from a file, or from before level 3, has only the first fix. The bank did not see what was pending beside it, so a changed sign and a booked reversal come with the same history and the same bytes. Refusing both was the first fix's own bug.
-An update that changes more at once, such as payer, amount and day, shares nothing but the id with its old row, as other banks' payments do. A row that is deleted or never booked leaves a spare mark, which excuses one rename to its own sign and payer, or to another day (FE10). Its own late booking would have the same bytes. A mirror that is renamed stays, and `reconcile` shows it.
+An update that changes more at once, such as payer, amount and day, shares nothing but the id with its old row, as other banks' payments do. A row that is deleted or never booked leaves a spare mark, which excuses one rename to its own sign and payer. Its own late booking has the same bytes, and a topic deletes a refund and brings it back so. A mirror that is renamed stays, and `reconcile` shows it.
 
 **Tests.** `OtherNamesTest`, `NamesModelTest`. `NightsModelTest` checks that a table with look-alike pending rows is never refused as batches or as a stream.

@@ -325,15 +325,19 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     revision.version = version;
   }
 
+  /** Whether one of the batch's rows stands for the name. */
+  final boolean isInBatch(int slot) {
+    return standing[slot] != NONE;
+  }
+
   final Refused conflict(int slot, Transfer row, String difference) {
-    boolean inBatch = standing[slot] != NONE;
     return new Refused(
         Refusal.ofRow(
             Refusal.CONFLICT,
             row,
             ("%s has this id and %s. If this row corrects it, give it a higher version, or send the"
                     + " header Correct: true. If ids are used again, declare an id_scope")
-                .formatted(inBatch ? "an earlier row" : "a saved transfer", difference)));
+                .formatted(isInBatch(slot) ? "an earlier row" : "a saved transfer", difference)));
   }
 
   @Override

@@ -123,13 +123,14 @@ final class GuardedById extends ById {
       return;
     }
     meet(row, found == null ? null : found.known);
-    if (siblings.isOfNoStream(row)) ofNoStream.set(row.index);
+    if (siblings.isOfNoStream(row) && !(found != null && isEarly(found))) ofNoStream.set(row.index);
     Known paid = found != null && stands(found) ? found.known : null;
-    if (paid != null && isOfSibling(paid, row)) {
+    boolean isOfSibling = found != null && isOfSibling(found, row);
+    if (row.hasAliases() && !isAppliedAgain()) siblings.see(row, paid);
+    if (isOfSibling) {
       skipped++;
       return;
     }
-    if (row.hasAliases() && !isAppliedAgain()) siblings.see(row, paid);
     if (found == null) {
       if (row.payment && row.role != Role.MIRROR) turns.requireOrder(savedMark(home), row);
       decideUnknown(row);
@@ -143,13 +144,22 @@ final class GuardedById extends ById {
     }
   }
 
+  /** Whether it may be from before the guards, when no stream left a trace. */
+  private boolean isEarly(Found found) {
+    SavedNames.Shelf shelf = slots.shelf(found.slot);
+    return shelf != null && shelf.isEarly();
+  }
+
   /** Whether it deletes another row than the payment that has its name. */
-  private boolean isOfSibling(Known paid, Transfer row) {
-    if (row.payment || !row.hasAliases()) return false;
+  private boolean isOfSibling(Found found, Transfer row) {
+    if (row.payment || !row.hasAliases() || !stands(found)) return false;
+    Known paid = found.known;
+    boolean isStreams = paid.followed() || paid.corrected() || isInBatch(found.slot);
     return (row.has(Alias.IMAGE) && !hasPayer(paid, row))
         || (row.has(Alias.YIELDS) && row.version == paid.version())
-        || (siblings.deletesUnpaid(row) && renames.awaitsLike(row))
-        || siblings.deletesOverwritten(row, batch.sender().correct());
+        || siblings.deletesOverwritten(row, batch.sender().correct())
+        || siblings.deletesUnpaid(
+            row, isStreams, renames.awaitsLike(row), batch.sender().correct());
   }
 
   private boolean hasPayer(Known paid, Transfer row) {

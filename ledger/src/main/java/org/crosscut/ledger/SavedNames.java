@@ -96,6 +96,10 @@ final class SavedNames implements AutoCloseable {
       this.day = day;
     }
 
+    boolean isEarly() {
+      return early;
+    }
+
     /** Its place in the order of forgetting. */
     private int latestDay() {
       return day == Bins.UNDATED ? loggedOn : day;

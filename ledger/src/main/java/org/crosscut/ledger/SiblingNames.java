@@ -29,7 +29,7 @@ final class SiblingNames {
   /** For a row that {@link Meaning#read} has just left out. */
   void addToVoid(Transfer row, Row cells) {
     if (meaning.lastChange() == Change.DELETE) {
-      if (order.by() == FeedOrder.By.NET && order.rowId(cells).isEmpty()) addRowId(row, cells);
+      if (order.by() == FeedOrder.By.NET) addRowId(row, cells);
     } else if (meaning.leftOut() == Meaning.LeftOut.NO_PAYMENT) {
       addStatus(row, cells, meaning.unpaid(cells), Alias.UNPAID);
       if (isMinus(cells)) addRefund(row, cells);
@@ -61,7 +61,9 @@ final class SiblingNames {
   }
 
   private void addStatus(Transfer row, Row cells, int unpaid, Alias alias) {
-    if (unpaid != 0) names.addTrace(row, cells, layout, isMinus(cells), "status " + unpaid, alias);
+    if (unpaid == Facts.PENDING && alias == Alias.UNPAID_DELETED) row.set(Alias.PENDING, 0, 0);
+    if (unpaid != 0 && unpaid != Facts.PENDING)
+      names.addTrace(row, cells, layout, isMinus(cells), "status " + unpaid, alias);
   }
 
   private void addRefund(Transfer row, Row cells) {
@@ -70,10 +72,7 @@ final class SiblingNames {
 
   private void addRowId(Transfer row, Row cells) {
     String id = order.rowId(cells);
-    if (id.isEmpty()) {
-      names.addTrace(row, cells, layout, isMinus(cells), "row", Alias.NO_ROW_ID);
-    } else {
-      names.addTrace(row, id, Alias.ROW_ID);
-    }
+    names.addTrace(row, cells, layout, isMinus(cells), "row", Alias.NET_ROW);
+    if (!id.isEmpty()) names.addTrace(row, id, Alias.ROW_ID);
   }
 }

@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Siblings {
   private static final List<Alias> TRACES =
       List.of(
-          Alias.UNPAID, Alias.UNPAID_DELETED, Alias.UNPAID_REFUND, Alias.IN_COMMIT, Alias.SOURCE);
+          Alias.UNPAID,
+          Alias.UNPAID_DELETED,
+          Alias.UNPAID_REFUND,
+          Alias.IN_COMMIT,
+          Alias.SOURCE,
+          Alias.ROW_ID);
 
   private static final long NOTHING = 0;
   private static final long SHOWN = 1;
@@ -32,7 +37,7 @@ final class Siblings {
   private final NameSlots slots;
   private final Int2LongMap changed = new Int2LongLinkedOpenHashMap(0);
 
-  /** By their {@link Alias#NO_ROW_ID}, the slots of the batch's inserts over a payment. */
+  /** By their {@link Alias#NET_ROW}, the slots of the batch's inserts over a payment. */
   private final Long2IntMap overwriting = new Long2IntOpenHashMap(0);
 
   Siblings(SavedNames names) {
@@ -49,7 +54,7 @@ final class Siblings {
   }
 
   private static boolean mayOverwrite(Transfer row) {
-    return !row.isVoid && (row.has(Alias.ROW_ID) || row.has(Alias.NO_ROW_ID));
+    return !row.isVoid && row.has(Alias.NET_ROW);
   }
 
   private static long rowOf(Transfer row) {
@@ -92,12 +97,13 @@ final class Siblings {
   void seeVoid(Transfer row) {
     show(row, Alias.UNPAID);
     show(row, Alias.UNPAID_REFUND);
-    if (row.has(Alias.NO_ROW_ID) && overwriting.containsKey(row.low(Alias.NO_ROW_ID)))
-      set(overwriting.remove(row.low(Alias.NO_ROW_ID)), NOTHING);
+    show(row, Alias.ROW_ID);
+    if (row.has(Alias.NET_ROW) && overwriting.containsKey(row.low(Alias.NET_ROW)))
+      set(overwriting.remove(row.low(Alias.NET_ROW)), NOTHING);
   }
 
   /**
-   * Hears of a row that is about to take effect.
+   * Hears of every row but a void one.
    *
    * @param paid the payment that has its name, if one has
    */
@@ -107,12 +113,13 @@ final class Siblings {
     if (row.payment) show(row, Alias.IN_COMMIT);
     // It is written each time, so that it is never on a shelf that is old enough to be forgotten.
     if (row.payment && row.has(Alias.SOURCE)) changed.put(slot(row, Alias.SOURCE), SHOWN);
-    if (!mayOverwrite(row)) return;
+    if (!row.payment) show(row, Alias.ROW_ID);
+    // The insert of a row that has been deleted has only come again.
+    if (!mayOverwrite(row) || (row.payment && paid != null && isShown(row, Alias.ROW_ID))) return;
     // A stream may begin with rows that a snapshot has brought already.
     boolean overwrites = row.payment && paid != null && (paid.followed() || row.has(Alias.ROW_ID));
     set(besideName(row), overwrites ? rowOf(row) : NOTHING);
-    if (overwrites && row.has(Alias.NO_ROW_ID))
-      overwriting.put(row.low(Alias.NO_ROW_ID), besideName(row));
+    if (overwrites) overwriting.put(row.low(Alias.NET_ROW), besideName(row));
   }
 
   /** Whether it is a D in doubt, from a source that has shown no insert or update yet. */
@@ -125,9 +132,22 @@ final class Siblings {
     return isShown(row, Alias.UNPAID_REFUND);
   }
 
-  /** Whether the stream has shown a row with this delete's name and its status. */
-  boolean deletesUnpaid(Transfer row) {
-    return isShown(row, Alias.UNPAID_DELETED);
+  /**
+   * Whether it deletes a row that never counted, and so not the payment that has its name.
+   *
+   * @param isStreams whether a stream has inserted or updated that payment
+   * @param isAwaited whether a row with its name was last seen as no payment
+   * @param correct whether its sender has said that it corrects the payment
+   * @throws Refused if another source may have booked that very row
+   */
+  boolean deletesUnpaid(Transfer row, boolean isStreams, boolean isAwaited, boolean correct) {
+    if (!row.has(Alias.PENDING) && !(isAwaited && isShown(row, Alias.UNPAID_DELETED))) return false;
+    if (isStreams) return true;
+    return refuseUnlessCorrect(
+        row,
+        correct,
+        "this deletes a row that is no payment, but a payment with its id came in another way. If"
+            + " that stays, leave this row out");
   }
 
   /**
@@ -141,14 +161,18 @@ final class Siblings {
     long inserted = mayOverwrite(row) ? get(besideName(row)) : NOTHING;
     if (inserted == NOTHING) return false;
     if (inserted != UNKNOWN_ROW && row.has(Alias.ROW_ID)) return inserted != rowOf(row);
+    return refuseUnlessCorrect(
+        row,
+        correct,
+        "this id was inserted twice, so this may delete only the row that an overwrite has replaced."
+            + " If so, leave it out, and send METADATA$ROW_ID in future");
+  }
+
+  /** Returns false, since the row then takes the payment back. */
+  private static boolean refuseUnlessCorrect(Transfer row, boolean correct, String doubt) {
     if (correct || row.role == Role.MIRROR) return false;
-    throw new Refused(
-        Refusal.ofRow(
-            Refusal.CONFLICT,
-            row,
-            "this id was inserted twice, so this may delete only the row that an overwrite has"
-                + " replaced. If so, leave it out, and send METADATA$ROW_ID in future. If it deletes"
-                + " the payment, send the header Correct: true"));
+    String advice = ". If it deletes the payment, send the header Correct: true";
+    throw new Refused(Refusal.ofRow(Refusal.CONFLICT, row, doubt + advice));
   }
 
   void post(Postings postings) {

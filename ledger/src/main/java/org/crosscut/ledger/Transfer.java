@@ -96,8 +96,8 @@ final class Transfer {
     /** Of one with no version, in a stream of net effects: by the table's own id for its row. */
     ROW_ID(12),
 
-    /** The same where the stream gives none: as written. */
-    NO_ROW_ID(13),
+    /** Of the same rows, with or without such an id: as written. */
+    NET_ROW(13),
 
     /** No name. It says that a non-member's receipt is taken back only if this account paid it. */
     IMAGE(14),
@@ -109,7 +109,10 @@ final class Transfer {
     OTHER_SIGN_ANY_DAY(16),
 
     /** No name. It says that a delete yields to a payment of its own version, which is a commit. */
-    YIELDS(17);
+    YIELDS(17),
+
+    /** No name. It says that a delete with no version is of a pending row. */
+    PENDING(18);
 
     private final int code;
 

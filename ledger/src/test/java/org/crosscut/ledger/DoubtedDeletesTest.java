@@ -86,6 +86,14 @@ class DoubtedDeletesTest extends OneBank {
   }
 
   @Test
+  void aStreamFromBeforeTheGuardsGoesOn() {
+    bank.mayGuard = false;
+    bank.post(csv(OP, "a,x,b,y,5,@0,1,I"));
+    bank.mayGuard = true;
+    assertCounts("corrected 1", bank.post(csv(OP, "a,x,b,y,5,@0,1,D")));
+  }
+
+  @Test
   void deletesThatShowWhatTheyAreNeedNoDeclaration() {
     bank.post(csv(OP, "a,x,b,y,5,@0,1,I"));
     assertEquals(1, bank.post(csv(OP, "a,x,b,y,6,@0,1,U", "a,x,b,y,5,@0,2,D")).skipped());

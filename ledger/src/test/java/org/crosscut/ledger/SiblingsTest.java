@@ -46,6 +46,7 @@ class SiblingsTest extends OneBank {
     "'5,failed,c 5,booked,u 5,failed,d', 0",
     "'5,pending,c 5,pending,c 5,booked,u 5,cancelled,d', 0",
     "'5,booked,c 5,pending,u 5,pending,d', 0",
+    "'5,booked,c 5,pending,u 5,pending,d+6,booked,c', 6",
     "'0,pending,c 5,booked,u 0,cancelled,u', 0"
   })
   void aDeleteOfARowThatNeverCountedLeavesThePayment(String steps, float amount) {
@@ -65,7 +66,16 @@ class SiblingsTest extends OneBank {
   }
 
   @Test
-  void soIsOneWithAVersion() {
+  void soIsAPendingRowsDeleteIfAFileHasBookedItsId() {
+    send(EVENTS, "5,pending,c");
+    bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
+    assertRefused("conflict", () -> send(EVENTS, "5,pending,d"));
+    bank.post(batch(EVENTS, "5,pending,d"), CORRECT);
+    assertPaid(0);
+  }
+
+  @Test
+  void aZeroWithAVersionIsRefusedToo() {
     String columns = EVENTS + ",version";
     send(columns, "5,booked,c,1 -3,pending,c,2");
     assertRefused("conflict", () -> send(columns, "0,cancelled,u,3"));
@@ -85,6 +95,8 @@ class SiblingsTest extends OneBank {
     "'5,INSERT,r1 5,INSERT,r2 5,DELETE,r1 5,DELETE,r2', 0",
     "'5,INSERT,r1 5,INSERT,r1 5,DELETE,r1', 0",
     "'5,INSERT,r1 5,INSERT,r2+5,DELETE,r1 5,DELETE,r2 5,INSERT,r3 5,DELETE,r3', 0",
+    "'5,INSERT,r1 5,INSERT,r2 5,DELETE,r1 5,INSERT,r1 5,DELETE,r2', 0",
+    "'5,INSERT,r1 5,INSERT,r2 5,DELETE,r1 5,DELETE,r3', 0",
     "'5,INSERT, 5,DELETE,', 0",
     "'5,INSERT, 5,INSERT,+5,DELETE, 5,DELETE,', 0",
     "'5,INSERT, 5,DELETE,+5,INSERT, 5,DELETE,', 0"

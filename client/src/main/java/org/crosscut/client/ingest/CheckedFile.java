@@ -35,7 +35,8 @@ final class CheckedFile implements AutoCloseable {
   private final List<Content> contents = new ArrayList<>();
   private final Set<Integer> days = new HashSet<>();
   private final long[] rowsWithBank;
-  private final long[] beyondDigest;
+  private final long[] onJoining;
+  private final long[] events;
   private final long[] withoutBanks;
   private final boolean[] paidByOthers;
   private InputFile.@Nullable Summary summary;
@@ -51,6 +52,7 @@ final class CheckedFile implements AutoCloseable {
    * @param ownedDigest of the owned ones
    * @param lastingDigest of all, of their standing and of their events, as if every bank were a
    *     member
+   * @param events their share of that digest
    * @param withoutBanks see {@link Settlement.Line#withoutBanks}
    * @param days their booking days
    */
@@ -60,6 +62,7 @@ final class CheckedFile implements AutoCloseable {
       long digest,
       long ownedDigest,
       long lastingDigest,
+      long events,
       long withoutBanks,
       Set<Integer> days) {
     long allRows() {
@@ -92,7 +95,8 @@ final class CheckedFile implements AutoCloseable {
               });
     }
     rowsWithBank = new long[banks.size()];
-    beyondDigest = new long[banks.size()];
+    onJoining = new long[banks.size()];
+    events = new long[banks.size()];
     withoutBanks = new long[banks.size()];
     paidByOthers = new boolean[banks.size()];
   }
@@ -154,7 +158,8 @@ final class CheckedFile implements AutoCloseable {
   private void spool(int bank, Settlement.Line row, Kind kind) {
     spools[bank].add(row, kind, bank != row.fromBank && input.owns(row.fromBank));
     rowsWithBank[bank]++;
-    beyondDigest[bank] += row.onJoining + row.event;
+    onJoining[bank] += row.onJoining;
+    events[bank] += row.event;
     withoutBanks[bank] += row.withoutBanks;
   }
 
@@ -186,7 +191,8 @@ final class CheckedFile implements AutoCloseable {
         Arrays.stream(counts).boxed().toList(),
         digest,
         ownedDigest,
-        digest + unpaid + beyondDigest[bank],
+        digest + unpaid + onJoining[bank] + events[bank],
+        events[bank],
         withoutBanks[bank],
         booked);
   }

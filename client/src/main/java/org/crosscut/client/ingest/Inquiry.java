@@ -41,7 +41,7 @@ final class Inquiry {
       public boolean hasHadChanges() {
         return asked.values().stream()
             .flatMap(holdings -> holdings.loads().stream())
-            .anyMatch(load -> LoadNote.isOfChanges(load.note()));
+            .anyMatch(load -> LoadNote.mayBeOfChanges(load.note()));
       }
 
       @Override

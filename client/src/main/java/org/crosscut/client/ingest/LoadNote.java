@@ -16,8 +16,8 @@ import org.crosscut.client.Failure;
  * What a bank remembers of a file's first run, so that a later run knows the file and chooses as
  * that one did. As text it is {@code load/WHOLE/PART/MEMBERS/SOURCE/NAME/EXTENT/WORD/AGAIN/PATH}.
  * {@code EXTENT} is three fields. {@code AGAIN} is {@code *} for all the file's days, or runs of
- * days as {@code GAP+LENGTH}. The path is for people. It is followed by {@code ?WITHOUT_BANKS} if
- * the rows have ids, and then by {@code ?op} if they have operations.
+ * days as {@code GAP+LENGTH}. The path is for people. It is followed by {@code ?WITHOUT_BANKS}, and
+ * then by {@code ?op} if the rows have operations.
  *
  * @param whole a digest of the file's rows for all banks, in any order
  * @param part and of those for this bank, whichever other banks are members
@@ -111,8 +111,13 @@ record LoadNote(
     return found;
   }
 
-  static boolean isOfChanges(String text) {
-    return text.endsWith(OF_CHANGES);
+  /** Whether an earlier release wrote it, which recorded nothing of operations or events. */
+  static boolean isEarly(String text) {
+    return (text.startsWith("load/") || text.startsWith("file/")) && !text.contains("?");
+  }
+
+  static boolean mayBeOfChanges(String text) {
+    return text.endsWith(OF_CHANGES) || isEarly(text);
   }
 
   /** {@code days} are all that the file has. */
@@ -138,7 +143,7 @@ record LoadNote(
             word,
             runs,
             URLEncoder.encode(end, UTF_8).replace("%2F", "/")
-                + (withoutBanks == 0 ? "" : "?%x".formatted(withoutBanks))
+                + "?%x".formatted(withoutBanks)
                 + (hasOperations ? OF_CHANGES : ""));
   }
 

@@ -199,6 +199,7 @@ final class Changes implements AutoCloseable {
       }
     }
     byName.values().forEach(namesakes -> leaveOutPurges(namesakes, notes));
+    byName.values().removeIf(List::isEmpty);
     findOrphans(events, byName.values());
     for (List<Event> namesakes : byName.values()) {
       if (namesakes.size() > 1 && namesakes.getFirst().change != Change.NONE) {
@@ -210,14 +211,30 @@ final class Changes implements AutoCloseable {
     }
   }
 
-  /** The delete of a failed row leaves the payment that was inserted beside that. */
+  /**
+   * The delete of a pending row leaves any payment, and that of a failed row one that was inserted
+   * beside it.
+   */
   private static void leaveOutPurges(List<Event> namesakes, Notes notes) {
+    // An update may have made the payment pending, and an insert may need the delete before it.
+    boolean isMadeUnpaid =
+        namesakes.stream().anyMatch(each -> each.change == Change.UPDATE && !each.payment);
+    int lastInsert =
+        namesakes.stream()
+            .filter(each -> each.change == Change.INSERT && each.payment)
+            .mapToInt(Event::line)
+            .max()
+            .orElse(0);
     Set<Integer> shown = new HashSet<>();
     Set<Integer> besidePayment = new HashSet<>();
     for (Iterator<Event> events = namesakes.iterator(); events.hasNext(); ) {
       Event event = events.next();
       if (event.version != Facts.NO_VERSION) continue;
-      if (event.change == Change.DELETE && besidePayment.contains(event.unpaid)) {
+      boolean isPurged =
+          event.unpaid == Facts.PENDING
+              ? !isMadeUnpaid && event.line > lastInsert
+              : besidePayment.contains(event.unpaid);
+      if (event.change == Change.DELETE && isPurged) {
         notes.leaveOut(event.line, Notes.Reason.REPLACED);
         events.remove();
       } else if (removes(event)) {

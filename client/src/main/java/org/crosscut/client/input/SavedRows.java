@@ -11,7 +11,7 @@ public interface SavedRows {
    */
   @Nullable Preview preview(int bank, byte[] csv);
 
-  /** Whether a bank that has been asked has lately had a file with a column of operations. */
+  /** Whether a bank that has been asked may lately have had a file with a column of operations. */
   boolean hasHadChanges();
 
   /** Whether the user has said that rows in doubt are further transfers. */

@@ -336,6 +336,18 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
+  void aPaymentMayBeInsertedAfterItsPendingRowsDelete() {
+    load(
+        file(
+            DELTA.replace(",_commit_version", ",status"),
+            row(1, "T", "update_preimage,pending"),
+            row(2, "T", "update_postimage,pending"),
+            row(2, "T", "delete,pending"),
+            row(3, "T", "insert,booked")));
+    assertSaved(1, "3");
+  }
+
+  @Test
   @KnownBug("a file's failed row leaves no trace, so its delete looks like the payment's")
   void alsoIfAnEarlierFileHadTheFailedRow() {
     load(file(OP + ",status", row(2, "T", "c,failed"), row(2, "T", "c,booked")));

@@ -32,6 +32,7 @@ public record Facts(
     @Nullable BigInteger position) {
   public static final int UNDATED = Integer.MIN_VALUE;
   public static final long NO_VERSION = -1;
+  public static final int PENDING = 2;
 
   /** Those of a row that has only the five columns. */
   public static final Facts PLAIN =

@@ -199,7 +199,6 @@ public final class Meaning {
     boolean payment = !isOld;
     boolean corrects = isOld || change == Change.UPDATE;
     boolean undone = false;
-    boolean pending = false;
     for (Standing standing : isOld ? List.<Standing>of() : standings) {
       Says says = standing.of(row);
       if (says == Says.IGNORE) {
@@ -208,7 +207,6 @@ public final class Meaning {
       payment &= says != Says.NONE && says != Says.DELETE;
       corrects |= says == Says.UPDATE || says == Says.DELETE;
       undone |= says == Says.NONE && !standing.saysPending(row);
-      pending |= says == Says.NONE && standing.saysTheWordPending(row);
     }
     boolean credit = profile.minus() == Minus.DEBIT ? sign > 0 : readsMarks && isCredit(row);
     if (credit && profile.skip().contains(Skip.CREDITS)) {
@@ -229,9 +227,6 @@ public final class Meaning {
     }
     // A payment is pending before it is booked, so only a version can put such a row after that.
     if (!payment && !corrects && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
-      return leave(LeftOut.NO_PAYMENT);
-    }
-    if (change == Change.DELETE && pending && !undone && version(row) == Facts.NO_VERSION) {
       return leave(LeftOut.NO_PAYMENT);
     }
     boolean swapped = credit && swapsCredits();
@@ -288,16 +283,21 @@ public final class Meaning {
   }
 
   /**
-   * Of a row that {@link #read} has seen: a check of the words, other than "pending", that say it
-   * is no payment. It is 0 if there are none, and is stored.
+   * Of a row that {@link #read} has seen: a check of the words that say it is no payment, which is
+   * stored. It is 0 if there are none, and {@link Facts#PENDING} if they only say "pending".
    */
   public int unpaid(Row row) {
     int check = 0;
+    boolean pending = false;
     for (Standing standing : standings) {
-      if (standing.of(row) == Says.NONE && !standing.saysTheWordPending(row))
+      if (standing.of(row) != Says.NONE) continue;
+      if (standing.saysTheWordPending(row)) {
+        pending = true;
+      } else {
         check += 2 * standing.wordOf(row).hashCode() + 1;
+      }
     }
-    return check;
+    return check == 0 && pending ? Facts.PENDING : check;
   }
 
   public FeedOrder order() {
