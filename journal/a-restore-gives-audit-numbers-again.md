@@ -18,6 +18,7 @@ Leaping only after a crash would miss a stopped voter's snapshot, and have every
 
 **The collector as a witness.** It got 409 only until the trail had grown past its place, and then missed lines in silence. A voter now saves the highest number that it has told any reader, before it answers,
 and an `after` above that and the floor gets 409. A second collector is still misled if the first has read past its place by then.
+My first version did so at level 2 as well. A tester of the fixes went back to 0.5, which serves lines without saving that number, and then got a false 409. It now begins with a voter's first read at level 3.
 
 **Cost.** A new voter cannot know that it never had a trail, so its numbers have 15 digits too. A read of the log may wait for a sync, and for a small file's.
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.crosscut.base.Levels;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
@@ -38,8 +39,8 @@ public final class AuditFloor implements LongSupplier {
   /**
    * {@code overrule} and {@code loss} are the ids of the last ones that the floor allows for.
    *
-   * @param told no reader has had a higher number, unless it is under the floor. Absent if an
-   *     earlier build has served lines.
+   * @param told no reader has had a higher number, unless it is under the floor. Absent until the
+   *     first read at level 3, since release 0.5 serves lines without raising it.
    */
   private record Saved(
       String place,
@@ -55,7 +56,7 @@ public final class AuditFloor implements LongSupplier {
 
     Saved raisedFor(@Nullable String id, @Nullable Long lossId) {
       long higher = Math.max(floor, System.currentTimeMillis() * LINES_A_MILLISECOND);
-      return new Saved(place, higher, id, lossId, told == null ? 0 : told);
+      return new Saved(place, higher, id, lossId, told);
     }
 
     Saved telling(long number) {
@@ -98,9 +99,9 @@ public final class AuditFloor implements LongSupplier {
     return saved.floor;
   }
 
-  /** Comes before a reader is given any number up to this one. */
-  public void noteTold(long number) {
-    update(now -> now.telling(number));
+  /** Comes before a reader is given any number up to this one. A replay may show a lower level. */
+  public void noteTold(long number, int level) {
+    update(now -> now.told == null && level < Levels.GUARDS ? now : now.telling(number));
   }
 
   /** If not, a reader that has this number has it from lines that the disk has lost. */

@@ -198,7 +198,7 @@ public final class Auditor {
           "this trail has given no reader line %d. If you have had it, the disk was replaced or rolled back: read the trail again from 0"
               .formatted(after));
     }
-    floor.noteTold(excerpt.last());
+    floor.noteTold(excerpt.last(), level.current());
     List<Row> rows =
         excerpt.lines().stream().map(line -> new Row(line.number(), line.entry())).toList();
     Api.page(request, rows.size(), new Page(nodeName, excerpt.last(), excerpt.damaged(), rows));

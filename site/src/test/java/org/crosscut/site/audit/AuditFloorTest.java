@@ -91,11 +91,11 @@ class AuditFloorTest {
   @Test
   void itsCollectorShowsThatThoughTheTrailHasGrownPastItsPlace() throws IOException {
     long first = runOn(data);
-    floorOn(data).noteTold(first);
+    floorOn(data).noteTold(first, 3);
     Path file = data.resolve(MAIN + ".floor");
     Path snapshot = Files.createLink(otherDisk.resolve("floor"), file);
     long place = loseALineInPlace();
-    floorOn(data).noteTold(place);
+    floorOn(data).noteTold(place, 2);
     assertTrue(floorOn(data).mayHaveTold(place));
 
     Files.move(snapshot, file, StandardCopyOption.REPLACE_EXISTING);
@@ -112,6 +112,12 @@ class AuditFloorTest {
     assertTrue(floorOn(data).mayHaveTold(place));
     AuditFloor.raise(data);
     assertTrue(floorOn(data).mayHaveTold(place));
+  }
+
+  @Test
+  void alsoThroughAReturnToAReleaseThatNotesNoReads() throws IOException {
+    floorOn(data).noteTold(runOn(data), 2);
+    assertTrue(floorOn(data).mayHaveTold(runOn(data)));
   }
 
   private long loseALineInPlace() throws IOException {
