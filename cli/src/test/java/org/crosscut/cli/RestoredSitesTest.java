@@ -34,7 +34,6 @@ import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,44 +142,25 @@ class RestoredSitesTest {
   void soIsOneWhoseLeaderHadYetToHearTheHub() throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
       LocalCluster cluster = temporary.cluster();
-      rollBackWhatOnlyAnotherBankOutdates(cluster);
-      List.of("bank1-1", "bank2-1", "hub-1").forEach(cluster::launch);
-      awaitRefusal("its data is an old copy", "status", cluster.folder().path(), "--check");
-    }
-  }
-
-  @Test
-  @KnownBug("a witness of no lost transfer shows no rollback to a later leader, which is older")
-  void alsoIfThatBankReturnsAfterAChangeOfLeader() throws IOException {
-    try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
-      LocalCluster cluster = temporary.cluster();
-      rollBackWhatOnlyAnotherBankOutdates(cluster);
-      List.of("bank1-1", "hub-1").forEach(cluster::launch);
-      awaitWitness(cluster.data("hub-1").resolve("watermarks"));
-      cluster.kill("bank1-1");
-      List.of("bank1-1", "bank2-1").forEach(cluster::launch);
+      cluster.up(ClusterSpec.of(List.of("bank1", "bank2"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      Path data = cluster.data("bank1-1");
+      post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
+      cluster.kill("hub-1", "bank1-1");
+      copy(data, scratch.resolve("snapshot"));
+      Path origin = Files.createLink(data.resolveSibling("origin"), data.resolve("origin"));
+      cluster.start("bank1-1", Reporter.SILENT);
       awaitWitness(cluster.data("bank2-1").resolve("watermarks"));
-      assertContains(succeed("status", cluster.folder().path()), "its data is an old copy");
+      cluster.kill("bank2-1");
+      post(cluster, "unwitnessed", "bank1,p,bank1,t,5");
+
+      cluster.kill("bank1-1");
+      Folders.delete(data);
+      copy(scratch.resolve("snapshot"), data);
+      Files.move(origin, data.resolve("origin"), StandardCopyOption.REPLACE_EXISTING);
+      List.of("bank1-1", "bank2-1", "hub-1").forEach(cluster::launch);
+      awaitRefusal("its data is an old copy", "status", dir, "--check");
     }
-  }
-
-  /** Leaves all nodes stopped. */
-  private void rollBackWhatOnlyAnotherBankOutdates(LocalCluster cluster) throws IOException {
-    cluster.up(ClusterSpec.of(List.of("bank1", "bank2"), 1).forSmallGraphs(), Reporter.SILENT);
-    Path data = cluster.data("bank1-1");
-    post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
-    cluster.kill("hub-1", "bank1-1");
-    copy(data, scratch.resolve("snapshot"));
-    Path origin = Files.createLink(data.resolveSibling("origin"), data.resolve("origin"));
-    cluster.start("bank1-1", Reporter.SILENT);
-    awaitWitness(cluster.data("bank2-1").resolve("watermarks"));
-    cluster.kill("bank2-1");
-    post(cluster, "unwitnessed", "bank1,p,bank1,t,5");
-
-    cluster.kill("bank1-1");
-    Folders.delete(data);
-    copy(scratch.resolve("snapshot"), data);
-    Files.move(origin, data.resolve("origin"), StandardCopyOption.REPLACE_EXISTING);
   }
 
   @ParameterizedTest

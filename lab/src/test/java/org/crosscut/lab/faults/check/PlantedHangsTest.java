@@ -1,6 +1,7 @@
 package org.crosscut.lab.faults.check;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,9 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.DoubleUnaryOperator;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -70,27 +74,40 @@ class PlantedHangsTest {
                     bed.hosts().holdAtStage("south-1", "");
                   });
     }
-    restateAsQuick(history);
+    restateOthers(history, seconds -> Math.min(seconds, 6));
     Map<Promise, List<String>> broken = Checker.check(history, Reporter.SILENT).broken();
     assertEquals(List.of(Promise.NEVER_STUCK), List.copyOf(broken.keySet()), broken::toString);
-    assertTrue(
-        broken.getOrDefault(Promise.NEVER_STUCK, List.of()).stream()
-            .anyMatch(evidence -> evidence.matches("(?s)round [2-9] hung.*")),
-        broken::toString);
+    assertTrue(hasHang(broken), broken::toString);
+
+    restateOthers(history, _ -> 600);
+    assertFalse(hasHang(Checker.check(history, Reporter.SILENT).broken()));
+  }
+
+  private static boolean hasHang(Map<Promise, List<String>> broken) {
+    return broken.getOrDefault(Promise.NEVER_STUCK, List.of()).stream()
+        .anyMatch(evidence -> evidence.matches("(?s)round [2-9] hung.*"));
   }
 
   /**
-   * A hang must also outlast ten usual rounds, and on a slow machine the planted one would not. So
-   * the manifests are made to state a fast machine's time.
+   * A hang must also outlast ten usual rounds, and on a slow machine the planted one would not. The
+   * round that was held keeps its true time, which must not raise its own limit.
    */
-  private static void restateAsQuick(History history) throws IOException {
-    for (Manifest manifest : new Rounds(history).manifests()) {
-      Manifest.Seconds quick = new Manifest.Seconds(1, manifest.seconds().stages());
+  private static void restateOthers(History history, DoubleUnaryOperator seconds)
+      throws IOException {
+    List<Manifest> others = new ArrayList<>(new Rounds(history).manifests());
+    others.stream()
+        .filter(manifest -> manifest.id() > 1)
+        .max(Comparator.comparingDouble(manifest -> manifest.seconds().total()))
+        .ifPresent(others::remove);
+    for (Manifest manifest : others) {
+      Manifest.Seconds restated =
+          new Manifest.Seconds(
+              seconds.applyAsDouble(manifest.seconds().total()), manifest.seconds().stages());
       Files.write(
           History.export(history.folder(), manifest.id()).resolve("clustering.json"),
           Json.write(
               manifest.finished(
-                  manifest.bytes(), quick, Objects.requireNonNull(manifest.finishedAt()))));
+                  manifest.bytes(), restated, Objects.requireNonNull(manifest.finishedAt()))));
     }
   }
 
