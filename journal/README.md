@@ -206,6 +206,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A look-up got 304 after a new clustering (VB2)](not-modified-after-a-new-clustering.md)
 - [A loss to retention was passed if the topic had been empty (G13)](retention-after-an-empty-run.md)
 - [A lost bank's consent blocked its own removal (M5)](lost-clerk-blocks-its-removal.md)
+- [A lost batch is replayed by today's members (OG1, OG3, open)](replay-by-todays-members.md)
 - [A lost standby's alert said that rounds were refused (T11)](a-lost-standby-pages-of-refused-rounds.md)
 - [A masked or mistyped IBAN became the bank's own account (I25)](masked-ibans-as-own.md)
 - [A member's name in other case was a non-member's (CA22)](a-member-in-other-case.md)
@@ -242,10 +243,12 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A pending reversal was refused once it was booked (FD2)](a-pending-reversal-is-booked.md)
 - [A pending row took back the payment that it had become (I16, B10)](pending-rows-loaded-again.md)
 - [A purge of failed payments stopped the feed (FD3)](purge-of-failed-rows-stops-the-feed.md)
+- [A rebuilt hub confirmed a restored bank's old members (OG2)](rebuilt-hub-confirms-old-members.md)
 - [A rebuilt hub had a bank free published labels (M2)](rebuilt-hub-frees-labels.md)
 - [A rebuilt hub said that nothing had been published (RA8)](rebuilt-hub-denies-clusterings.md)
 - [A receipt that was corrected after a join stayed in the total (CA17)](receipt-corrected-after-a-join.md)
 - [A removed bank took a rebuilt hub (M13)](removed-bank-takes-a-rebuilt-hub.md)
+- [A replay across a join counted payments twice (OG1, OG3)](replay-after-a-join-doubles-edges.md)
 - [A replay after a restore counted rows twice (RB1)](replay-after-a-restore-counted-twice.md)
 - [A replay after a restore undid a newer update (OA1)](a-replay-undoes-a-newer-update.md)
 - [A replayed cut of 0.2 erased rows in silence (P21, J2)](rows-that-0-2-erased.md)
@@ -258,6 +261,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A restored bank gave positions twice (RA3)](positions-after-a-restore.md)
 - [A restored bank read a batch without its source's first profile (OC2)](a-first-profile-is-lost.md)
 - [A restored bank read batches by the backup's profile (OA2)](restore-reads-by-an-old-profile.md)
+- [A restored bank said that nothing had been published (RG1)](restored-bank-denies-any-clustering.md)
 - [A restored bank's records were read by the backup's profile (G11)](restore-rereads-by-an-old-profile.md)
 - [A return that named no party was left out like a fee (I30)](returns-with-no-parties.md)
 - [A return that only its code marked was a new payment (I12)](returns-by-their-code.md)
@@ -302,6 +306,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A voter that could not audit still made changes (V19, H6)](changed-without-a-record.md)
 - [A voter that lagged denied a pinned case (H3, J12)](lagging-voter-denies-a-case.md)
 - [A watched flow counted a payment twice (VB1)](watched-flow-counts-a-payment-twice.md)
+- [A watched flow missed a split, and did not say so](missed-split-goes-unsaid.md)
 - [A word that was withdrawn unheard still counted (M1)](withdrawn-word-counts.md)
 - [A worker's troubles showed nowhere (T9)](a-workers-troubles-show-nowhere.md)
 - [A wrong rate could not be corrected (CA5)](wrong-rate-could-not-be-corrected.md)
@@ -309,6 +314,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Accounts that a spreadsheet had grouped in thousands were new accounts](accounts-grouped-in-thousands.md)
 - [Accounts that a spreadsheet had grouped loaded beside whole amounts](grouped-accounts-beside-whole-amounts.md)
 - [Accounts were shown while the audit log could not be synced (H5)](accounts-shown-while-syncs-fail.md)
+- [After a restore, a lead's old members passed for its last ones (AG1, AG2)](old-members-pass-for-the-last.md)
 - [After a restore, the advised `--resume` refused a lost file (FD5)](resume-refuses-a-lost-file.md)
 - [After a restore, today's profile read the batches from before it (OC6)](a-late-profile-reads-early-batches.md)
 - [An answered draft did not load its file (I27)](drafts-that-did-not-load.md)
@@ -320,6 +326,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [An island of two accounts showed their payment to every site (T3)](island-shows-its-amount.md)
 - [An odd stream ended `consume` at every start (G18)](odd-stream-ends-consume.md)
 - [An old dead letter swallowed a new record (KC4)](old-letter-swallows-a-record.md)
+- [An old file passed for new, and a new one for old (KG1, KG2, KG3)](a-file-passes-for-another.md)
 - [An old image with its row's own version was never paired (KE2, KE3)](old-image-of-a-lower-version.md)
 - [An old version came back once its correction was forgotten (CA15)](old-version-after-its-correction-left.md)
 - [An older file with updates undid later ones (KE1, OE1)](an-older-change-file-comes-again.md)
@@ -375,6 +382,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Offsets that started again hid new ids (CA26)](offsets-hid-new-ids.md)
 - [On Kubernetes, a changed secret revoked no token (Y1)](a-changed-secret-revokes-nothing.md)
 - [On Kubernetes, a round could kill its voter (Y2)](a-round-could-kill-its-pod.md)
+- [One bank's restore ended every bank's dismissals](restore-ends-dismissals.md)
 - [One bank's watches shortened another's flow](watches-share-a-quota.md)
 - [One file counted twice under two sources (B23)](ids-by-source-never-in-doubt.md)
 - [One flipped bit at a voter banned another (H2)](one-bit-bans-a-voter.md)
@@ -382,6 +390,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [One large record stopped the feed at every start (G15)](large-record-stops-the-feed.md)
 - [One moved disk of two counted as a loss (H11)](one-moved-disk-of-two.md)
 - [One record in dollars made dead letters of 300 in euros (G21)](good-records-blamed-for-a-currency.md)
+- [One round at ten times the stand-in did not end (J16)](thirty-large-rounds.md)
 - [One round without the search renamed every flow (V22)](round-without-flows-renames-them.md)
 - [One row that was booked ahead closed today (CA2)](horizon-closed-today.md)
 - [One source's lost profile stopped those that never had one (OC5)](one-lost-profile-stops-all-sources.md)
@@ -428,6 +437,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [The reversal of a return did not bring its payment back (I13)](the-reversal-of-a-return.md)
 - [The standby called a running round published (M16)](standby-publishes-early.md)
 - [The standby's watermark was never asked for (RA7)](the-standby-was-not-asked.md)
+- [The wait for a lost clerk came and went](wait-for-a-clerk-flickers.md)
 - [Three seeds of the simulation of rounds (J27)](three-seeds-of-the-simulation.md)
 - [Three voters were rolled back unnoticed (P15)](three-voters-rolled-back.md)
 - [Tombstones were dropped in silence (G19)](tombstones-dropped.md)
