@@ -18,5 +18,5 @@ Keeping them would have their dates and accounts checked, and could refuse feeds
 ## In a file (KE4)
 
 A tester of clients found three such refusals in `ingest`. Two are fixed: an update renames no row that is inserted after it, and the `D` of a failed row is no debit.
-A file that books an earlier file's pending reversal is still refused, until `--as-new`. The bank and the file hold just what they would if the update had changed the payment's sign, so to accept it would trade a refusal for a wrong sum.
+A file that books its own (FG8) or an earlier file's pending reversal is still refused, until `--as-new`. For an earlier file's, the bank and the file hold just what they would if the update had changed the payment's sign, so to accept it would trade a refusal for a wrong sum.
 A fix needs files to send their pending rows, and was not built. `ChangeFeedsTest` has all three.

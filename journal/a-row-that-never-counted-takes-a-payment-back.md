@@ -17,6 +17,6 @@ If the payment came in another way, it may be the very row, so a batch's delete 
 **Cost.** One more name for each failed row and each unpaid refund of a stream. A payment's zero is refused for as long as its refund's trace is kept. Rows have further aliases, which older entries lack and so keep their rule.
 
 **What stays.** An update to "cancelled" takes the payment back even if it is the pending twin's. Insert pending, insert booked, update cancelled is also the life of one row in a feed that writes each new state as an insert, and there it must. To refuse it would stop such a feed at every cancellation.
-A failed row from an earlier file leaves no trace. Its delete then looks like that of a payment which failed and was deleted between two exports.
+A failed row from an earlier file leaves no trace, and a file's delete asks for none (FG7). Its delete then looks like that of a payment which failed and was deleted between two exports.
 
 **Tests.** `SiblingsTest`, `ChangeFeedsTest`. `NamesModelTest` has the rule for zeros.

@@ -154,10 +154,10 @@ final class GuardedById extends ById {
   private boolean isOfSibling(Found found, Transfer row) {
     if (row.payment || !row.hasAliases() || !stands(found)) return false;
     Known paid = found.known;
-    boolean isStreams = paid.followed() || paid.corrected() || isInBatch(found.slot);
+    boolean isStreams = paid.followed() || isInBatch(found.slot);
     return (row.has(Alias.IMAGE) && !hasPayer(paid, row))
         || (row.has(Alias.YIELDS) && row.version == paid.version())
-        || siblings.deletesOverwritten(row, batch.sender().correct())
+        || siblings.deletesOverwritten(row, isStreams, batch.sender().correct())
         || siblings.deletesUnpaid(
             row, isStreams, renames.awaitsLike(row), batch.sender().correct());
   }

@@ -45,13 +45,13 @@ final class SiblingNames {
     boolean isUnpaidRefund = !facts.payment() && !deletes && isMinus(cells);
     if (meaning.hasStatus() && (isUnpaidRefund || row.amount.signum() == 0)) addRefund(row, cells);
     if (!deletes && !(facts.change() == Change.INSERT && facts.payment())) return;
-    if (order.by() == FeedOrder.By.UNKNOWN && facts.position() != null) {
+    if (order.by() == FeedOrder.By.UNKNOWN && order.numbersCommits() && facts.position() != null) {
       String commit = facts.position() + " " + facts.version();
       names.addTrace(row, row.high + " " + row.low + " " + commit, Alias.IN_COMMIT);
     } else if (order.by() == FeedOrder.By.NET && !hasVersion) {
       addRowId(row, cells);
       if (deletes && row.role == Role.FROM_OUTSIDER) row.set(Alias.IMAGE, 0, 0);
-    } else if (order.isNetOfCommits() && deletes) {
+    } else if (order.by() == FeedOrder.By.NET && order.numbersCommits() && deletes) {
       row.set(Alias.YIELDS, 0, 0);
     }
   }

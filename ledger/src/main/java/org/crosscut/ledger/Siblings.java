@@ -135,7 +135,7 @@ final class Siblings {
   /**
    * Whether it deletes a row that never counted, and so not the payment that has its name.
    *
-   * @param isStreams whether a stream has inserted or updated that payment
+   * @param isStreams whether the stream itself has brought that payment
    * @param isAwaited whether a row with its name was last seen as no payment
    * @param correct whether its sender has said that it corrects the payment
    * @throws Refused if another source may have booked that very row
@@ -153,19 +153,22 @@ final class Siblings {
   /**
    * Whether it deletes the row that an insert has taken the place of.
    *
+   * @param isStreams whether the stream itself has brought the payment
    * @param correct whether its sender has said that it corrects the payment
-   * @throws Refused if that insert may only have come twice
+   * @throws Refused if that insert may only have come twice, or another source may have replaced it
    */
-  boolean deletesOverwritten(Transfer row, boolean correct) {
+  boolean deletesOverwritten(Transfer row, boolean isStreams, boolean correct) {
     if (isShown(row, Alias.IN_COMMIT)) return true;
     long inserted = mayOverwrite(row) ? get(besideName(row)) : NOTHING;
     if (inserted == NOTHING) return false;
-    if (inserted != UNKNOWN_ROW && row.has(Alias.ROW_ID)) return inserted != rowOf(row);
-    return refuseUnlessCorrect(
-        row,
-        correct,
-        "this id was inserted twice, so this may delete only the row that an overwrite has replaced."
-            + " If so, leave it out, and send METADATA$ROW_ID in future");
+    boolean hasIds = inserted != UNKNOWN_ROW && row.has(Alias.ROW_ID);
+    if (hasIds && inserted == rowOf(row)) return false;
+    return (hasIds && isStreams)
+        || refuseUnlessCorrect(
+            row,
+            correct,
+            "this id was inserted again, so this may delete only the row that an overwrite has"
+                + " replaced. If so, leave it out");
   }
 
   /** Returns false, since the row then takes the payment back. */

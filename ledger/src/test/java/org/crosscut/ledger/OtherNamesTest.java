@@ -233,6 +233,19 @@ class OtherNamesTest extends OneBank {
   }
 
   @Test
+  void deletingAPendingRowLeavesTheBookedOneWithItsId() {
+    bank.post(events("a,x,b,y,5,@0,1,pending,c", "a,x,b,y,5,@0,1,booked,c"));
+    bank.post(events("a,x,b,y,5,@0,1,pending,d"));
+    assertEquals(Map.of("x>b:y", 5f), bank.graph());
+  }
+
+  @Test
+  void aZeroThatMayCancelAPendingRefundIsRefused() {
+    bank.post(events("a,x,b,y,5,@0,1,booked,c", "a,x,b,y,-3,,1,pending,c"));
+    assertRefused("conflict", () -> bank.post(events("a,x,b,y,0,,1,cancelled,u")));
+  }
+
+  @Test
   void aFailedOrderExcusesNoChangeOfTheNextOnesDay() {
     declareScope("day");
     bank.post(events("a,x,b,y,5,@0,1,failed,c", "a,x,b,y,5,@1,1,booked,c"));

@@ -115,6 +115,14 @@ class SiblingsTest extends OneBank {
   }
 
   @Test
+  void soIsOneWithARowIdIfFilesBringThePayment() {
+    bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
+    send(SNOWFLAKE, "5,INSERT,r1");
+    bank.postFile("g", csv(",transaction_id", "a,x,b,y,6,T"), CORRECT);
+    assertRefused("conflict", () -> send(SNOWFLAKE, "6,DELETE,r2"));
+  }
+
+  @Test
   void aStreamMayBeginWithTheRowsOfASnapshot() {
     bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
     send(SNOWFLAKE, "5,INSERT, 5,DELETE,");

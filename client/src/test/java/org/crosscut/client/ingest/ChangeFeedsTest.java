@@ -16,6 +16,7 @@ import java.util.Map;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.PlainLines;
 import org.crosscut.ledger.BadBatch;
+import org.crosscut.ledger.Refused;
 import org.crosscut.ledger.rows.Profile;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -216,6 +217,9 @@ class ChangeFeedsTest extends Loading {
     assertSaved(1, "1");
     post(DELTA, row(1, "T", "delete,3"));
     assertSaved(0, "0");
+    String byTime = WITH_IDS + ",_change_type,_commit_timestamp";
+    post(byTime, row(1, "U", "insert,2027-03-01T10:00:00"));
+    assertThrows(Refused.class, () -> post(byTime, row(1, "U", "delete,2027-03-01T10:00:00")));
   }
 
   @Test
@@ -366,6 +370,15 @@ class ChangeFeedsTest extends Loading {
   void aFileMayBookAPendingReversal() {
     load(file(OP + ",status", row(100, "T", "c,booked"), row(-30, "T", "c,pending")));
     assertDoesNotThrow(() -> load(file(OP + ",status", row(-30, "T", "u,booked"))));
+  }
+
+  @Test
+  @KnownBug("a file's pending rows are left out before its updates are judged")
+  void aFileMayBookItsOwnPendingReversal() {
+    String[] rows = {
+      row(100, "T", "c,booked"), row(-30, "T", "c,pending"), row(-30, "T", "u,booked")
+    };
+    assertDoesNotThrow(() -> load(file(OP + ",status", rows)));
   }
 
   @Test

@@ -68,7 +68,6 @@ public final class FeedOrder {
   /** Whether the version is plainly the table's own, which an old image carries unchanged. */
   final boolean hasRowVersions;
 
-  private final boolean byCommit;
   private final Times times;
 
   public FeedOrder(Layout layout) {
@@ -87,7 +86,7 @@ public final class FeedOrder {
     rowId = IntStream.of(layout.unusedNamed(ROW_ID::equals)).findFirst().orElse(Layout.ABSENT);
     isHex = nameOf(field).equals("startlsn");
     hasRowVersions = OF_THE_ROW.test(nameOf(layout.field(Column.VERSION)));
-    byCommit = COMMITS.contains(nameOf(layout.field(Column.VERSION)));
+    boolean byCommit = COMMITS.contains(nameOf(layout.field(Column.VERSION)));
     boolean isDelta =
         operations.contains("changetype")
             && (byCommit || layout.header().stream().anyMatch("_change_type"::equalsIgnoreCase));
@@ -110,9 +109,9 @@ public final class FeedOrder {
     return by;
   }
 
-  /** Whether a version is a commit's, and all rows of one version are its net effect. */
-  public boolean isNetOfCommits() {
-    return by == By.NET && byCommit;
+  /** Whether the version, or else the position, is Delta's number. Two commits may share a time. */
+  public boolean numbersCommits() {
+    return nameOf(by == By.NET ? layout.field(Column.VERSION) : field).equals("commitversion");
   }
 
   /** The column that may be declared as the version. */
