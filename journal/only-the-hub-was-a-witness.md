@@ -25,7 +25,7 @@ files may be moved without an operator: read "started again" there as "copied, a
 **Fix.** From level 3 an age grows by a million a second. Until the hub is heard it *creeps* by one a second, while some site takes watermarks and none has shown a loss. So those watermarks outdate any earlier snapshot,
 and it takes eleven days to pass a lost second of full growth. Keeping the skipped ages on the disk was rejected on paper: voters follow each other's ages, so a wrong gap would be a false loss.
 
-**What is left.** An age is compared with the one that the leader began with. A witness that returns only after the bank has outgrown its watermark, and changed its leader, shows the rollback only if it heard of a lost batch. That was so before, and `RestoredSitesTest` has it as a known bug.
+**What is left.** An age is compared with the one that the leader began with. A witness that returns only after the bank has outgrown its watermark, and changed its leader, shows the rollback only if it heard of a lost batch. That was so before. A test of it on real nodes depended on timing, and was dropped.
 
 **Cost.** A small synced write each second in such an outage. No format changes.
 
