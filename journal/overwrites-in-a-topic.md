@@ -26,7 +26,7 @@ Such a delete still erased its insert. Where the commit was the version it was a
 
 A commit counts only by its number, since two may share a time. The last case is ambiguous: an insert that is sent again, and then truly deleted, has the same bytes.
 
-**My regression (FG2).** A kept row id went stale, and a true delete was skipped. Now the overwrite's delete uses it up, and the insert of a row id that has been deleted sets none. Where a file brought the payment, a file may have overwritten it too, so another row's delete is refused.
+**My regression (FG2).** A kept row id went stale, and a true delete was skipped. Having the overwrite's delete use it up lost the payment if that came twice (FG9), and was undone. Now the insert of a row id that has been deleted sets none. Where a file brought the payment, a file may have overwritten it too, so another row's delete is refused. It is still skipped if a file overwrites a row that the stream has inserted twice.
 
 **Not taken.** The commit in place of the row's own version, since saved versions would be on another scale. And the highest commit in place of a trace for each, since a table that is made again counts from 0.
 

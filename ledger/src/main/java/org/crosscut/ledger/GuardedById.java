@@ -125,12 +125,12 @@ final class GuardedById extends ById {
     meet(row, found == null ? null : found.known);
     if (siblings.isOfNoStream(row) && !(found != null && isEarly(found))) ofNoStream.set(row.index);
     Known paid = found != null && stands(found) ? found.known : null;
-    boolean isOfSibling = found != null && isOfSibling(found, row);
-    if (row.hasAliases() && !isAppliedAgain()) siblings.see(row, paid);
-    if (isOfSibling) {
+    if (found != null && isOfSibling(found, row)) {
+      siblings.seeSkipped(row);
       skipped++;
       return;
     }
+    if (row.hasAliases() && !isAppliedAgain()) siblings.see(row, paid);
     if (found == null) {
       if (row.payment && row.role != Role.MIRROR) turns.requireOrder(savedMark(home), row);
       decideUnknown(row);

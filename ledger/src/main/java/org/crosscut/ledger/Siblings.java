@@ -94,16 +94,23 @@ final class Siblings {
     if (row.has(trace)) set(slot(row, trace), SHOWN);
   }
 
+  /** Hears of a delete that leaves the payment, and may come again. */
+  void seeSkipped(Transfer row) {
+    show(row, Alias.ROW_ID);
+  }
+
   void seeVoid(Transfer row) {
     show(row, Alias.UNPAID);
     show(row, Alias.UNPAID_REFUND);
-    show(row, Alias.ROW_ID);
-    if (row.has(Alias.NET_ROW) && overwriting.containsKey(row.low(Alias.NET_ROW)))
+    seeSkipped(row);
+    if (!row.has(Alias.ROW_ID)
+        && row.has(Alias.NET_ROW)
+        && overwriting.containsKey(row.low(Alias.NET_ROW)))
       set(overwriting.remove(row.low(Alias.NET_ROW)), NOTHING);
   }
 
   /**
-   * Hears of every row but a void one.
+   * Hears of a row that is about to take effect.
    *
    * @param paid the payment that has its name, if one has
    */
