@@ -10,7 +10,7 @@ A delete is skipped if it has that status, and no update has booked that row sin
 A pending or failed refund leaves a trace too, and a zero that may be its own is refused, as beside a booked refund.
 
 **My regressions (FG1, FG4).** At first the readers dropped such a delete. A tester of the changes showed that an insert after it then lost its place, in silence in a Delta file. Now the bank skips it, and a file's reader only where nothing needs it.
-If the payment came in another way, it may be the very row, so a batch's delete is refused until `Correct: true`. A file's is still left out.
+If the payment came in another way, or by an update beside a failed row, it may be the very row, so a batch's delete is refused until `Correct: true`. A file's is still left out.
 
 **Wrong guess.** The [marks for renames](updates-that-rename-a-payment.md) alone seemed enough. But old images and repeated rows leave spare ones, and a row that is pending with 0 leaves one for each sign.
 

@@ -330,6 +330,11 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     return standing[slot] != NONE;
   }
 
+  /** Whether what the name says came as a correction, and not as a plain insert. */
+  final boolean cameByUpdate(int slot, Known known) {
+    return isInBatch(slot) ? reread(standing[slot]).corrects : known.corrected;
+  }
+
   final Refused conflict(int slot, Transfer row, String difference) {
     return new Refused(
         Refusal.ofRow(

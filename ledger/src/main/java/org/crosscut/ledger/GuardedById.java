@@ -155,11 +155,13 @@ final class GuardedById extends ById {
     if (row.payment || !row.hasAliases() || !stands(found)) return false;
     Known paid = found.known;
     boolean isStreams = paid.followed() || isInBatch(found.slot);
+    // An update may have booked the failed row itself, if its insert came twice.
+    boolean isOtherRow = isStreams && (row.has(Alias.PENDING) || !cameByUpdate(found.slot, paid));
     return (row.has(Alias.IMAGE) && !hasPayer(paid, row))
         || (row.has(Alias.YIELDS) && row.version == paid.version())
         || siblings.deletesOverwritten(row, isStreams, batch.sender().correct())
         || siblings.deletesUnpaid(
-            row, isStreams, renames.awaitsLike(row), batch.sender().correct());
+            row, isOtherRow, renames.awaitsLike(row), batch.sender().correct());
   }
 
   private boolean hasPayer(Known paid, Transfer row) {

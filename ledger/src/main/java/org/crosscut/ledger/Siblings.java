@@ -142,19 +142,19 @@ final class Siblings {
   /**
    * Whether it deletes a row that never counted, and so not the payment that has its name.
    *
-   * @param isStreams whether the stream itself has brought that payment
+   * @param isOtherRow whether that payment is surely another row
    * @param isAwaited whether a row with its name was last seen as no payment
    * @param correct whether its sender has said that it corrects the payment
-   * @throws Refused if another source may have booked that very row
+   * @throws Refused if that very row may have been booked
    */
-  boolean deletesUnpaid(Transfer row, boolean isStreams, boolean isAwaited, boolean correct) {
+  boolean deletesUnpaid(Transfer row, boolean isOtherRow, boolean isAwaited, boolean correct) {
     if (!row.has(Alias.PENDING) && !(isAwaited && isShown(row, Alias.UNPAID_DELETED))) return false;
-    if (isStreams) return true;
+    if (isOtherRow) return true;
     return refuseUnlessCorrect(
         row,
         correct,
-        "this deletes a row that is no payment, but a payment with its id came in another way. If"
-            + " that stays, leave this row out");
+        "this deletes a row that is no payment, but it may since have been booked. If the"
+            + " payment stays, leave this row out");
   }
 
   /**

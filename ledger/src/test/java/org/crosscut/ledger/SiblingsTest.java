@@ -40,7 +40,7 @@ class SiblingsTest extends OneBank {
     "'5,booked,c 5,pending,c 5,pending,d 5,pending,d', 5",
     "'5,failed,c 5,booked,c 5,failed,d 5,failed,d', 5",
     "'5,failed,c+5,booked,c+5,failed,d', 5",
-    "'5,pending,c 5,failed,u 5,pending,c 6,booked,u 7,booked,u 5,failed,d', 7",
+    "'5,pending,c 5,failed,u 7,booked,c 5,failed,d', 7",
     "'5,failed,c 5,booked,c 5,failed,d 5,booked,d', 0",
     "'5,failed,c 5,booked,c 5,cancelled,d', 0",
     "'5,failed,c 5,booked,u 5,failed,d', 0",
@@ -72,6 +72,13 @@ class SiblingsTest extends OneBank {
     assertRefused("conflict", () -> send(EVENTS, "5,pending,d"));
     bank.post(batch(EVENTS, "5,pending,d"), CORRECT);
     assertPaid(0);
+  }
+
+  @Test
+  void soIsAFailedRowsDeleteIfAnUpdateMayHaveBookedIt() {
+    assertRefused("conflict", () -> send(EVENTS, "5,failed,c+5,failed,c+5,booked,u+5,failed,d"));
+    send(EVENTS, "5,failed,c 5,failed,c 5,booked,u");
+    assertRefused("conflict", () -> send(EVENTS, "5,failed,d"));
   }
 
   @Test
