@@ -206,7 +206,6 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A look-up got 304 after a new clustering (VB2)](not-modified-after-a-new-clustering.md)
 - [A loss to retention was passed if the topic had been empty (G13)](retention-after-an-empty-run.md)
 - [A lost bank's consent blocked its own removal (M5)](lost-clerk-blocks-its-removal.md)
-- [A lost batch is replayed by today's members (OG1, OG3, open)](replay-by-todays-members.md)
 - [A lost standby's alert said that rounds were refused (T11)](a-lost-standby-pages-of-refused-rounds.md)
 - [A masked or mistyped IBAN became the bank's own account (I25)](masked-ibans-as-own.md)
 - [A member's name in other case was a non-member's (CA22)](a-member-in-other-case.md)
