@@ -147,7 +147,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A bystander or a crowd of households took a ring off the list (J15)](bystander-takes-a-ring-off-the-list.md)
 - [A bystander still unlisted a ring that cashes out (VD3)](bystander-unlists-a-ring-that-cashes-out.md)
 - [A bystander's payment of 100 unlisted a ring (VD7)](small-payment-unlists-a-ring.md)
-- [A change of a row that never counted takes a payment back (KE9, open)](a-row-that-never-counted-takes-a-payment-back.md)
+- [A change of a row that never counted took a payment back (KE9)](a-row-that-never-counted-takes-a-payment-back.md)
 - [A change of members falsified a ring's past (V5, V14, C3)](past-shrinks-with-the-members.md)
 - [A changeover on a half-loaded day saved that half again (P9)](changeover-within-an-old-file.md)
 - [A checkpoint was published without its files (J4)](a-checkpoint-without-its-files.md)
