@@ -31,3 +31,20 @@ The same, with 41a25ff8. The host was very short of CPU in the first two pairs, 
 | Its bytes an account | 15.08 | 15.32 |
 
 In the quiet pair the load and the first round are 8 to 9% slower, and the later round 24%. Only the night's load and the bytes are higher in every pair.
+
+## With all fixes
+
+The same, with ea4ad31b. The host was short of CPU in 0.5's first run, and somewhat in 0.6's first two.
+
+| | 0.5 | 0.6 |
+|---|---|---|
+| Load, s | 30.5, 21.8, 22.9 | 28.5, 27.5, 25.4 |
+| Its CPU s | 737, 577, 608 | 742, 722, 666 |
+| A night's load, CPU s | 10, 8, 9 | 15, 15, 15 |
+| First round, s | 8.23, 7.03, 7.26 | 8.74, 7.90, 8.20 |
+| Its CPU s | 151, 132, 137 | 153, 146, 145 |
+| Later round, s | 6.45, 6.24, 6.17 | 6.95, 6.59, 7.24 |
+| Its CPU s | 112, 110, 107 | 110, 110, 108 |
+| Its bytes an account | 15.08 | 15.31 |
+
+By the medians, the load is 20% slower, the first round 13% and the later round 11%. In the quiet pair they are 11%, 13% and 17%.
