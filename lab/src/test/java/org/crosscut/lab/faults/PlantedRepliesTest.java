@@ -147,6 +147,23 @@ class PlantedRepliesTest {
   }
 
   @Test
+  void aNodeThatIsRestartedMayRefuseAReadOnlyAsItStops() throws IOException {
+    long at = end();
+    List<Fault> restart =
+        List.of(
+            new Fault(
+                Fault.Kind.RESTART, "north", List.of("north-1"), at, at + 1, at + 9, null, null));
+    Call beside = readAt("north-2", at, 0, 0);
+    assertFalse(
+        brokenWith(List.of(readAt("north-1", at, 503, 0), beside), restart)
+            .containsKey(Promise.STALE_NEVER_PARTIAL));
+    assertCaught(
+        brokenWith(List.of(readAt("north-1", at + 2, 503, 0), beside), restart),
+        Promise.STALE_NEVER_PARTIAL,
+        "no clustering was served");
+  }
+
+  @Test
   void aNodeThatFallsSilentOrGoesBackIsCaught() throws IOException {
     long at = end();
     Map<Promise, List<String>> broken =

@@ -53,6 +53,7 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
       if (read.status() != Call.NO_REPLY
           && !cannotAudit(read)
           && !hubHasNone(read)
+          && !isShuttingDown(read)
           && !voters.stream()
               .allMatch(voter -> isStruck(voter, read.sentMillis(), read.answeredMillis()))) {
         findings.expect(
@@ -62,6 +63,16 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
             read);
       }
     }
+  }
+
+  /** A node that was told to stop may turn a last read away, as it may leave it unanswered. */
+  private boolean isShuttingDown(Call read) {
+    return read.status() == 503
+        && history.faults().stream()
+            .filter(fault -> fault.kind() == Fault.Kind.RESTART && fault.hinders(read.node()))
+            .anyMatch(fault ->
+                fault.beganMillis() <= read.answeredMillis()
+                    && read.sentMillis() <= fault.undoneMillis());
   }
 
   private void checkAnswered(List<Call> reads) {
