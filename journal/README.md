@@ -320,6 +320,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [An emptied hub gave a round's number again](report-meant-for-another-hub.md)
 - [An erased batch could not be sent again (P22)](keys-of-erased-batches.md)
 - [An export replaced the user's own files (CA1)](export-destroys-the-input.md)
+- [An export rounds the amount of a bank that has left (RH1, open)](a-former-banks-amount-is-rounded.md)
 - [An id outlived its last transfer (B26)](ids-booked-ahead.md)
 - [An insert after its delete was refused (I24)](an-insert-after-its-delete.md)
 - [An island of two accounts showed their payment to every site (T3)](island-shows-its-amount.md)

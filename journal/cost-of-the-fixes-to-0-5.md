@@ -48,3 +48,6 @@ The same, with ea4ad31b. The host was short of CPU in 0.5's first run, and somew
 | Its bytes an account | 15.08 | 15.31 |
 
 By the medians, the load is 20% slower, the first round 13% and the later round 11%. In the quiet pair they are 11%, 13% and 17%.
+
+An independent checker passed rounds of adc25df7, which has the same solver, on the stand-in and on four public graphs: email-Eu-core, Graph Challenge, XBlock's Ethereum and DBLP. On the stand-in ε was 0.38, and traffic 14.9 bytes an account.
+The textbook's run was a reference only for Graph Challenge.
