@@ -221,7 +221,7 @@ final class RoundDesk {
               + MembersRoute.impasse(voter).map(why -> "; " + why).orElse(""));
     }
     if (told.get().health().nextRound() != spec.round()) {
-      return new Answer(0, 503, "the hub has yet to catch up with the banks; see their status");
+      return new Answer(0, 503, whyBehind(told.get().health().awaited()));
     }
     jury.beganAfter(state.attempt().round());
     String overrule = voter.log().lastOverrule().orElse(null);
@@ -235,6 +235,12 @@ final class RoundDesk {
                     tenure.get().id(),
                     ask.key,
                     overrule)));
+  }
+
+  private String whyBehind(List<Integer> awaited) {
+    List<String> names = awaited.stream().map(voter.node().consortium()::nameOf).toList();
+    return "the hub has yet to catch up with the banks; see "
+        + (names.isEmpty() ? "their status" : "the status of " + String.join(", ", names));
   }
 
   /** Whether the open round has been refused without a leader. A new one logs that at once. */

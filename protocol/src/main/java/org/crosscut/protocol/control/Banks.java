@@ -233,12 +233,13 @@ final class Banks {
   }
 
   /**
-   * Whether no later hub can ever give a round this number: see {@link Fence}. Nor may an earlier
-   * one have, which a report that was meant for that hub cannot tell.
+   * Once none is left, no later hub can ever give a round this number: see {@link Fence}. Nor may
+   * an earlier one have, which a report that was meant for that hub cannot tell.
    */
-  boolean reserve(long round) {
-    return circle.banks().stream().allMatch(answered::get)
-        && newest.values().stream().allMatch(report -> report.fence().taken() >= round - 1);
+  List<Integer> yetToReserve(long round) {
+    return circle.where(bank ->
+        !answered.get(bank)
+            || report(bank).filter(report -> report.fence().taken() < round - 1).isPresent());
   }
 
   /** Whether they know more than the hub's log does. */

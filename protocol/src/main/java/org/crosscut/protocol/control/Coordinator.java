@@ -193,11 +193,10 @@ public final class Coordinator implements Decider<HubState> {
                 .isPresent();
     boolean behind =
         state.current() == null && banks.newestLogged() > state.latestAttempt().round();
+    List<Integer> awaited =
+        state.current() == null ? banks.yetToReserve(state.nextRound()) : List.of();
     boolean mayOpen =
-        state.current() == null
-            && !behind
-            && unreachable.isEmpty()
-            && banks.reserve(state.nextRound());
+        state.current() == null && !behind && unreachable.isEmpty() && awaited.isEmpty();
     return new Health(
         refused || behind || !unreachable.isEmpty(),
         refused,
@@ -210,7 +209,9 @@ public final class Coordinator implements Decider<HubState> {
         mayOpen ? state.nextRound() : 0,
         false,
         List.of(),
-        Agenda.NONE);
+        Agenda.NONE,
+        false,
+        awaited);
   }
 
   @Override

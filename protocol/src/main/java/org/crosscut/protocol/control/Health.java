@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param promotable at the other hub, whether it may take over on an operator's word
  * @param disagreeing the sites that list other members than this one
  * @param behind at a hub, whether the banks have a clustering that it lacks, or it cannot tell yet
+ * @param awaited at the publishing hub, the banks whose word it needs before it opens a round
  */
 public record Health(
     boolean stale,
@@ -29,14 +30,16 @@ public record Health(
     boolean promotable,
     List<Integer> disagreeing,
     Agenda agenda,
-    boolean behind) {
+    boolean behind,
+    List<Integer> awaited) {
   /** That of a bank that has left. */
   static final Health DEPARTED =
       new Health(true, false, null, List.of(), "", false, 0, false, List.of(), Agenda.NONE);
 
-  /** A leader of release 0.5 tells of no agenda. */
+  /** A leader of release 0.5 tells of no agenda, and awaits nobody. */
   public Health {
     agenda = Objects.requireNonNullElse(agenda, Agenda.NONE);
+    awaited = Objects.requireNonNullElse(awaited, List.of());
   }
 
   public Health(
@@ -61,7 +64,8 @@ public record Health(
         promotable,
         disagreeing,
         agenda,
-        false);
+        false,
+        List.of());
   }
 
   /** That of a hub whose log lacks the banks' epoch. */
@@ -77,7 +81,8 @@ public record Health(
         false,
         disagreeing,
         Agenda.NONE,
-        behind);
+        behind,
+        awaited);
   }
 
   /** With how recent a hub's knowledge of the banks is. */
@@ -93,7 +98,8 @@ public record Health(
         promotable,
         disagreeing,
         agenda,
-        lagging);
+        lagging,
+        awaited);
   }
 
   /** With what a hub knows of the members. No round opens while they are changing. */
@@ -109,6 +115,7 @@ public record Health(
         promotable,
         banks,
         told,
-        behind);
+        behind,
+        awaited);
   }
 }

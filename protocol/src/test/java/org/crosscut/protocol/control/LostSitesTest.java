@@ -263,6 +263,20 @@ class LostSitesTest {
   }
 
   @Test
+  void aHubThatHearsAllBanksButMayOpenNoRoundSaysForWhomItWaits() {
+    Scene scene = new Scene(3, 1);
+    scene.world.deafToTheHub.add(1);
+    scene.bank(1).loseLeader(0, 100);
+    scene.until(() -> scene.hub.health().nextRound() == 0);
+
+    assertEquals(List.of(), scene.hub.health().unreachable());
+    assertEquals(List.of(1), scene.hub.health().awaited());
+    scene.world.deafToTheHub.clear();
+    scene.until(() -> scene.hub.health().nextRound() == 2);
+    assertEquals(List.of(), scene.hub.health().awaited());
+  }
+
+  @Test
   void anotherBanksOutageDoesNotLetAPartedStandbyDeposeTheHub() {
     Scene scene = new Scene(3, 2);
     scene.part(1, scene.standby.site);
