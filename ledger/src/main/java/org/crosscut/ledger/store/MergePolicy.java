@@ -14,13 +14,16 @@ import java.util.TreeMap;
 final class MergePolicy {
   static final int SEGMENTS_PER_TIER = 8;
 
-  /** Segments may hold this many sums for each distinct key and bin. */
-  private static final double TOLERATED_REPETITION = 1.1;
+  /**
+   * Segments may hold this many sums for each distinct key and bin. Ten times the history may take
+   * 1.3 times the disk, and its longer sums and counts alone take 1.24.
+   */
+  private static final double TOLERATED_REPETITION = 1.02;
 
   /** Segments below this size all count as the lowest tier. */
   private static final long SMALL_SEGMENT_SUMS = 1 << 16;
 
-  private static final double GROWTH_BETWEEN_SAMPLES = 1.02;
+  private static final double GROWTH_BETWEEN_SAMPLES = 1.01;
 
   private static final int SAMPLE_SUMS = 1 << 15;
 

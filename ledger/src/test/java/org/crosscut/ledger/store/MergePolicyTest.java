@@ -19,10 +19,10 @@ class MergePolicyTest {
     Scratch scratch = new Scratch(folder.resolve("scratch"));
     List<Segment> segments =
         new ArrayList<>(List.of(segment(0, 600, scratch), segment(600, 1200, scratch)));
-    segments.add(segment(0, 114, scratch));
+    segments.add(segment(0, 22, scratch));
     assertEquals(List.of(), MergePolicy.choose(segments, BinMap.NONE));
     for (int small = 0; small < 3; small++) {
-      segments.add(segment(0, 10, scratch));
+      segments.add(segment(0, 5, scratch));
     }
     assertEquals(segments, MergePolicy.choose(segments, BinMap.NONE));
     assertEquals(segments, MergePolicy.choose(segments, BinMap.NONE));
