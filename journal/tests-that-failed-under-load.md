@@ -9,5 +9,5 @@
 | `LargeRoundTest`: no rank fetched from a porter | An upload now waits for its allowance, and meanwhile the leader's lane takes its first body. The test's uploads had little else, so only a later round that sent them again used a porter. | Running it last only hid that. A lane now takes a message from the queue only when it may send it (`MailTest`), and the test passes by itself again. |
 | `PlantedHangsTest`: a rank that was held for 75 s broke no rule | A hang must also outlast ten usual rounds, and those took over 7.5 s. | The test caps the other rounds' stated times at 6 s, counts the 75 s from when the rank is held, and checks that a round after the first is called hung, but not beside slow ones. A first version also restated the held round, and a reviewer found that weaker. |
 | `ChangingNodesTest`: one read of 32,422 got 503 | The checker was wrong. The node had been told to stop 30 ms before, and said so. Silence would have passed. | A 503 is allowed from a node that is restarted, until its next process is launched. `PlantedRepliesTest` shows that a later one is caught. |
-| `FaultRunTest`: a round was turned away with no fault at a site that the reply names | Likely: the hub's disks were lost, and one bank or the other was stalled or had failing disks from then until the request. So the hub had not caught up, and its reply names no bank. | **None yet.** The reply should name the banks that it waits for. |
+| `FaultRunTest`: a round was turned away with no fault at a site that the reply names | The hub's disks were lost, and a bank whose disks had failed had just elected a leader. The hub heard it, but had yet to be answered, and its reply named no bank. Any new leader of a bank passes through that state. | The reply names the banks that the hub waits for. They travel in the leader's bulletin, where 0.5 ignores them. `LostSitesTest.aHubThatHearsAllBanksButMayOpenNoRoundSaysForWhomItWaits` stages it. The checker is unchanged. |
 | `FaultRunTest`: a first round was called hung after 67 s | It was starved, and published after 103 s, where later rounds took 7. Its stages changed every few seconds, with the first rank on a core for about a fifth of the time. Ranks run in `SCHED_IDLE`, so other work on the machine comes first. | None. To restart the clock at each stage would pass a round that goes in circles. |
