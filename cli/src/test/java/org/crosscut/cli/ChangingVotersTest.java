@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosscut.base.files.Disk;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -30,6 +31,7 @@ import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.net.tls.KeyFolders;
@@ -172,6 +174,29 @@ class ChangingVotersTest {
       try (ClusterClient hub = ClusterClient.open(sites.folder("hub"))) {
         assertEquals(4, hub.round(RoundRequest.of(2), Reporter.SILENT).vertices());
       }
+    }
+  }
+
+  /** A new voter takes the others' age within a second. This one's disk keeps it from that. */
+  @Test
+  void aVoterThatLeadsBeforeItHasTheOthersAgeIsNoOldCopy() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster(QUICK)) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("bank1"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      Path book = cluster.data("hub-1").resolve("watermarks");
+      cluster.client().site("bank1").send(batch("kept", "bank1,p,bank1,q,5\n")).orFail();
+      Path draft = Disk.draftOf(cluster.folder().config("bank1-2").resolveSibling("data/origin"));
+      Files.createDirectories(draft.resolve("in the way"));
+      RestoredSitesTest.awaitWitness(book);
+      succeed("add-voter", dir, "bank1");
+      RestoredSitesTest.awaitWitness(book);
+
+      cluster.kill("bank1-1");
+      Files.move(draft, scratch.resolve("out of the way"));
+      Folders.delete(cluster.data("bank1-1"));
+      cluster.start("bank1-1", Reporter.SILENT);
+      awaitSuccess("status", dir, "--check");
     }
   }
 

@@ -173,16 +173,18 @@ final class LedgerMarks {
       Optional<BankState.Loss> open = Optional.ofNullable(last).filter(loss -> !loss.accepted());
       Optional<Mark> lost = open.flatMap(LedgerMarks.this::lacked);
       Watermark now = ledger.watermark();
+      Origins.Shared shared = here.origins.shared();
       Context context =
           new Context(
-              here.origins.sharedAge(),
+              shared.age(),
               last == null ? 0 : last.id(),
               Math.max(now.rows(), lost.map(Mark::mostRows).orElse(0L)),
               highestPosition(lost),
               lost.map(Mark::context)
                   .map(Context::profiles)
                   .orElseGet(() -> ProfileDigest.of(ledger.profiles())));
-      long voters = here.voter.log().voters().number();
+      VoterSet present = here.voter.log().voters();
+      long voters = present.counted().size() == 1 ? present.number() : shared.voters();
       return seal.seal(
           new Mark(now, open.map(BankState.Loss::id).orElse(0L), origin.age(), voters, context));
     }

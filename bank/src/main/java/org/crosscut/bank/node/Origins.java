@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.net.raft.VoterSet;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.node.Node;
@@ -35,11 +36,18 @@ final class Origins {
   /** {@code vouches} is whether the voter leads, and has logged whatever doubt there was. */
   private record Answer(Origin.Standing standing, long age, boolean vouches) {}
 
+  /**
+   * An age that a majority have had on their disks, as had every other voter that was in reach.
+   *
+   * @param voters the number of their set. A voter that was added since may be younger.
+   */
+  record Shared(long voters, long age) {}
+
   private final Node node;
   private final Origin own;
   private final ReplicatedLog log;
   private final BooleanSupplier vouches;
-  private volatile long sharedAge;
+  private volatile Shared shared = new Shared(0, 0);
 
   Origins(Node node, Origin own, ReplicatedLog log, BooleanSupplier vouches) {
     this.node = node;
@@ -54,9 +62,8 @@ final class Origins {
     node.repeat("origin-share", SHARE_EVERY, this::shareAge);
   }
 
-  /** An age that a majority have had on their disks, as had every other voter that was in reach. */
-  long sharedAge() {
-    return sharedAge;
+  Shared shared() {
+    return shared;
   }
 
   /** It fails unless they make a majority with this voter. */
@@ -74,9 +81,12 @@ final class Origins {
   /** So a disk that is replaced takes no age with it, and a rollback of all shows. */
   private void shareAge() {
     if (!log.caughtUp()) return;
-    LongSummaryStatistics ages = ages(node.voterSet().counted());
+    VoterSet voters = node.voterSet();
+    LongSummaryStatistics ages = ages(voters.counted());
     own.reach(ages.getMax());
-    if (isMajority(ages.getCount())) sharedAge = Math.max(sharedAge, ages.getMin());
+    if (ages.getCount() <= voters.counted().size() / 2) return;
+    long before = shared.voters == voters.number() ? shared.age : 0;
+    shared = new Shared(voters.number(), Math.max(before, ages.getMin()));
   }
 
   private LongSummaryStatistics ages(Collection<String> voters) {

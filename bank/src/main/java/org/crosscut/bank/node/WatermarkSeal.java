@@ -35,7 +35,7 @@ final class WatermarkSeal {
   /**
    * @param openLoss names the loss that awaited an operator, or is 0
    * @param age that of the leader's {@link Origin}, or 0
-   * @param voters the number of the set of voters that it led
+   * @param voters the number of the set that it led alone, or else of the one that shared an age
    */
   record Mark(
       Watermark watermark, long openLoss, long age, long voters, @Nullable Context context) {
