@@ -44,7 +44,7 @@ final class GuardedById extends ById {
     turns = new Turns(state, batch);
     renames = new Renames(this);
     nameless = new NamelessReceipts(this);
-    siblings = new Siblings(state.names);
+    siblings = new Siblings(state.names, state.loads.changeFilesBefore(null));
   }
 
   @Override

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Value = 1:varint       under one of the {@link #TRACES}
- *       | row:varint     beside a payment's name: the row that was inserted over it, if any
+ *       | row:varint     beside a payment's name: the row that was inserted over it, if any. One
+ *                        with an id has the number of files with updates by then in its low bits
  * </pre>
  */
 final class Siblings {
@@ -33,14 +34,20 @@ final class Siblings {
   private static final long NOTHING = 0;
   private static final long SHOWN = 1;
   private static final long UNKNOWN_ROW = 1;
+  private static final long FILES = (1 << 16) - 1;
 
   private final NameSlots slots;
+  private final long changeFiles;
   private final Int2LongMap changed = new Int2LongLinkedOpenHashMap(0);
 
   /** By their {@link Alias#NET_ROW}, the slots of the batch's inserts over a payment. */
   private final Long2IntMap overwriting = new Long2IntOpenHashMap(0);
 
-  Siblings(SavedNames names) {
+  /**
+   * @param changeFiles how many files with updates the bank has had
+   */
+  Siblings(SavedNames names, int changeFiles) {
+    this.changeFiles = changeFiles & FILES;
     slots = new NameSlots(names, 0);
   }
 
@@ -57,8 +64,9 @@ final class Siblings {
     return !row.isVoid && row.has(Alias.NET_ROW);
   }
 
-  private static long rowOf(Transfer row) {
-    return row.has(Alias.ROW_ID) ? row.low(Alias.ROW_ID) >>> 1 | 2 : UNKNOWN_ROW;
+  private long rowOf(Transfer row) {
+    if (!row.has(Alias.ROW_ID)) return UNKNOWN_ROW;
+    return (row.low(Alias.ROW_ID) >>> 1 & ~FILES) | (FILES + 1) | changeFiles;
   }
 
   /** Every row with aliases comes here before {@link #find}. */
@@ -169,8 +177,10 @@ final class Siblings {
     long inserted = mayOverwrite(row) ? get(besideName(row)) : NOTHING;
     if (inserted == NOTHING) return false;
     boolean hasIds = inserted != UNKNOWN_ROW && row.has(Alias.ROW_ID);
-    if (hasIds && inserted == rowOf(row)) return false;
-    return (hasIds && isStreams)
+    if (hasIds && (inserted | FILES) == (rowOf(row) | FILES)) return false;
+    // A file sends no row ids, and may have overwritten the row even if it changed nothing.
+    boolean isOlderRow = (inserted & FILES) == changeFiles || isShown(row, Alias.ROW_ID);
+    return (hasIds && isStreams && isOlderRow)
         || refuseUnlessCorrect(
             row,
             correct,

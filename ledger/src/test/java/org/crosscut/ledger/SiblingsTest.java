@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SiblingsTest extends OneBank {
   private static final String EVENTS = "status,op";
   private static final String SNOWFLAKE = "METADATA$ACTION,METADATA$ROW_ID";
+  private static final String[] FILE_UPDATES = {"File-Updates", "true"};
 
   SiblingsTest(@TempDir Path folder) {
     super(folder);
@@ -82,6 +84,14 @@ class SiblingsTest extends OneBank {
   }
 
   @Test
+  @KnownBug("one row that was inserted twice and then booked has the bytes of a row and its retry")
+  void aTrueDeleteIsTakenThoughItLooksLikeAFailedRows() {
+    send(EVENTS, "5,failed,c 5,failed,c 5,booked,u");
+    assertDoesNotThrow(() -> send(EVENTS, "5,failed,d"));
+    assertPaid(0);
+  }
+
+  @Test
   void aZeroWithAVersionIsRefusedToo() {
     String columns = EVENTS + ",version";
     send(columns, "5,booked,c,1 -3,pending,c,2");
@@ -123,11 +133,46 @@ class SiblingsTest extends OneBank {
   }
 
   @Test
+  @KnownBug("with no row ids, an insert that is sent twice has the bytes of an overwrite")
+  void aTrueDeleteIsTakenThoughItLooksLikeAnOverwrittenRows() {
+    send(SNOWFLAKE, "5,INSERT,");
+    send(SNOWFLAKE, "5,INSERT,");
+    assertDoesNotThrow(() -> send(SNOWFLAKE, "5,DELETE,"));
+    assertPaid(0);
+  }
+
+  @Test
   void soIsOneWithARowIdIfFilesBringThePayment() {
     bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
     send(SNOWFLAKE, "5,INSERT,r1");
     bank.postFile("g", csv(",transaction_id", "a,x,b,y,6,T"), CORRECT);
     assertRefused("conflict", () -> send(SNOWFLAKE, "6,DELETE,r2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r1, 5", "r1, 6", "r2, 6"})
+  void orIfAFileWithUpdatesMayHaveOverwrittenItSince(String rowId, int amount) throws IOException {
+    send(SNOWFLAKE, "5,INSERT,r1 5,INSERT," + rowId);
+    overwriteByFile(amount);
+    bank.restart();
+    assertRefused("conflict", () -> send(SNOWFLAKE, amount + ",DELETE,r3"));
+    bank.post(batch(SNOWFLAKE, amount + ",DELETE,r3"), CORRECT);
+    assertPaid(0);
+  }
+
+  @Test
+  void suchAFileLeavesKnownRowIdsTheirMeaning() {
+    overwriteByFile(5);
+    send(SNOWFLAKE, "5,DELETE,r0 5,INSERT,r1 5,INSERT,r2 5,DELETE,r1");
+    bank.postFile("other", csv(",transaction_id,op", "a,x,b,y,0,U,update"), FILE_UPDATES);
+    send(SNOWFLAKE, "5,DELETE,r1");
+    assertPaid(5);
+    send(SNOWFLAKE, "5,DELETE,r2");
+    assertPaid(0);
+  }
+
+  private void overwriteByFile(int amount) {
+    bank.postFile("f", csv(",transaction_id,op", "a,x,b,y," + amount + ",T,update"), FILE_UPDATES);
   }
 
   @Test
