@@ -10,7 +10,15 @@ A delete is skipped if it has that status, and no update has booked that row sin
 A pending or failed refund leaves a trace too, and a zero that may be its own is refused, as beside a booked refund.
 
 **My regressions (FG1, FG4).** At first the readers dropped such a delete. A tester of the changes showed that an insert after it then lost its place, in silence in a Delta file. Now the bank skips it, and a file's reader only where nothing needs it.
-If the payment came in another way, or by an update beside a failed row, it may be the very row, so a batch's delete is refused until `Correct: true`. A file's is still left out.
+If the payment came in another way, or by an update beside a failed row, it may be the very row, so a batch's delete is refused until `Correct: true`.
+
+**Files, a second time.** The same tester saw that a file's reader judged such deletes by their lines, and only then sorted by `__lsn`. It also kept a pending row's delete after any update to pending, even if a payment had come since. Both erased the payment. It now goes through a name's rows once, in the log's order.
+
+Leaving the delete out had a cost too. An export of net changes shows a deleted row as its previous export had it, so a snapshot between the two may have booked that very row. That payment stayed in silence.
+A bank does not record which file brought a row, but it does keep its latest loads. So the file is refused if such a delete meets a payment and the bank's latest file had no operations. A database's log is never asked about, since it would show the booking first.
+A bank that takes plain files between a stream's pays for this with `--resume`, if that stream has such twins.
+
+**An overwrite in a file.** Files send no row ids, so the one beside a name went stale, and the row's true delete passed for an older row's. It now has the number of files with updates beside it. If another has come since, the delete of an unknown row id is refused until `Correct: true`.
 
 **Wrong guess.** The [marks for renames](updates-that-rename-a-payment.md) alone seemed enough. But old images and repeated rows leave spare ones, and a row that is pending with 0 leaves one for each sign.
 
@@ -18,5 +26,7 @@ If the payment came in another way, or by an update beside a failed row, it may 
 
 **What stays.** An update to "cancelled" takes the payment back even if it is the pending twin's. Insert pending, insert booked, update cancelled is also the life of one row in a feed that writes each new state as an insert, and there it must. To refuse it would stop such a feed at every cancellation.
 A failed row from an earlier file leaves no trace, and a file's delete asks for none (FG7). Its delete then looks like that of a payment which failed and was deleted between two exports.
+To refuse every such delete would stop a table that sets a status as it deletes. Traces for files would be a new format, and were not tried.
+A file's pending delete is still left out if a batch has booked its row, or another file with operations has come since the snapshot.
 
-**Tests.** `SiblingsTest`, `ChangeFeedsTest`. `NamesModelTest` has the rule for zeros.
+**Tests.** `SiblingsTest`, `PurgesTest`, `ChangeFeedsTest`. `NamesModelTest` has the rule for zeros.

@@ -10,6 +10,7 @@ import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.SavedRows;
 import org.crosscut.ledger.FileLoad;
 import org.crosscut.ledger.Holdings;
+import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Preview;
 import org.crosscut.ledger.Refusal;
 import org.crosscut.ledger.Refused;
@@ -45,6 +46,12 @@ final class Inquiry {
       }
 
       @Override
+      public boolean lastHadChanges(int bank) {
+        List<Load> loads = holdings(bank).loads();
+        return !loads.isEmpty() && LoadNote.isOfChanges(loads.getLast().note());
+      }
+
+      @Override
       public boolean doubtsAreNew() {
         return order.doubts() == Doubts.NEW;
       }
@@ -56,9 +63,13 @@ final class Inquiry {
     };
   }
 
+  private Holdings holdings(int bank) {
+    return asked.computeIfAbsent(bank, _ -> sites.apply(bank).holdings());
+  }
+
   private @Nullable Preview preview(InputFile file, int index, byte[] csv) {
     Bank bank = sites.apply(index);
-    Holdings holdings = asked.computeIfAbsent(index, _ -> bank.holdings());
+    Holdings holdings = holdings(index);
     if (holdings.rows() == 0 || overtaken.contains(index)) return null;
     Map<String, String> headers = Share.headers(file, order);
     headers.put("Correct", "true");

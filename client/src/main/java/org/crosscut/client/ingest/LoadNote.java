@@ -116,8 +116,12 @@ record LoadNote(
     return (text.startsWith("load/") || text.startsWith("file/")) && !text.contains("?");
   }
 
+  static boolean isOfChanges(String text) {
+    return text.endsWith(OF_CHANGES);
+  }
+
   static boolean mayBeOfChanges(String text) {
-    return text.endsWith(OF_CHANGES) || isEarly(text);
+    return isOfChanges(text) || isEarly(text);
   }
 
   /** {@code days} are all that the file has. */

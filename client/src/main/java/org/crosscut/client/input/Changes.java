@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +58,10 @@ final class Changes implements AutoCloseable {
     /** What stands once it is applied. */
     long effect() {
       return payment ? image : 0;
+    }
+
+    boolean insertsPayment() {
+      return change == Change.INSERT && payment;
     }
   }
 
@@ -215,38 +218,49 @@ final class Changes implements AutoCloseable {
    * The delete of a pending row leaves any payment, and that of a failed row one that was inserted
    * beside it.
    */
-  private static void leaveOutPurges(List<Event> namesakes, Notes notes) {
-    // An update may have made the payment pending, and an insert may need the delete before it.
-    boolean isMadeUnpaid =
-        namesakes.stream().anyMatch(each -> each.change == Change.UPDATE && !each.payment);
-    int lastInsert =
-        namesakes.stream()
-            .filter(each -> each.change == Change.INSERT && each.payment)
-            .mapToInt(Event::line)
-            .max()
-            .orElse(0);
+  private void leaveOutPurges(List<Event> namesakes, Notes notes) {
+    if (namesakes.stream().allMatch(each -> each.unpaid == 0)) return;
+    List<Event> events = new ArrayList<>(namesakes);
+    events.removeIf(each -> each.version != Facts.NO_VERSION);
+    boolean isLog = order.by() == By.POSITION && isPlaced(events);
+    if (isLog) events.sort(BY_POSITION);
+    int lastInsert = events.size() - 1;
+    while (lastInsert >= 0 && !events.get(lastInsert).insertsPayment()) lastInsert--;
+    Set<Event> purged = new HashSet<>();
     Set<Integer> shown = new HashSet<>();
     Set<Integer> besidePayment = new HashSet<>();
-    for (Iterator<Event> events = namesakes.iterator(); events.hasNext(); ) {
-      Event event = events.next();
-      if (event.version != Facts.NO_VERSION) continue;
+    boolean isMadeUnpaid = false;
+    for (int at = 0; at < events.size(); at++) {
+      Event event = events.get(at);
+      // An update may have made the payment pending, and an insert may need the delete before it.
       boolean isPurged =
           event.unpaid == Facts.PENDING
-              ? !isMadeUnpaid && event.line > lastInsert
+              ? !isMadeUnpaid && at > lastInsert
               : besidePayment.contains(event.unpaid);
       if (event.change == Change.DELETE && isPurged) {
-        notes.leaveOut(event.line, Notes.Reason.REPLACED);
-        events.remove();
+        purged.add(event);
       } else if (removes(event)) {
         shown.remove(event.unpaid);
       } else if (event.unpaid != 0) {
         shown.add(event.unpaid);
-      } else if (event.payment && event.change == Change.INSERT) {
+        // Inserts are otherwise taken by their lines, and a failed one may not follow a payment.
+        if (event.change == Change.INSERT
+            && at < lastInsert
+            && event.line > events.get(lastInsert).line) purged.add(event);
+      } else if (event.insertsPayment()) {
         besidePayment.addAll(shown);
       } else if (event.payment && besidePayment.isEmpty()) {
         shown.clear();
       }
+      isMadeUnpaid = !event.payment && (isMadeUnpaid || event.change == Change.UPDATE);
     }
+    purged.forEach(event -> notes.leaveOut(event.line, Notes.Reason.REPLACED));
+    namesakes.removeAll(purged);
+    if (namesakes.isEmpty() && !isLog) orphans.addPurge(events.getFirst().line);
+  }
+
+  private static boolean isPlaced(List<Event> events) {
+    return events.stream().allMatch(event -> event.high != NO_POSITION);
   }
 
   private boolean mayCorrect(Event event) {
@@ -302,7 +316,7 @@ final class Changes implements AutoCloseable {
       return;
     }
     List<Event> sorted = new ArrayList<>(tied);
-    boolean placed = tied.stream().allMatch(event -> event.high != NO_POSITION);
+    boolean placed = isPlaced(tied);
     if (placed) sorted.sort(BY_POSITION);
     boolean known =
         switch (order.by()) {

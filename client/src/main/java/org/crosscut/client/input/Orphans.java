@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * A file's updates and deletes whose earlier row it lacks, so that only the banks can say whether
  * they are what they seem. An update that turns a row's sign or its payer's bank has a new name,
  * and would leave the old row standing. And a D may be a debit, unless it deletes something and
- * this file or an earlier one has shown a change stream.
+ * this file or an earlier one has shown a change stream. A pending row's delete may show the row as
+ * the stream's last export had it, although another sender has since booked it.
  */
 final class Orphans {
   private final InputFile file;
   private final BitSet updates = new BitSet();
   private final BitSet withSiblings = new BitSet();
   private final BitSet deletes = new BitSet();
+  private final BitSet purges = new BitSet();
   private final List<Posting> waiting = new ArrayList<>();
 
   /** The column of operations, as long as its D and C may be debits and credits. */
@@ -53,8 +55,45 @@ final class Orphans {
     if (doubted != null) deletes.set(line);
   }
 
+  /** A pending row's delete that is left out, and is all that the file says of its name. */
+  synchronized void addPurge(int line) {
+    purges.set(line);
+  }
+
   /** Reads the file again, if it has any. */
   void check(Lookup banks) {
+    checkChanges(banks);
+    if (purges.isEmpty() || banks.saved.doubtsAreSaved() || banks.saved.doubtsAreNew()) return;
+    waiting.clear();
+    file.readPostings(row -> {
+      if (purges.get(row.line()) && mayBeBookedSince(row, banks.saved)) waiting.add(row);
+      if (waiting.size() == Lookup.MOST_ROWS) checkPurges(banks);
+    });
+    checkPurges(banks);
+  }
+
+  /** A mirror never refuses a file. */
+  private boolean mayBeBookedSince(Posting row, SavedRows saved) {
+    Transfer paid = row.transfer();
+    if (row.written().equals("0")) return false;
+    return file.owns(paid.fromBank())
+        ? !saved.lastHadChanges(paid.fromBank())
+        : paid.isOutside() && !saved.lastHadChanges(paid.toBank());
+  }
+
+  private void checkPurges(Lookup banks) {
+    int first = banks.paid(each(Orphans::unpaid)).nextSetBit(0);
+    if (first >= 0) {
+      throw new Failure(
+          file.at(waiting.get(first).line())
+              + ": this deletes a pending row, but a payment with its id is saved, and another"
+              + " load may have booked that very row. If so, give this row the payment's status."
+              + " If such payments are to stay, add --resume.");
+    }
+    waiting.clear();
+  }
+
+  private void checkChanges(Lookup banks) {
     if (updates.isEmpty() && (doubted == null || deletes.isEmpty())) return;
     waiting.clear();
     file.readPostings(row -> {

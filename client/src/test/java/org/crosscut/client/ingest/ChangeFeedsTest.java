@@ -402,6 +402,14 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
+  @KnownBug("a statement that repeats another source's ids has the same bytes")
+  void aStreamMayBeginWithADeleteAfterAFullLoad() {
+    load(file(WITH_IDS, "a,x,b,y,1,2027-03-01,T"));
+    assertDoesNotThrow(() -> load(file(OP, row(1, "T", "D"))));
+    assertSaved(0, "0");
+  }
+
+  @Test
   void neitherVersionsNorOtherLettersMakeDeletesOfDebits() {
     String debit = row(1, "T1", "D,1");
     for (String other : List.of(row(2, "T1", "D,2"), row(2, "T2", "I,1"), row(2, "T2", "R,1"))) {

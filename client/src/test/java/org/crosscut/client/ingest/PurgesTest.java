@@ -1,0 +1,116 @@
+package org.crosscut.client.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosscut.client.input.PlainLines;
+import org.crosscut.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A file with no versions deletes a row that never counted, and a payment may have its id. */
+class PurgesTest extends Loading {
+  private static final String EVENTS = WITH_IDS + ",status,op";
+  private static final String SNOWFLAKE = WITH_IDS + ",status,METADATA$ACTION";
+  private static final String PAYMENT = "a,x,b,y,5,2027-03-01,T";
+
+  private Path changes(String columns, String steps) {
+    return file(
+        columns,
+        Stream.of(steps.split(" ")).map(step -> PAYMENT + "," + step).toArray(String[]::new));
+  }
+
+  private static List<List<String>> orders(List<String> steps) {
+    if (steps.size() == 1) return List.of(steps);
+    List<List<String>> orders = new ArrayList<>();
+    for (String first : steps) {
+      for (List<String> rest :
+          orders(steps.stream().filter(each -> !each.equals(first)).toList())) {
+        orders.add(Stream.concat(Stream.of(first), rest.stream()).toList());
+      }
+    }
+    return orders;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'booked,c,1 pending,d,2', 1",
+    "'pending,d,1 booked,c,2', 1",
+    "'pending,u,1 booked,c,2 pending,d,3', 1",
+    "'failed,c,1 booked,c,2 failed,d,3', 1",
+    "'pending,c,1 failed,u,2 booked,c,3 failed,d,4', 1",
+    "'failed,c,1 booked,u,2 failed,d,3', 0",
+    "'booked,c,1 pending,u,2 pending,d,3', 0",
+    "'booked,c,1 pending,d,2 booked,d,3', 0",
+    "'booked,c,1 pending,u,2 pending,d,3 booked,c,4', 1"
+  })
+  void positionsDecideWhateverTheOrderOfLines(String steps, int payments) {
+    List<List<String>> orders = orders(List.of(steps.split(" ")));
+    List<String> rows = new ArrayList<>();
+    for (int id = 0; id < orders.size(); id++) {
+      for (String step : orders.get(id)) rows.add(PAYMENT + id + "," + step);
+    }
+    Path file = file(EVENTS + ",__lsn", rows.toArray(String[]::new));
+    for (int time = 0; time < 2; time++) {
+      load(file);
+      assertEquals(payments * orders.size(), banks.transfers());
+    }
+  }
+
+  @Test
+  void thePendingRowMayHaveBeenUpdatedBeforeThePaymentCame() {
+    load(changes(EVENTS, "pending,c pending,u booked,c pending,d"));
+    assertSaved(1, "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, c, d", "true, INSERT, DELETE"})
+  void itIsRefusedIfASnapshotMayHaveBookedThatVeryRow(boolean isNet, String insert, String delete) {
+    String columns = isNet ? SNOWFLAKE : EVENTS;
+    load(changes(columns, "pending," + insert));
+    Path purge = changes(columns, "pending," + delete);
+    load(file(WITH_IDS, PAYMENT + "2"));
+    load(purge);
+    load(file(WITH_IDS, PAYMENT));
+    follow(purge, "--resume");
+    assertSaved(2, "10");
+    load(changes(columns, "booked," + delete));
+    assertSaved(1, "5");
+  }
+
+  @Test
+  void butNotIfTheStreamHasGoneOnSince() {
+    load(file(WITH_IDS, PAYMENT + "2"));
+    load(changes(SNOWFLAKE, "pending,INSERT booked,INSERT"));
+    load(changes(SNOWFLAKE, "pending,DELETE"));
+    assertSaved(2, "10");
+  }
+
+  @Test
+  void norIfTheFileHasThePaymentOrIsADatabasesLog() {
+    load(file(WITH_IDS, PAYMENT));
+    load(changes(EVENTS + ",__lsn", "pending,d,7"));
+    load(file(WITH_IDS, PAYMENT + "2"));
+    load(changes(EVENTS, "booked,c pending,d"));
+    assertSaved(2, "10");
+  }
+
+  @Test
+  void norForAMirror() {
+    load(file(WITH_IDS, PAYMENT));
+    load(changes(EVENTS, "pending,d"), "--bank b");
+    assertSaved(1, "5");
+  }
+
+  @Test
+  @KnownBug("a bank keeps no record of whether a file's stream or another sender booked a row")
+  void itIsAlsoRefusedIfABatchHasBookedThatRow() {
+    load(file(SNOWFLAKE, PAYMENT + ",pending,INSERT", PAYMENT + "2,booked,INSERT"));
+    banks.post(0, "k", PlainLines.HEADER + WITH_IDS + "\n" + PAYMENT + "\n");
+    assertRefused(changes(SNOWFLAKE, "pending,DELETE"), "");
+  }
+}
