@@ -16,4 +16,4 @@ landmark until its next batch.
 ## A quiet partition of 0.5
 
 Its position got a landmark only in memory, so each start believed whatever it found. The first start now keeps that in the trail. A partition that was cut and grew back before then cannot be noticed, since 0.5 kept only an offset.
-`HistoryTest.aTrailShowsALostTailThatTheBankCannot` has the case.
+`HistoryTest.aTrailShowsALostTailThatTheBankCannot` has the case, and a `@KnownBug` test beside it what stays.

@@ -183,6 +183,33 @@ class HistoryTest extends OnABroker {
     assertTrue(command.once().startsWith("1 records saved"));
   }
 
+  /**
+   * It begins where such a restore ends: the bank has no position and no mark of its loss, and the
+   * group no offsets. Whether a real one leaves a loss to accept depends on when the hub last
+   * heard.
+   */
+  @Test
+  @KnownBug("with its loss accepted and no offsets left, a bank passes for one that has never read")
+  void alsoOnceItsLossIsAccepted() {
+    Command command = new Command(scene, "accepted", 1);
+    // Other tests restore a. These rows are mirrors to b, and so leave its books alone.
+    command.bank = "b";
+    command.send("a,x,b,y,1", "a,x,b,y,1");
+    command.deleteBefore(1);
+    command.refused("has deleted the offsets");
+  }
+
+  @Test
+  @KnownBug("release 0.5 kept only an offset, which holds in any log that is long enough")
+  void aCutIsNoticedThoughItGrewOverBeforeTheFirstStartAfterTheEarlierRelease() throws Exception {
+    Command command = new Command(scene, "regrown", 1);
+    command.send(EURO);
+    saveAsBefore("regrown", idOf(command) + ":0", 0);
+    scene.lose("regrown-0");
+    command.send("a,x,a,y,2", EURO);
+    command.refused("regrown-0 has lost records");
+  }
+
   @Test
   @KnownBug("under new keys, a bank from before its first feed takes its letters for a namesake's")
   void aLetterOfKeysThatTheBackupNeverNotedHolds() {
