@@ -135,6 +135,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A bad mapped page could escape the check for damage](late-fault-of-a-mapped-file.md)
 - [A bank restored from before its feed passed lost records (CA18)](restore-from-before-the-feed.md)
 - [A bank that had had a loss could not read its own checkpoint (RB4)](a-loss-spoils-the-checkpoint.md)
+- [A bank that had just added a voter called its data an old copy](a-new-voter-was-too-young.md)
 - [A bank that was lost in mid-round never learnt of its removal](removed-in-mid-round.md)
 - [A bank that was lost with the hub could not be removed (M6)](bank-lost-with-the-hub.md)
 - [A bank whose engine could not start was healthy (T13)](an-engine-that-cannot-start.md)
@@ -455,6 +456,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Two parted banks removed each other, and both hubs published (M3)](parted-banks-remove-each-other.md)
 - [Undated ids doubled if they were booked after they came (B16)](undated-ids-booked-later.md)
 - [Under a German locale a dead voter was not known to be dead (H9)](locale-hides-a-dead-voter.md)
+- [Unmerged repeats passed the bound on disk](repeats-pass-the-bound-on-disk.md)
 - [Unreadable batches were not counted (T8)](bad-batches-were-not-counted.md)
 - [UUIDs were taken for mistyped IBANs (IB2)](uuids-taken-for-ibans.md)
 - [Wages crowded the money out of a watched flow](wages-crowd-out-the-money.md)
