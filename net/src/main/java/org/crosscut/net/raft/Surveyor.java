@@ -17,6 +17,8 @@ final class Surveyor {
   /** How many contact timeouts an overrule gives silent voters, which may be starting. */
   private static final int GRACE = 4;
 
+  private static final int PULSES_BEFORE_FOUNDING = 3;
+
   private final LogConfig config;
   private final Host host;
   private final Predicate<String> runs;
@@ -48,9 +50,13 @@ final class Surveyor {
     listeningNanos = host.nanos();
   }
 
-  /** Whether any voters that were added beside this one, unknown to it, have had time to call. */
-  boolean hasListened() {
-    return host.nanos() - listeningNanos > config.electionTimeout().toNanos() / 2;
+  /**
+   * Whether any voters that were added beside this one, unknown to it, have had time to call. An
+   * empty disk allows for calls that are late or lost, since it would found a rival log.
+   */
+  boolean hasListened(Report own) {
+    int pulses = own.last().equals(Position.NONE) ? PULSES_BEFORE_FOUNDING : 1;
+    return host.nanos() - listeningNanos > pulses * config.electionTimeout().toNanos() / 2;
   }
 
   void noteCaller(String voter) {

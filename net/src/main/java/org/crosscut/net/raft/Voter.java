@@ -390,7 +390,7 @@ final class Voter {
       announce("the disk is full");
     } else if (admission != null) {
       open(waiting.found, admission);
-    } else if (!voters.isOnly(config.self()) || surveyor.hasListened()) {
+    } else if (!voters.isOnly(config.self()) || surveyor.hasListened(waiting.report)) {
       surveyor.survey(
           waiting.report,
           committedVoters,

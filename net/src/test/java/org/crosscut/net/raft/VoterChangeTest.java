@@ -36,6 +36,25 @@ class VoterChangeTest {
   }
 
   @Test
+  void norIfTheCallsOfItsFirstSecondAreLost() {
+    Simulation world = settled(1);
+    add(world);
+    SimulatedVoter first = world.voter("v0");
+    // A start takes a random part of that second.
+    for (int start = 0; start < 5; start++) {
+      first.crash(false);
+      first.disk = new SimulatedDisk();
+      world.promises.noteHarmToADisk(false);
+      world.isolate(first);
+      first.start();
+      assertFalse(world.runUntil(() -> first.replica().isPresent(), Duration.ofSeconds(1)));
+    }
+    world.heal();
+    assertTrue(world.runUntil(world::allCaughtUp, LIMIT));
+    assertEquals(List.of("v0", "v1"), first.replica().orElseThrow().voters().voters());
+  }
+
+  @Test
   @KnownBug("former voters that return with old disks act as the site while they reach nobody")
   void norDoesARemovedOneThatNobodyReaches() {
     Simulation world = settled(1);
