@@ -34,6 +34,9 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
     /** Whether the saved row, if there is one, no longer stands. */
     boolean replaced;
 
+    /** Whether a file's update has found the saved row as it would leave it. */
+    boolean confirmed;
+
     int mark = Turns.IN_TURN;
   }
 
@@ -154,8 +157,19 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
   }
 
   final void repeat(int slot, Transfer row, Known known) {
+    if (batch.revised() && row.corrects && !known.erased && isOlderThanItsFile(slot))
+      revise(slot, row, known).confirmed = true;
     if (row.version > known.version) revise(slot, row, known).version = row.version;
     repeated++;
+  }
+
+  /** If so, an earlier file that has yet to be finished could still change it. */
+  private boolean isOlderThanItsFile(int slot) {
+    Shelf shelf = slots.shelf(slot);
+    return batch.file() != null
+        && shelf != null
+        && !shelf.isEarly()
+        && SavedRow.read(slots.value(slot)).changeFiles() < changeFilesBefore;
   }
 
   /** The mark of {@link Turns} that a name had before this batch. */
@@ -416,7 +430,8 @@ abstract sealed class ById extends Decision permits EarlyById, GuardedById {
           .write(slots.put(slot, to));
     } else {
       Shelf same = postings.shelf(Objects.requireNonNull(shelf).bin, revision.role);
-      Objects.requireNonNull(saved)
+      SavedRow kept = Objects.requireNonNull(saved);
+      kept.withPast(kept.followed(), revision.confirmed ? changeFilesBefore : kept.changeFiles())
           .withVersion(revision.version)
           .withMark(revision.mark)
           .write(slots.put(slot, same));

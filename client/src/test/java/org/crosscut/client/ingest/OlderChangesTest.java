@@ -113,6 +113,21 @@ class OlderChangesTest extends Loading {
   }
 
   @Test
+  void aLaterFilesUpdateStaysThoughItFoundItsRowAsItWas() {
+    String header = PlainLines.HEADER + COLUMNS + "\n";
+    load(file(COLUMNS, "a,1,a,2,1,,booked,c,X", "a,1,a,2,10,,booked,c,Y"));
+    banks.post(0, "first", header + "a,1,a,2,0,,booked,u,W\n", ofMonday());
+    load(file(COLUMNS, "a,1,a,2,1,,booked,u,X", "a,1,a,2,10,,booked,u,Y"));
+    banks.post(0, "last", header + "a,1,a,2,2,,booked,u,X\na,1,a,2,10,,booked,d,Y\n", ofMonday());
+    assertSaved(3, "11");
+  }
+
+  private Map<String, String> ofMonday() {
+    String basis = banks.ledger(0).holdings().basis();
+    return Map.of("File", "monday " + basis + " note", "File-Updates", "true");
+  }
+
+  @Test
   void insertsThatAFeedSavesDuringItsLoadAreOlder() {
     String inserts =
         PlainLines.HEADER + COLUMNS + "\na,1,a,2,1,,booked,c,X\na,1,a,2,7,,booked,c,Y\n";
