@@ -20,6 +20,16 @@ A bank that takes plain files between a stream's pays for this with `--resume`, 
 
 **An overwrite in a file.** Files send no row ids, so the one beside a name went stale, and the row's true delete passed for an older row's. It now has the number of files with updates beside it. If another has come since, the delete of an unknown row id is refused until `Correct: true`.
 
+**More ways to say it (KI1 to KI7).** Another tester of clients lost the payment in these too.
+
+| The other row | Cause | Now |
+|---|---|---|
+| Is deleted as `failed` in a Snowflake stream | Its inserts count as updates, and used up the trace | A net effect shows a deleted row as it last was, so any unpaid status counts as "pending" does |
+| Is inserted there as pending | The same | It is left out, as in any stream. If it overwrites a payment, that one's delete says so |
+| Is pending, and deleted by a flag | Only operations were asked | It is left out |
+| Has failed, in a file whose update books a pending retry | The reader drops pending inserts | Its delete is refused until `--correct` |
+| Fails again after its delete | An insert after a delete was an upsert | Only a payment's is |
+
 **Wrong guess.** The [marks for renames](updates-that-rename-a-payment.md) alone seemed enough. But old images and repeated rows leave spare ones, and a row that is pending with 0 leaves one for each sign.
 
 **Cost.** One more name for each failed row and each unpaid refund of a stream. A payment's zero is refused for as long as its refund's trace is kept. Rows have further aliases, which older entries lack and so keep their rule.
@@ -28,5 +38,8 @@ A bank that takes plain files between a stream's pays for this with `--resume`, 
 A failed row from an earlier file leaves no trace, and a file's delete asks for none (FG7). Its delete then looks like that of a payment which failed and was deleted between two exports.
 To refuse every such delete would stop a table that sets a status as it deletes. Traces for files would be a new format, and were not tried.
 A file's pending delete is still left out if a batch has booked its row, or another file with operations has come since the snapshot.
+A file's reader drops rows that are not yet paid, so it misses a pending refund's zero, and the delete of a row that only `is_settled` calls unpaid. A failed row that the bank refused leaves no trace either, since a refusal changes nothing.
+Snowflake's insert of a failed row takes the payment back, as it must if a snapshot had that row before it was cancelled. And a second payment replaces the first if it follows a skipped delete in one batch.
+With ids by day, cancelling and booking one day's row uses up the mark of another day's pending one, whose booking is then refused (KI11). A mark for each cancellation would end that, but each spare one lets a rename pass in silence.
 
 **Tests.** `SiblingsTest`, `PurgesTest`, `ChangeFeedsTest`. `NamesModelTest` has the rule for zeros.

@@ -26,12 +26,17 @@ Such a delete still erased its insert. Where the commit was the version it was a
 
 A commit counts only by its number, since two may share a time. The last case is ambiguous: an insert that is sent again, and then truly deleted, has the same bytes.
 
-**My regression (FG2).** A kept row id went stale, and a true delete was skipped. Having the overwrite's delete use it up lost the payment if that came twice (FG9), and was undone. Now the insert of a row id that has been deleted sets none. Where a file brought the payment, a file may have overwritten it too, so another row's delete is refused. It is still skipped if a file overwrites a row that the stream has inserted twice.
+**My regression (FG2).** A kept row id went stale, and a true delete was skipped. Having the overwrite's delete use it up lost the payment if that came twice (FG9), and was undone. Now the insert of a row id that has been deleted sets none. Where a file brought the payment, a file may have overwritten it too, so another row's delete is refused. So it is once a file with updates has come since the insert.
+
+**A second tester of clients (KI1, KI9, KI13)** lost 12,000 payments to one Delta overwrite in a topic. `consume` dropped `_commit_version` as unused, so the bank's traces never applied, and its own memory ends at 10,000 offsets. It now sends that column.
+An insert that met no payment kept no row id, so the delete of a row from before the stream erased it. Every insert now keeps its id, at one more name. Another row's delete is then refused and not skipped, since a table that is made again has new ids.
+And a batch dropped a delete that an unpaid insert had overwritten, which left the old id in place. The bank now hears of it.
 
 **Not taken.** The commit in place of the row's own version, since saved versions would be on another scale. And the highest commit in place of a trace for each, since a table that is made again counts from 0.
 
 **Cost.** One more name for each insert in the second case, and for each delete in the third. In the last, a feed that has started again under new keys is asked about each delete of a row that it repeated, and a topic about each later delete of an overwritten row (FG3).
 
 **What stays.** With no row ids, the overwrite of a row from a file or from before level 3 still loses it if its delete comes later. A stream that begins with the rows of a snapshot has the same history, and all its deletes would be refused.
+A file sends neither row ids nor commits, so an overwrite's delete in a later file erases its insert (KI14).
 
-**Tests.** `SiblingsTest`, `ChangeFeedsTest`.
+**Tests.** `SiblingsTest`, `ChangeFeedsTest`, `RecordsTest.alsoIfTheyAreFarApart`.

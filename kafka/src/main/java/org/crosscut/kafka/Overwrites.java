@@ -36,6 +36,8 @@ final class Overwrites {
       if (before.isDelete) {
         // An insert from before the delete has come again, and the bank refuses it.
         if (order < 0) return;
+        // A failed row needs no place, and must not take that of a payment which the delete left.
+        if (!facts.payment() && facts.version() == Facts.NO_VERSION) return;
         item.row = row.asUpsert();
       } else if (order == 0 && row.order() == FeedOrder.By.UNKNOWN) {
         item.row = null;

@@ -369,6 +369,31 @@ class RecordsTest extends OnABroker {
   }
 
   @Test
+  void alsoIfTheyAreFarApart() {
+    Command command = new Command(scene, "apart", 2);
+    String row = "'amount':1,'tx_id':'far','version':1,'_change_type':'%s','_commit_version':%d";
+    command.send(json(row.formatted("insert", 5)), json(row.formatted("insert", 6)));
+    command.once();
+    scene.send("apart", 1, List.of(json(row.formatted("delete", 6))));
+    command.once();
+    assertEquals(before.plus(1, 100), scene.books());
+    scene.send("apart", 1, List.of(json(row.formatted("delete", 7))));
+    command.once();
+    assertEquals(before, scene.books());
+  }
+
+  @Test
+  void aFailedAttemptAfterAPurgeLeavesThePayment() {
+    Command command = new Command(scene, "purged", 1);
+    for (String step : List.of("c failed", "c booked", "d failed", "c failed")) {
+      String fields = "'amount':1,'tx_id':'purged','__op':'%s','status':'%s'";
+      command.send(json(fields.formatted((Object[]) step.split(" "))));
+    }
+    command.once();
+    assertEquals(before.plus(1, 100), scene.books());
+  }
+
+  @Test
   void anInsertFromBeforeItsDeleteRevivesNothing() {
     Command command = new Command(scene, "replayed", 1);
     String row = "'amount':1,'tx_id':'replayed','op':'%s','__lsn':%d";

@@ -50,6 +50,8 @@ final class SiblingNames {
       names.addTrace(row, row.high + " " + row.low + " " + commit, Alias.IN_COMMIT);
     } else if (order.by() == FeedOrder.By.NET && !hasVersion) {
       addRowId(row, cells);
+      // A net effect shows a deleted row as it last was, and never with a status set as it went.
+      if (deletes && facts.unpaid() != 0) row.set(Alias.PENDING, 0, 0);
       if (deletes && row.role == Role.FROM_OUTSIDER) row.set(Alias.IMAGE, 0, 0);
     } else if (order.by() == FeedOrder.By.NET && order.numbersCommits() && deletes) {
       row.set(Alias.YIELDS, 0, 0);

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Value = 1:varint       under one of the {@link #TRACES}
- *       | row:varint     beside a payment's name: the row that was inserted over it, if any. One
- *                        with an id has the number of files with updates by then in its low bits
+ *       | row:varint     beside a payment's name: the last row with an id that was inserted, or 1
+ *                        if one without met a payment
+ * row   = bits 0-15 how many files with updates had come, 16 set if it met a payment, 17 set,
+ *         and above them a part of its id's digest
  * </pre>
  */
 final class Siblings {
@@ -35,6 +37,8 @@ final class Siblings {
   private static final long SHOWN = 1;
   private static final long UNKNOWN_ROW = 1;
   private static final long FILES = (1 << 16) - 1;
+  private static final long OVERWROTE = 1 << 16;
+  private static final int ID_SHIFT = 17;
 
   private final NameSlots slots;
   private final long changeFiles;
@@ -64,9 +68,14 @@ final class Siblings {
     return !row.isVoid && row.has(Alias.NET_ROW);
   }
 
-  private long rowOf(Transfer row) {
-    if (!row.has(Alias.ROW_ID)) return UNKNOWN_ROW;
-    return (row.low(Alias.ROW_ID) >>> 1 & ~FILES) | (FILES + 1) | changeFiles;
+  private static long idOf(Transfer row) {
+    return row.low(Alias.ROW_ID) >>> (ID_SHIFT + 1) | 1;
+  }
+
+  private long inserted(Transfer row, boolean overwrites) {
+    if (!row.payment) return NOTHING;
+    if (!row.has(Alias.ROW_ID)) return overwrites ? UNKNOWN_ROW : NOTHING;
+    return idOf(row) << ID_SHIFT | (overwrites ? OVERWROTE : 0) | changeFiles;
   }
 
   /** Every row with aliases comes here before {@link #find}. */
@@ -133,7 +142,7 @@ final class Siblings {
     if (!mayOverwrite(row) || (row.payment && paid != null && isShown(row, Alias.ROW_ID))) return;
     // A stream may begin with rows that a snapshot has brought already.
     boolean overwrites = row.payment && paid != null && (paid.followed() || row.has(Alias.ROW_ID));
-    set(besideName(row), overwrites ? rowOf(row) : NOTHING);
+    set(besideName(row), inserted(row, overwrites));
     if (overwrites) overwriting.put(row.low(Alias.NET_ROW), besideName(row));
   }
 
@@ -173,19 +182,22 @@ final class Siblings {
    * @throws Refused if that insert may only have come twice, or another source may have replaced it
    */
   boolean deletesOverwritten(Transfer row, boolean isStreams, boolean correct) {
-    if (isShown(row, Alias.IN_COMMIT)) return true;
+    if (isShown(row, Alias.IN_COMMIT) || (isStreams && row.has(Alias.PENDING))) return true;
     long inserted = mayOverwrite(row) ? get(besideName(row)) : NOTHING;
     if (inserted == NOTHING) return false;
     boolean hasIds = inserted != UNKNOWN_ROW && row.has(Alias.ROW_ID);
-    if (hasIds && (inserted | FILES) == (rowOf(row) | FILES)) return false;
+    if (inserted != UNKNOWN_ROW && !hasIds && (inserted & OVERWROTE) == 0) return false;
+    if (hasIds && inserted >>> ID_SHIFT == idOf(row)) return false;
     // A file sends no row ids, and may have overwritten the row even if it changed nothing.
-    boolean isOlderRow = (inserted & FILES) == changeFiles || isShown(row, Alias.ROW_ID);
+    // And a table that is made again gives its rows new ids, so only an overwrite shows older ones.
+    boolean isOlderRow =
+        (inserted & (OVERWROTE | FILES)) == (OVERWROTE | changeFiles) || isShown(row, Alias.ROW_ID);
     return (hasIds && isStreams && isOlderRow)
         || refuseUnlessCorrect(
             row,
             correct,
-            "this id was inserted again, so this may delete only the row that an overwrite has"
-                + " replaced. If so, leave it out");
+            "this id was inserted again, or as another row, so this may delete only the row that an"
+                + " overwrite has replaced. If so, leave it out");
   }
 
   /** Returns false, since the row then takes the payment back. */

@@ -111,7 +111,7 @@ final class Transfer {
     /** No name. It says that a delete yields to a payment of its own version, which is a commit. */
     YIELDS(17),
 
-    /** No name. It says that a delete with no version is of a pending row. */
+    /** No name. It says that a delete with no version is of a row that had not counted. */
     PENDING(18);
 
     private final int code;

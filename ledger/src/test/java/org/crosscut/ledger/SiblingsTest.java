@@ -2,6 +2,7 @@ package org.crosscut.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,11 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of one row leaves another that has its id. Each step is one row's cells. */
 class SiblingsTest extends OneBank {
   private static final String EVENTS = "status,op";
   private static final String SNOWFLAKE = "METADATA$ACTION,METADATA$ROW_ID";
+  private static final String NET = "status,METADATA$ACTION,METADATA$ISUPDATE,METADATA$ROW_ID";
   private static final String[] FILE_UPDATES = {"File-Updates", "true"};
 
   SiblingsTest(@TempDir Path folder) {
@@ -175,6 +178,81 @@ class SiblingsTest extends OneBank {
     bank.postFile("f", csv(",transaction_id,op", "a,x,b,y," + amount + ",T,update"), FILE_UPDATES);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'5,failed,INSERT,0,a 5,booked,INSERT,0,b 5,failed,DELETE,0,a', 5",
+    "'5,failed,INSERT,0, 5,booked,INSERT,0, 5,failed,DELETE,0,', 5",
+    "'5,booked,INSERT,0,a+5,pending,INSERT,0,b', 5",
+    "'5,booked,INSERT,0,a 5,pending,INSERT,0,b 5,pending,DELETE,0,b', 5",
+    "'5,booked,INSERT,0,a 5,pending,INSERT,0,b+5,booked,DELETE,0,a', 0",
+    "'5,booked,INSERT,0, 5,booked,DELETE,0,+5,pending,INSERT,0,', 0",
+    "'5,booked,INSERT,0, 5,failed,INSERT,0,+5,booked,DELETE,0,', 0",
+    "'5,booked,INSERT,0,a 5,booked,DELETE,1,a+5,pending,INSERT,1,a', 0"
+  })
+  void anOverwritesRowsMayBeNoPayments(String steps, float amount) {
+    send(NET, steps);
+    assertPaid(amount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pending", "failed"})
+  void suchARowMayThenBeBookedAndDeleted(String status) {
+    send(NET, "5,booked,INSERT,0,a 5,booked,INSERT,0,b+5,booked,DELETE,0,a");
+    send(NET, "5,%s,INSERT,0,c+5,booked,DELETE,0,b".formatted(status));
+    send(NET, "5,%s,DELETE,1,c+5,booked,INSERT,1,c 5,booked,DELETE,0,c".formatted(status));
+    assertPaid(0);
+  }
+
+  @Test
+  void theDeleteOfARowFromBeforeTheStreamIsRefusedBesideAnotherRow() {
+    send(SNOWFLAKE, "5,INSERT,r2");
+    assertRefused("conflict", () -> send(SNOWFLAKE, "5,DELETE,r1"));
+    send(SNOWFLAKE, "5,DELETE,r2");
+    assertPaid(0);
+  }
+
+  @Test
+  @KnownBug("a row that was cancelled since a snapshot had it is inserted with these bytes too")
+  void aFailedRowsInsertLeavesThePaymentInAStreamOfNetEffects() {
+    send(NET, "5,booked,INSERT,0,a 5,failed,INSERT,0,b");
+    assertPaid(5);
+  }
+
+  @Test
+  void aFailedAttemptAfterAPurgeCorrectsNothing() {
+    send(EVENTS, "5,failed,c 5,booked,c");
+    assertRefused("conflict", () -> send(EVENTS, "5,failed,d+5,failed,c"));
+    send(EVENTS, "5,booked,d+5,failed,c");
+    assertPaid(0);
+  }
+
+  @Test
+  @KnownBug("a batch's reader does not know that the bank will skip the delete before the insert")
+  void norDoesAnotherPayment() {
+    send(EVENTS, "5,pending,c 5,booked,c");
+    assertRefused("conflict", () -> send(EVENTS, "5,pending,d+7,booked,c"));
+  }
+
+  @Test
+  @KnownBug("a refused row leaves no trace, so its delete looks like the payment's")
+  void thePurgeOfAFailedRowThatWasRefusedLeavesThePayment() {
+    send(EVENTS, "5,booked,c");
+    assertThrows(Refused.class, () -> send(EVENTS, "5,failed,c"));
+    send(EVENTS, "5,failed,d");
+    assertPaid(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'5,pending,false 5,booked,false 5,pending,true', 5",
+    "'5,booked,false 5,booked,true', 0",
+    "'5,booked,false 5,cancelled,true', 0"
+  })
+  void aPendingRowMayBeDeletedByAFlag(String steps, float amount) {
+    send("status,__deleted", steps);
+    assertPaid(amount);
+  }
+
   @Test
   void aStreamMayBeginWithTheRowsOfASnapshot() {
     bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
@@ -188,6 +266,26 @@ class SiblingsTest extends OneBank {
     bank.postFile("f", csv(",transaction_id", "a,x,b,y,5,T"));
     send(SNOWFLAKE, "5,INSERT, 5,DELETE,");
     assertPaid(5);
+  }
+
+  private void sendByDay(String columns, String steps) {
+    for (String step : steps.split(" ")) {
+      bank.post(batch("booking_date," + columns, step), "Profile", "{\"id_scope\": [\"day\"]}");
+    }
+  }
+
+  @Test
+  void twoDaysPendingRowsMayBothBeBooked() {
+    sendByDay(NET, "5,@1,pending,INSERT,0,a 7,@2,pending,INSERT,0,b");
+    sendByDay(NET, "5,@1,booked,INSERT,1,a 7,@2,booked,INSERT,1,b");
+    assertPaid(12);
+  }
+
+  @Test
+  @KnownBug("the rows that wait are counted for all days at once, and an update adds none")
+  void alsoIfTheOtherWasCancelledAndBookedAgain() {
+    sendByDay(EVENTS, "5,@1,pending,c 7,@2,booked,c 7,@2,cancelled,u 7,@2,booked,u");
+    assertDoesNotThrow(() -> sendByDay(EVENTS, "5,@1,booked,u"));
   }
 
   @Test

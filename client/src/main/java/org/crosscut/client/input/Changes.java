@@ -229,6 +229,12 @@ final class Changes implements AutoCloseable {
     Set<Event> purged = new HashSet<>();
     Set<Integer> shown = new HashSet<>();
     Set<Integer> besidePayment = new HashSet<>();
+    Set<Integer> inserted = new HashSet<>();
+    Set<Integer> inDoubt = new HashSet<>();
+    // A net effect shows a deleted row as it last was, and never with a status set as it went.
+    boolean areAllPurges =
+        order.by() == By.NET
+            && events.stream().allMatch(each -> each.change == Change.DELETE && each.unpaid != 0);
     boolean isMadeUnpaid = false;
     for (int at = 0; at < events.size(); at++) {
       Event event = events.get(at);
@@ -237,12 +243,18 @@ final class Changes implements AutoCloseable {
           event.unpaid == Facts.PENDING
               ? !isMadeUnpaid && at > lastInsert
               : besidePayment.contains(event.unpaid);
-      if (event.change == Change.DELETE && isPurged) {
+      if (event.change == Change.DELETE && (isPurged || areAllPurges)) {
         purged.add(event);
+      } else if (event.change == Change.DELETE && inDoubt.contains(event.unpaid)) {
+        refuse(
+            event,
+            "this deletes a row that is no payment, but an update may have booked that row. If the"
+                + " payment stays, leave this row out. If it deletes the payment, add --correct.");
       } else if (removes(event)) {
         shown.remove(event.unpaid);
       } else if (event.unpaid != 0) {
         shown.add(event.unpaid);
+        if (event.change == Change.INSERT) inserted.add(event.unpaid);
         // Inserts are otherwise taken by their lines, and a failed one may not follow a payment.
         if (event.change == Change.INSERT
             && at < lastInsert
@@ -250,8 +262,13 @@ final class Changes implements AutoCloseable {
       } else if (event.insertsPayment()) {
         besidePayment.addAll(shown);
       } else if (event.payment && besidePayment.isEmpty()) {
+        // The update may also be of a retry, whose pending insert is never seen here.
+        boolean isMirror = event.payer != Transfer.OUTSIDER && !file.owns(event.payer);
+        if (!file.corrects() && !isMirror)
+          shown.stream().filter(inserted::contains).forEach(inDoubt::add);
         shown.clear();
       }
+      if (!event.payment && !purged.contains(event)) inDoubt.clear();
       isMadeUnpaid = !event.payment && (isMadeUnpaid || event.change == Change.UPDATE);
     }
     purged.forEach(event -> notes.leaveOut(event.line, Notes.Reason.REPLACED));

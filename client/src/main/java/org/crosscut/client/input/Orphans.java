@@ -86,7 +86,7 @@ final class Orphans {
     if (first >= 0) {
       throw new Failure(
           file.at(waiting.get(first).line())
-              + ": this deletes a pending row, but a payment with its id is saved, and another"
+              + ": this deletes a row that is no payment, but a payment with its id is saved, and another"
               + " load may have booked that very row. If so, give this row the payment's status."
               + " If such payments are to stay, add --resume.");
     }

@@ -76,6 +76,31 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
+  @KnownBug("a bank keeps no positions, so this is also the first insert that comes again")
+  void alsoInALaterFile() {
+    load(file(OP + ",__lsn", row(5, "T", "c,1")));
+    load(file(OP + ",__lsn", row(5, "T", "d,2")));
+    assertDoesNotThrow(() -> load(file(OP + ",__lsn", row(7, "T", "c,3"))));
+  }
+
+  @Test
+  @KnownBug("an update that kept its version passes for the answer to the old image of a rename")
+  void aRowMayBeRenamedAndRenamedBackAfterAnUpdateThatKeptItsVersion() {
+    String columns = OP + ",version";
+    load(file(columns, row(5, "T", "insert,1")));
+    load(
+        file(
+            columns,
+            row(5, "T", "-U,1"),
+            row(5, "T", "+U,1"),
+            row(5, "T", "-U,1"),
+            row(-5, "T", "+U,2"),
+            row(-5, "T", "-U,2"),
+            row(5, "T", "+U,3")));
+    assertSaved(1, "5");
+  }
+
+  @Test
   void changesWhoseOrderIsUnknownAreRefused() throws IOException {
     String[] rows = {row(1, "T", "update_postimage"), row(2, "T", "delete")};
     assertRefused(file(WITH_IDS + ",_change_type", rows), "", "which change came last");

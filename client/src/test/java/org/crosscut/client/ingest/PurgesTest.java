@@ -43,7 +43,7 @@ class PurgesTest extends Loading {
     "'pending,u,1 booked,c,2 pending,d,3', 1",
     "'failed,c,1 booked,c,2 failed,d,3', 1",
     "'pending,c,1 failed,u,2 booked,c,3 failed,d,4', 1",
-    "'failed,c,1 booked,u,2 failed,d,3', 0",
+    "'failed,c,1 booked,u,2 failed,u,3 failed,d,4', 0",
     "'booked,c,1 pending,u,2 pending,d,3', 0",
     "'booked,c,1 pending,d,2 booked,d,3', 0",
     "'booked,c,1 pending,u,2 pending,d,3 booked,c,4', 1"
@@ -79,6 +79,60 @@ class PurgesTest extends Loading {
     follow(purge, "--resume");
     assertSaved(2, "10");
     load(changes(columns, "booked," + delete));
+    assertSaved(1, "5");
+  }
+
+  @Test
+  void aFailedRowsDeleteIsRefusedIfAnUpdateMayHaveBookedIt() {
+    Path retried = changes(EVENTS, "failed,c pending,c booked,u failed,d");
+    assertRefused(retried, "", "line 5", "--correct");
+    load(changes(EVENTS, "failed,c booked,u failed,u failed,d"));
+    load(changes(EVENTS, "failed,c booked,u booked,d failed,d"));
+    load(retried, "--bank b");
+    load(retried, "--correct");
+    assertSaved(0, "0");
+  }
+
+  @Test
+  void aNetEffectShowsAnyDeletedRowAsItWas() {
+    load(changes(SNOWFLAKE, "failed,INSERT"));
+    load(changes(SNOWFLAKE, "booked,INSERT"));
+    load(changes(SNOWFLAKE, "failed,DELETE"));
+    assertSaved(1, "5");
+    load(changes(SNOWFLAKE, "pending,INSERT booked,DELETE"));
+    assertSaved(0, "0");
+  }
+
+  @Test
+  void aPendingRowLeavesThePaymentAsItIsInsertedOrFlaggedAsDeleted() {
+    load(changes(SNOWFLAKE, "booked,INSERT pending,INSERT"));
+    assertSaved(1, "5");
+    load(changes(WITH_IDS + ",status,_fivetran_deleted", "booked,false pending,true"));
+    assertSaved(1, "5");
+  }
+
+  @Test
+  @KnownBug("a file's reader drops a row that is not yet settled, so its delete is the payment's")
+  void soDoesTheDeleteOfOneThatOnlyAFlagCallsUnsettled() {
+    load(changes(WITH_IDS + ",is_settled,op", "false,c true,c false,d"));
+    assertSaved(1, "5");
+  }
+
+  @Test
+  @KnownBug("a file's pending refund leaves no trace, so its zero passes for the payment's")
+  void aZeroThatMayBeAPendingRefundsIsRefused() {
+    String row = "a,x,b,y,%s,2027-03-01,T,pending,%s";
+    assertRefused(
+        file(EVENTS, PAYMENT + ",booked,c", row.formatted(-5, "c"), row.formatted(0, "u")), "");
+  }
+
+  @Test
+  @KnownBug("a file sends neither row ids nor commits to its bank")
+  void anOverwritesDeleteMayComeInALaterFile() {
+    String columns = SNOWFLAKE + ",METADATA$ROW_ID";
+    for (String step : List.of("INSERT,r1", "INSERT,r2", "DELETE,r1")) {
+      load(changes(columns, "booked," + step));
+    }
     assertSaved(1, "5");
   }
 

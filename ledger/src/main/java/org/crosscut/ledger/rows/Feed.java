@@ -42,6 +42,7 @@ final class Feed {
   private final List<Suspect> suspects = new ArrayList<>();
 
   private final Set<Image> staying = new HashSet<>();
+  private final Set<Image> unpaid = new HashSet<>();
   private final Set<Image> deleted = new HashSet<>();
   private final Set<Key> updated = new HashSet<>();
   private final Map<Image, Long> oldImages = new LinkedHashMap<>();
@@ -184,7 +185,7 @@ final class Feed {
       deleted.add(image);
       boolean isOverwritten =
           isNet
-              ? staying.contains(image)
+              ? staying.contains(image) && !unpaid.contains(image)
               : commit != null && commit.equals(commitsOfInserts.get(image));
       return isOverwritten ? null : facts;
     }
@@ -194,6 +195,13 @@ final class Feed {
       commitsOfInserts.put(image, commit);
     }
     staying.add(image);
+    if (facts.payment()) {
+      unpaid.remove(image);
+    } else if (facts.version() == Facts.NO_VERSION) {
+      // It needs no place. The bank may skip the delete before it, and should hear of one after it.
+      unpaid.add(image);
+      return facts;
+    }
     return deleted.remove(image) ? facts.correcting() : facts;
   }
 

@@ -114,6 +114,11 @@ public final class FeedOrder {
     return nameOf(by == By.NET ? layout.field(Column.VERSION) : field).equals("commitversion");
   }
 
+  /** Whether the field has the numbers of commits, beside a version of the rows' own. */
+  boolean isCommit(int place) {
+    return place == field && by == By.UNKNOWN && numbersCommits();
+  }
+
   /** The column that may be declared as the version. */
   public String column() {
     return field == Layout.ABSENT ? "NAME" : layout.header().get(field);

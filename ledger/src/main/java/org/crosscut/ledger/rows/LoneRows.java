@@ -174,7 +174,8 @@ public final class LoneRows {
     List<String> names = layout.header();
     kept =
         IntStream.range(0, names.size())
-            .filter(field -> layout.uses(field) && field != layout.field(Column.CURRENCY))
+            .filter(field -> layout.uses(field) || meaning.order().isCommit(field))
+            .filter(field -> field != layout.field(Column.CURRENCY))
             .toArray();
     direction = layout.field(Column.DIRECTION);
     updateFlag =

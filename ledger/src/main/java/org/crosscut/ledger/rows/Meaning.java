@@ -199,6 +199,7 @@ public final class Meaning {
     boolean payment = !isOld;
     boolean corrects = isOld || change == Change.UPDATE;
     boolean undone = false;
+    boolean isDeleted = false;
     for (Standing standing : isOld ? List.<Standing>of() : standings) {
       Says says = standing.of(row);
       if (says == Says.IGNORE) {
@@ -206,6 +207,7 @@ public final class Meaning {
       }
       payment &= says != Says.NONE && says != Says.DELETE;
       corrects |= says == Says.UPDATE || says == Says.DELETE;
+      isDeleted |= says == Says.DELETE;
       undone |= says == Says.NONE && !standing.saysPending(row);
     }
     boolean credit = profile.minus() == Minus.DEBIT ? sign > 0 : readsMarks && isCredit(row);
@@ -226,6 +228,12 @@ public final class Meaning {
           !removes || (isOld && feed.order.hasRowVersions) || version(row) == Facts.NO_VERSION;
     }
     // A payment is pending before it is booked, so only a version can put such a row after that.
+    if (corrects && !payment && version(row) == Facts.NO_VERSION) {
+      // If it overwrites a payment, a delete says so. And a flag shows a deleted row's last state.
+      boolean isNewRow = change == Change.INSERT && !isDeleted && !undone;
+      boolean isFlagged = change == Change.NONE && isDeleted && unpaid(row) == Facts.PENDING;
+      if ((isNewRow && feed.order.by() == FeedOrder.By.NET) || isFlagged) corrects = false;
+    }
     if (!payment && !corrects && (lacksId(row) || (!undone && version(row) == Facts.NO_VERSION))) {
       return leave(LeftOut.NO_PAYMENT);
     }
