@@ -16,3 +16,20 @@ It is in the log so that it outlasts a change of leader, and so that no later ou
 **Cost.** After the loss of a bank and the hub, those batches wait until all banks run or have been removed. The entry `Provisional` is new at level 3.
 
 **Tests.** Three scenes in `LostSitesTest`.
+
+## So did one hub of two (OI1, OI2)
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One hub was down while a bank joined under the other. It then came back, or was promoted, and reached only a bank that was restored from before the admission. Twenty payments were lost in the same way.
+
+**Cause.** A hub that had once heard all banks, and had kept its disk, counted as certain. That holds only if no other hub can admit a bank.
+
+**Fix.** Where banks tell of a second hub, the list is provisional unless all members are in reach, and go by this hub's epoch and members.
+
+**What stays.** A hub with an open round calls nothing provisional, since a round has no bytes for it. So one that went down in mid-round is believed until it has refused that round.
+So is a hub that hears only a bank whose settings are from before the standby.
+
+**Cost.** With a standby, a restored bank's batches that may name non-members wait while another bank is down. No format changes.
+
+**Test.** `LostSitesTest.butNotOneOfTwoThatMayHaveMissedAnAdmission`, which failed before.

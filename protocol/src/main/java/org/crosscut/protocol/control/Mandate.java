@@ -146,6 +146,15 @@ final class Mandate {
         && state.ended().getLast().requestedBy() != null;
   }
 
+  /** The same, and that banks which are out of reach have admitted none under another hub. */
+  boolean knowsAllMembers(HubState state, long nowMillis) {
+    boolean isOnlyHub =
+        !stances.where(_ -> true).isEmpty() && stances.where(Stances.Heard::twoHubs).isEmpty();
+    return isWhole(state)
+        && (isOnlyHub
+            || stances.inReach(nowMillis, heard -> follows(heard, state)).size() == circle.size());
+  }
+
   /** Whether the other hub may take this one's members for the consortium's. */
   boolean vouches(HubState state) {
     Muster muster = muster(state);

@@ -88,8 +88,6 @@ final class Registrar {
     Membership.Edition before = circle.edition();
     circle.follow(state);
     taken = Math.max(taken, Objects.requireNonNullElse(state.office().taken(), 0L));
-    // A hub opens a round only once it has heard all members.
-    provisional = isBetweenRounds(state) && !mandate.isWhole(state);
     if (!before.equals(circle.edition())) {
       entrusted.clear();
       poll = null;
@@ -142,6 +140,8 @@ final class Registrar {
   }
 
   void step(HubState state, long nowMillis) {
+    // A hub opens a round only once it has heard all members.
+    provisional = isBetweenRounds(state) && !mandate.knowsAllMembers(state, nowMillis);
     Membership own = circle.members();
     Membership all = own.merged(known);
     // Settings that list later banks may be newer than the first bank that answers.

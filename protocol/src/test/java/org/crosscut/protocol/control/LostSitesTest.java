@@ -369,6 +369,34 @@ class LostSitesTest {
     assertEquals(scene.world.members(), scene.bank(0).state.register().members());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotOneOfTwoThatMayHaveMissedAnAdmission(boolean restarts) {
+    Scene scene = new Scene(2, 2);
+    BankState backup = scene.bank(0).state;
+    scene.cut(scene.hub.site);
+    scene.pass(9);
+    assertTrue(scene.standby.promote());
+    scene.until(() -> scene.standby.state.office().publishes());
+    for (int bank = 0; bank < 2; bank++) scene.admins.move(bank, Admins.admit(2));
+    scene.pass(10);
+    scene.assertMembers(0, 1, 2);
+
+    scene.cut(1, 2, scene.standby.site);
+    scene.pass(1);
+    scene.bank(0).doubt = new BankEvent.Doubted("an order", null);
+    scene.bank(0).restore(backup);
+    scene.heal(scene.hub.site);
+    if (restarts) scene.hub.loseLeader(0, 1000);
+    scene.until(() -> scene.bank(0).state.loss() != null);
+    scene.pass(30);
+    assertNotNull(scene.bank(0).state.register().provisional());
+
+    scene.heal(1, 2, scene.standby.site);
+    scene.until(() -> scene.bank(0).state.register().provisional() == null);
+    assertEquals(scene.world.members(), scene.bank(0).state.register().members());
+  }
+
   /** The other two banks are cut off. */
   private static Scene restoredFromBeforeAnAdmission() {
     Scene scene = new Scene(2, 1);
