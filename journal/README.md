@@ -318,6 +318,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [After a restore, the advised `--resume` refused a lost file (FD5)](resume-refuses-a-lost-file.md)
 - [After a restore, today's profile read the batches from before it (OC6)](a-late-profile-reads-early-batches.md)
 - [An answered draft did not load its file (I27)](drafts-that-did-not-load.md)
+- [An emptied first voter could found a rival log](an-emptied-voter-listened-too-briefly.md)
 - [An emptied hub gave a round's number again](report-meant-for-another-hub.md)
 - [An erased batch could not be sent again (P22)](keys-of-erased-batches.md)
 - [An export replaced the user's own files (CA1)](export-destroys-the-input.md)
