@@ -29,6 +29,7 @@ A bank that takes plain files between a stream's pays for this with `--resume`, 
 | Is pending, and deleted by a flag | Only operations were asked | It is left out |
 | Has failed, in a file whose update books a pending retry | The reader drops pending inserts | Its delete is refused until `--correct` |
 | Fails again after its delete | An insert after a delete was an upsert | Only a payment's is |
+| Is a pending refund, and its file sets it to 0 | The reader drops pending inserts | A file with such a zero is read again for them (`Zeros`). It is refused if the file or the bank has a payment with that id |
 
 **Wrong guess.** The [marks for renames](updates-that-rename-a-payment.md) alone seemed enough. But old images and repeated rows leave spare ones, and a row that is pending with 0 leaves one for each sign.
 
@@ -38,8 +39,14 @@ A bank that takes plain files between a stream's pays for this with `--resume`, 
 A failed row from an earlier file leaves no trace, and a file's delete asks for none (FG7). Its delete then looks like that of a payment which failed and was deleted between two exports.
 To refuse every such delete would stop a table that sets a status as it deletes. Traces for files would be a new format, and were not tried.
 A file's pending delete is still left out if a batch has booked its row, or another file with operations has come since the snapshot.
-A file's reader drops rows that are not yet paid, so it misses a pending refund's zero, and the delete of a row that only `is_settled` calls unpaid. A failed row that the bank refused leaves no trace either, since a refusal changes nothing.
-Snowflake's insert of a failed row takes the payment back, as it must if a snapshot had that row before it was cancelled. And a second payment replaces the first if it follows a skipped delete in one batch.
-With ids by day, cancelling and booking one day's row uses up the mark of another day's pending one, whose booking is then refused (KI11). A mark for each cancellation would end that, but each spare one lets a rename pass in silence.
+A file's reader drops rows that are not yet paid, so it misses the zero of an earlier file's pending refund, and the delete of a row that only `is_settled` calls unpaid.
+A failed row that the bank refused leaves no trace either, since a refusal changes nothing (KI7). Of "insert booked, insert rejected, delete rejected" the bank has the first and the last. That is the whole life of a payment in a table that sets a status as it deletes, and there the delete must apply.
+A topic's reader does see all three, but only within one run, and it does not know which of them the bank took. That was not tried.
+Snowflake's insert of a failed row takes the payment back, as it must if a snapshot had that row before it was cancelled. A second payment replaces the first if it closely follows a skipped delete (KI6). A mark on such an insert, with which the bank refused it, mended a batch, but was taken out again.
+`WithIdsTest.aFileHasOneOutcomeOnEveryPath` failed, since a file takes "update booked, delete pending, insert booked" as one row that is made anew. Files and batches would have to change together. A topic's reader sends the insert as an upsert, which had no mark.
+
+**The price of deletes by flag (FI1).** A tester of the fixes had one row go from booked back to pending, and deleted it by a flag. Its payment now stays.
+"Booked, pending, pending and deleted" is also a payment and its pending twin, since such a table marks no row as an insert or an update. The fix was kept: undoing it erases that payment, and a refusal would stop each of that table's exports that purges a twin.
+Likewise, a pending insert no longer takes a payment back in a Snowflake stream. So with no row ids, its overwrite's delete is refused if the payment's insert came twice (FI3). An overwrite's late delete beside a pending twin has the same rows.
 
 **Tests.** `SiblingsTest`, `PurgesTest`, `ChangeFeedsTest`. `NamesModelTest` has the rule for zeros.

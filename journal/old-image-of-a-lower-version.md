@@ -26,3 +26,16 @@ A second tester of clients found these.
 | One batch's updates of a payment and its refund were refused | The refund's new version was the payment's old one | An old image is no rename if its name is updated at a higher version |
 
 **Tests.** `ChangeFeedsTest`, `UpdatesTest.aRowThatIsInsertedAgainMayThenChangeItsSign`.
+
+## A rename beside an update that kept its version (KI10)
+
+**Found by** a tester of clients, with a fuzzer of three rows an id. After an update that kept its version, another row's rename left its old row, and so did a rename and back.
+
+**Cause.** Images are counted by name and version. Old, new, old at one version counted as answered, so the new image that followed seemed spare, and cancelled a later rename's old one. KG4's fix had only covered the name that was updated.
+
+**Fix.** A second count takes each image for a real one, as long as a name's old and new images take turns. A row has gone if that count has an old image open up to its version, and a new one to spare above it.
+A commit that is sent again whole shows nothing in it, in whatever order, and nor does any one image that comes twice.
+
+**Cost.** Where the version is a commit, "old, new, old" at one and "new, old, new" at a later one now pass for a rename. That needs two commits in opposite orders, each with only its first image repeated. A row that keeps its version before and after a rename has the same images.
+
+**Tests.** `RowVersionsTest` has seeded histories of both kinds. `ChangeFeedsTest.aRowMayBeRenamedAndRenamedBackAfterAnUpdateThatKeptItsVersion`.

@@ -32,11 +32,14 @@ A commit counts only by its number, since two may share a time. The last case is
 An insert that met no payment kept no row id, so the delete of a row from before the stream erased it. Every insert now keeps its id, at one more name. Another row's delete is then refused and not skipped, since a table that is made again has new ids.
 And a batch dropped a delete that an unpaid insert had overwritten, which left the old id in place. The bank now hears of it.
 
+**A second overwrite (FI2).** A tester of the fixes overwrote one id twice in a Snowflake topic, and the second delete erased the payment. An insert that follows a delete was sent as an upsert, so the bank noted no row id for it. Such a stream's inserts correct anyway, and now go as they are (`UpdatesTest`).
+
 **Not taken.** The commit in place of the row's own version, since saved versions would be on another scale. And the highest commit in place of a trace for each, since a table that is made again counts from 0.
 
 **Cost.** One more name for each insert in the second case, and for each delete in the third. In the last, a feed that has started again under new keys is asked about each delete of a row that it repeated, and a topic about each later delete of an overwritten row (FG3).
 
 **What stays.** With no row ids, the overwrite of a row from a file or from before level 3 still loses it if its delete comes later. A stream that begins with the rows of a snapshot has the same history, and all its deletes would be refused.
-A file sends neither row ids nor commits, so an overwrite's delete in a later file erases its insert (KI14).
+A file sends neither row ids nor commits, so an overwrite's delete in a later file erases its insert (KI14). The bank gets "insert, insert, delete" under one name, as it does from a stream that repeats a snapshot's row and then deletes it. Only the row ids or commits tell them apart. Sending those would change the format of a file's batches, and was not tried.
+An insert of an id that an earlier file or batch deleted is refused (KI12). "Insert, delete, insert" is also a feed that sends its first insert again, and to take that would bring back a deleted payment. Log positions would tell them apart, but a deleted name keeps neither its position nor its content.
 
 **Tests.** `SiblingsTest`, `ChangeFeedsTest`, `RecordsTest.alsoIfTheyAreFarApart`.

@@ -20,6 +20,9 @@ A stream that starts with no snapshot may be asked about an older payment's upda
 **A failed order (FE10).** With ids by day, its mark excused a change of the next order's day, and a refund took over its payment's lead. Now a lead has the sign, and a failed row that waits alone keeps its day.
 An update for another day is refused if a later payment stands, since it may be either row's. Beside several waiting rows, it is still excused.
 
+**A cancelled order (KI11).** A tester of clients cancelled one day's row and booked it again, while another day's was pending. The cancellation added no mark, yet the booking used one up, so the pending row's own booking was refused.
+A mark for each cancellation would have left spare ones, and each lets a rename pass in silence. So such cancellations are counted apart, and only the booking of a saved name uses one up. The count ends with the last mark, and entries from before revised batches keep none. `SiblingsTest` has both sides.
+
 **What stays.** A row from a file, or from before level 3, has only the first fix. The bank did not see what was pending beside it, so a changed sign and a booked reversal come with the same history and the same bytes. Refusing both was the first fix's own bug.
 An update that changes more at once, such as payer, amount and day, shares nothing but the id with its old row, as other banks' payments do. A row that is deleted or never booked leaves a spare mark, which excuses one rename to its own sign and payer. Its own late booking has the same bytes, and a topic deletes a refund and brings it back so. A mirror that is renamed stays, and `reconcile` shows it.
 

@@ -38,7 +38,8 @@ final class Overwrites {
         if (order < 0) return;
         // A failed row needs no place, and must not take that of a payment which the delete left.
         if (!facts.payment() && facts.version() == Facts.NO_VERSION) return;
-        item.row = row.asUpsert();
+        // A net effect's insert corrects as it is, and only as an insert does it show an overwrite.
+        if (row.order() != FeedOrder.By.NET) item.row = row.asUpsert();
       } else if (order == 0 && row.order() == FeedOrder.By.UNKNOWN) {
         item.row = null;
         return;

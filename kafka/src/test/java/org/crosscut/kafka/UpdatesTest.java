@@ -3,6 +3,7 @@ package org.crosscut.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.kafka.OnABroker.json;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -36,14 +37,17 @@ class UpdatesTest {
     return item.row == null ? 0 : Integer.parseInt(item.row.valueOf("AMOUNT"));
   }
 
+  private static RecordReader reader() {
+    var reading =
+        new FeedSettings.Reading("default", Profile.NONE, null, List.of(), false, Unchecked.REFUSE);
+    return new RecordReader(Rules.of(Profile.NONE, reading, List.of("a")), reading, "a");
+  }
+
   /** The amounts that stand after the commits, each of which is shuffled. */
   private static Set<Integer> apply(Set<Integer> saved, List<List<String>> commits, Random random) {
     Map<Integer, Integer> bySign = new HashMap<>();
     saved.forEach(amount -> bySign.put(Integer.signum(amount), amount));
-    var reading =
-        new FeedSettings.Reading("default", Profile.NONE, null, List.of(), false, Unchecked.REFUSE);
-    RecordReader reader =
-        new RecordReader(Rules.of(Profile.NONE, reading, List.of("a")), reading, "a");
+    RecordReader reader = reader();
     Updates updates = new Updates();
     List<Item> items = new ArrayList<>();
     for (List<String> commit : commits) {
@@ -98,6 +102,35 @@ class UpdatesTest {
     for (int seed = 0; seed < 20; seed++) {
       var commits = List.of(update(100, -100), update(-100, 100));
       assertEquals(Set.of(100), apply(Set.of(100), commits, new Random(seed * 7919L)));
+    }
+  }
+
+  @Test
+  @KnownBug("a topic's reader does not know that the bank will skip the delete before the insert")
+  void aSecondPaymentStaysAnInsertAfterAPendingRowsDelete() {
+    assertSentAsRead(
+        "'tx_id':'t','amount':%s,'status':'%s','__op':'%s'",
+        "5,pending,c 5,booked,c 5,pending,d 7,booked,c");
+  }
+
+  @Test
+  void aSecondOverwritesInsertStaysOneInAStreamOfNetEffects() {
+    assertSentAsRead(
+        "'tx_id':'t','amount':%s,'METADATA$ACTION':'%s','METADATA$ROW_ID':'%s'",
+        "5,INSERT,A 6,INSERT,B 5,DELETE,A 7,INSERT,C 6,DELETE,B");
+  }
+
+  private static void assertSentAsRead(String fields, String steps) {
+    RecordReader reader = reader();
+    Updates updates = new Updates();
+    int offset = 0;
+    for (String step : steps.split(" ")) {
+      byte[] value = json(fields.formatted((Object[]) step.split(","))).getBytes(UTF_8);
+      Item item = reader.read(new ConsumerRecord<>("t", 0, offset++, new byte[0], value));
+      var asRead = item.row;
+      assertNotNull(asRead);
+      updates.see(item, List.of());
+      assertEquals(asRead, item.row);
     }
   }
 

@@ -14,12 +14,13 @@ import org.crosscut.ledger.Transfer.Alias;
  * be renamed. The update that follows has an unknown name, and yet leaves no old row standing.
  *
  * <pre>
- * Value = rows:varint [failedOn:zigzag]      under an {@link Alias#AS_WRITTEN}: how many still wait,
- *                                            and the day of a failed one that waits alone
+ * Value = rows:varint [failedOn:zigzag [uncounted:varint]]
+ *         under an {@link Alias#AS_WRITTEN}: how many still wait, the day of a failed one that
+ *         waits alone, and how many payments were taken back meanwhile and are not among them
  * </pre>
  */
 final class AwaitedUpdates {
-  private record Waiting(int rows, int failedOn) {}
+  private record Waiting(int rows, int failedOn, int uncounted) {}
 
   private final NameSlots slots;
   private final Int2ObjectMap<Waiting> changed = new Int2ObjectLinkedOpenHashMap<>();
@@ -49,10 +50,11 @@ final class AwaitedUpdates {
   private Waiting waiting(int slot) {
     Waiting waiting = changed.get(slot);
     if (waiting != null) return waiting;
-    if (slots.shelf(slot) == null) return new Waiting(0, Bins.UNDATED);
+    if (slots.shelf(slot) == null) return new Waiting(0, Bins.UNDATED, 0);
     ByteReader in = slots.value(slot);
     int rows = in.readVarInt();
-    return new Waiting(rows, in.remaining() == 0 ? Bins.UNDATED : (int) in.readSignedVarLong());
+    int failedOn = in.remaining() == 0 ? Bins.UNDATED : (int) in.readSignedVarLong();
+    return new Waiting(rows, failedOn, in.remaining() == 0 ? 0 : in.readVarInt());
   }
 
   /** If the only row like this one that waits has failed, its day. Or else none. */
@@ -65,24 +67,38 @@ final class AwaitedUpdates {
     return row.has(Alias.AS_WRITTEN) && waiting(slot(row, Alias.AS_WRITTEN)).rows > 0;
   }
 
-  /** Hears of a row that is no payment. Several may be written alike, but each has one insert. */
-  void await(Transfer row) {
+  /**
+   * Hears of a row that is no payment. Several may be written alike, but each has one insert.
+   *
+   * @param wasPaid whether it has been a payment until now, and so is none of those that wait
+   */
+  void await(Transfer row, boolean wasPaid) {
     forEachSlot(
         row,
         slot -> {
-          int rows = row.corrects ? Math.max(1, waiting(slot).rows) : waiting(slot).rows + 1;
+          Waiting before = waiting(slot);
+          int rows = row.corrects ? Math.max(1, before.rows) : before.rows + 1;
+          int uncounted = before.uncounted + (wasPaid && rows == before.rows ? 1 : 0);
           boolean failedAlone = rows == 1 && !row.isVoid && row.has(Alias.UNPAID);
-          changed.put(slot, new Waiting(rows, failedAlone ? row.day : Bins.UNDATED));
+          changed.put(slot, new Waiting(rows, failedAlone ? row.day : Bins.UNDATED, uncounted));
         });
   }
 
-  /** Hears of a row that has become a payment, and says whether it is an awaited update. */
-  boolean settle(Transfer row) {
+  /**
+   * Hears of a row that has become a payment, and says whether it is an awaited update.
+   *
+   * @param isKnown whether its name was saved, as that of a payment which was taken back is
+   */
+  boolean settle(Transfer row, boolean isKnown) {
     if (!row.corrects || !row.has(Alias.AS_WRITTEN)) return false;
     int slot = slot(row, Alias.AS_WRITTEN);
-    int rows = waiting(slot).rows;
-    if (rows > 0) changed.put(slot, new Waiting(rows - 1, Bins.UNDATED));
-    return rows > 0;
+    Waiting before = waiting(slot);
+    if (before.rows == 0) return false;
+    boolean isUncounted = isKnown && before.uncounted > 0;
+    int rows = before.rows - (isUncounted ? 0 : 1);
+    int uncounted = rows == 0 ? 0 : before.uncounted - (isUncounted ? 1 : 0);
+    changed.put(slot, new Waiting(rows, Bins.UNDATED, uncounted));
+    return true;
   }
 
   void post(Postings postings) {
@@ -90,7 +106,9 @@ final class AwaitedUpdates {
       ByteWriter out =
           slots.put(slot, postings.shelf(postings.bin(Bins.UNDATED), Shelf.Kind.OFFSETS));
       out.writeVarInt(waiting.rows);
-      if (waiting.failedOn != Bins.UNDATED) out.writeSignedVarLong(waiting.failedOn);
+      if (waiting.failedOn != Bins.UNDATED || waiting.uncounted > 0)
+        out.writeSignedVarLong(waiting.failedOn);
+      if (waiting.uncounted > 0) out.writeVarInt(waiting.uncounted);
     });
   }
 }

@@ -99,7 +99,7 @@ final class Renames {
 
   /** Hears of a row that is void, or is newly no payment. */
   void await(Transfer row) {
-    awaited.await(row);
+    awaited.await(row, false);
   }
 
   boolean awaitsLike(Transfer row) {
@@ -109,7 +109,7 @@ final class Renames {
   /** Hears of a payment that is added under a new name, before {@link #record}. */
   void added(Transfer row) {
     int failedOn = awaited.failedOn(row);
-    boolean wasAwaited = awaited.settle(row);
+    boolean wasAwaited = awaited.settle(row, false);
     if (row.streamed && (wasAwaited || !row.has(Alias.OTHER_SIGN)))
       decision.followed.set(row.index);
     boolean updates = row.has(Alias.OTHER_SIGN);
@@ -155,11 +155,11 @@ final class Renames {
   /** Hears of a row that takes a known one's place. */
   void replaced(Transfer row, ById.Known known) {
     if (!row.payment) {
-      awaited.await(row);
+      awaited.await(row, known.content().payment() && decision.batch.revised());
     } else if (known.content().payment()) {
       decision.followed.set(row.index, known.followed());
     } else {
-      var _ = awaited.settle(row);
+      var _ = awaited.settle(row, true);
       decision.followed.set(row.index, row.streamed);
     }
   }

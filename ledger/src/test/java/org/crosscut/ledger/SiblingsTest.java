@@ -242,6 +242,19 @@ class SiblingsTest extends OneBank {
     assertPaid(5);
   }
 
+  @Test
+  @KnownBug("a pending row that has only the payment's id is deleted with these bytes too")
+  void aPaymentMayBecomePendingAgainAndBeDeletedByAFlag() {
+    send("status,__deleted", "5,booked,false 5,pending,false 5,pending,true");
+    assertPaid(0);
+  }
+
+  @Test
+  void anOverwritesDeleteIsRefusedThoughOneBatchHadBothInserts() {
+    send(SNOWFLAKE, "7,INSERT,+5,INSERT,");
+    assertRefused("conflict", () -> send(SNOWFLAKE, "7,DELETE,"));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "'5,pending,false 5,booked,false 5,pending,true', 5",
@@ -282,10 +295,19 @@ class SiblingsTest extends OneBank {
   }
 
   @Test
-  @KnownBug("the rows that wait are counted for all days at once, and an update adds none")
-  void alsoIfTheOtherWasCancelledAndBookedAgain() {
+  void alsoIfTheOtherWasCancelledAndBookedAgain() throws IOException {
     sendByDay(EVENTS, "5,@1,pending,c 7,@2,booked,c 7,@2,cancelled,u 7,@2,booked,u");
-    assertDoesNotThrow(() -> sendByDay(EVENTS, "5,@1,booked,u"));
+    bank.restart();
+    sendByDay(EVENTS, "7,@2,cancelled,u 7,@2,booked,u 5,@1,booked,u");
+    assertPaid(12);
+    assertRefused("renamed", () -> sendByDay(EVENTS, "5,@3,booked,u"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5,@1,booked,u", "5,@1,booked,u 7,@2,booked,u"})
+  void butItsCancellationExcusesNoLaterChangeOfDay(String steps) {
+    sendByDay(EVENTS, "5,@1,pending,c 7,@2,booked,c 7,@2,cancelled,u " + steps);
+    assertRefused("renamed", () -> sendByDay(EVENTS, "5,@3,booked,u"));
   }
 
   @Test

@@ -77,11 +77,13 @@ final class Changes implements AutoCloseable {
   private final NavigableMap<Integer, String> refusals = new ConcurrentSkipListMap<>();
   private boolean needed;
   final Orphans orphans;
+  final Zeros zeros;
 
   Changes(InputFile file, Layout layout) {
     this.file = file;
     order = new FeedOrder(layout);
     orphans = new Orphans(file, layout);
+    zeros = new Zeros(file, layout);
   }
 
   void add(Posting row, long name, long content) {
@@ -195,15 +197,13 @@ final class Changes implements AutoCloseable {
       }
       byName.computeIfAbsent(event.name, _ -> new ArrayList<>()).add(event);
       if (event.sign == 0 && reversing.contains(event.payer) && mayCorrect(event)) {
-        refuse(
-            event,
-            "a reversal has this id too, and an amount of 0 does not say which row it corrects."
-                + " Take that row back with its own amount, as a delete or as cancelled.");
+        refuse(event, Zeros.UNCLEAR);
       }
     }
     byName.values().forEach(namesakes -> leaveOutPurges(namesakes, notes));
     byName.values().removeIf(List::isEmpty);
     findOrphans(events, byName.values());
+    byName.values().forEach(this::findZeros);
     for (List<Event> namesakes : byName.values()) {
       if (namesakes.size() > 1 && namesakes.getFirst().change != Change.NONE) {
         namesakes.stream()
@@ -263,8 +263,7 @@ final class Changes implements AutoCloseable {
         besidePayment.addAll(shown);
       } else if (event.payment && besidePayment.isEmpty()) {
         // The update may also be of a retry, whose pending insert is never seen here.
-        boolean isMirror = event.payer != Transfer.OUTSIDER && !file.owns(event.payer);
-        if (!file.corrects() && !isMirror)
+        if (!file.corrects() && !isMirror(event))
           shown.stream().filter(inserted::contains).forEach(inDoubt::add);
         shown.clear();
       }
@@ -274,6 +273,21 @@ final class Changes implements AutoCloseable {
     purged.forEach(event -> notes.leaveOut(event.line, Notes.Reason.REPLACED));
     namesakes.removeAll(purged);
     if (namesakes.isEmpty() && !isLog) orphans.addPurge(events.getFirst().line);
+  }
+
+  private boolean isMirror(Event event) {
+    return event.payer != Transfer.OUTSIDER && !file.owns(event.payer);
+  }
+
+  /** With a version, a pending refund is not left out, and has refused such a row already. */
+  private void findZeros(List<Event> namesakes) {
+    for (Event event : namesakes) {
+      if (event.sign == 0
+          && event.version == Facts.NO_VERSION
+          && mayCorrect(event)
+          && !isMirror(event))
+        zeros.add(event.line, namesakes.stream().anyMatch(each -> each.payment && each.sign > 0));
+    }
   }
 
   private static boolean isPlaced(List<Event> events) {

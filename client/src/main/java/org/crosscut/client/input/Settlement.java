@@ -133,9 +133,11 @@ public final class Settlement implements AutoCloseable {
     return form.hasVersions();
   }
 
-  /** After the reading: refuses the {@link Orphans} that the banks cannot account for. */
+  /** After the reading: refuses the {@link Orphans} and {@link Zeros} that stay in doubt. */
   public void checkOrphans(SavedRows saved) {
-    changes.orphans.check(new Lookup(saved, file, form));
+    Lookup banks = new Lookup(saved, file, form);
+    changes.orphans.check(banks);
+    changes.zeros.check(banks);
   }
 
   /** Ask after the reading whether it must be read again, once its banks can be asked. */

@@ -84,7 +84,6 @@ class ChangeFeedsTest extends Loading {
   }
 
   @Test
-  @KnownBug("an update that kept its version passes for the answer to the old image of a rename")
   void aRowMayBeRenamedAndRenamedBackAfterAnUpdateThatKeptItsVersion() {
     String columns = OP + ",version";
     load(file(columns, row(5, "T", "insert,1")));

@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
@@ -17,6 +18,9 @@ class PurgesTest extends Loading {
   private static final String EVENTS = WITH_IDS + ",status,op";
   private static final String SNOWFLAKE = WITH_IDS + ",status,METADATA$ACTION";
   private static final String PAYMENT = "a,x,b,y,5,2027-03-01,T";
+  private static final String BOOKED = PAYMENT + ",booked,c";
+  private static final String REFUND = "a,x,b,y,-5,2027-03-01,T,pending,c";
+  private static final String ZERO = "a,x,b,y,0,2027-03-01,T,pending,u";
 
   private Path changes(String columns, String steps) {
     return file(
@@ -119,11 +123,33 @@ class PurgesTest extends Loading {
   }
 
   @Test
-  @KnownBug("a file's pending refund leaves no trace, so its zero passes for the payment's")
   void aZeroThatMayBeAPendingRefundsIsRefused() {
-    String row = "a,x,b,y,%s,2027-03-01,T,pending,%s";
-    assertRefused(
-        file(EVENTS, PAYMENT + ",booked,c", row.formatted(-5, "c"), row.formatted(0, "u")), "");
+    assertRefused(file(EVENTS, BOOKED, REFUND, ZERO), "", "amount of 0");
+    load(file(EVENTS, BOOKED));
+    assertRefused(file(EVENTS, REFUND, ZERO), "", "amount of 0");
+    load(file(EVENTS, REFUND, REFUND.replace("pending,c", "cancelled,u")));
+    assertSaved(1, "5");
+  }
+
+  @Test
+  void butNotIfItCanOnlyBeOneRows() {
+    load(file(EVENTS, REFUND, ZERO));
+    load(file(EVENTS, BOOKED.replace(",T,", ",U,"), REFUND, ZERO.replace(",T,", ",U,")));
+    assertSaved(0, "0");
+  }
+
+  @Test
+  void norIfItHasSavedThePaymentItself() {
+    Path booking = file(EVENTS, REFUND, ZERO.replace("pending", "booked"));
+    load(booking);
+    assertDoesNotThrow(() -> load(booking));
+  }
+
+  @Test
+  @KnownBug("a file's pending refund leaves no trace, so its zero passes for the payment's")
+  void itIsAlsoRefusedIfAnEarlierFileHadTheRefund() {
+    load(file(EVENTS, BOOKED, REFUND));
+    assertRefused(file(EVENTS, ZERO), "");
   }
 
   @Test
