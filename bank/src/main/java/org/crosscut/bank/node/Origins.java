@@ -41,7 +41,12 @@ final class Origins {
    *
    * @param voters the number of their set. A voter that was added since may be younger.
    */
-  record Shared(long voters, long age) {}
+  record Shared(long voters, long age) {
+    /** A lower age would hide a rollback, so a new set counts only once it has reached this one. */
+    Shared after(Shared polled) {
+      return polled.age >= age ? polled : this;
+    }
+  }
 
   private final Node node;
   private final Origin own;
@@ -85,8 +90,7 @@ final class Origins {
     LongSummaryStatistics ages = ages(voters.counted());
     own.reach(ages.getMax());
     if (ages.getCount() <= voters.counted().size() / 2) return;
-    long before = shared.voters == voters.number() ? shared.age : 0;
-    shared = new Shared(voters.number(), Math.max(before, ages.getMin()));
+    shared = shared.after(new Shared(voters.number(), ages.getMin()));
   }
 
   private LongSummaryStatistics ages(Collection<String> voters) {

@@ -71,6 +71,14 @@ class OriginTest {
   }
 
   @Test
+  void aSharedAgeStaysWithItsSetUntilANewVoterHasReachedIt() {
+    Origins.Shared three = new Origins.Shared(1, 500);
+    assertEquals(three, three.after(new Origins.Shared(1, 400)));
+    assertEquals(three, three.after(new Origins.Shared(2, 0)));
+    assertEquals(new Origins.Shared(2, 500), three.after(new Origins.Shared(2, 500)));
+  }
+
+  @Test
   void onlyGrowingChangesAFoldersAge() {
     Origin first = start("data");
     assertEquals(0, first.age());
