@@ -123,6 +123,8 @@ class RollingUpgradeTest {
             .start();
     try {
       awaitSuccess("round", dir, "--k", 2);
+      // A round may have been refused while the node started, and taken a number.
+      long published = cluster.client().latestId();
 
       Files.delete(jar);
       node.children().forEach(ProcessHandle::destroyForcibly);
@@ -133,7 +135,7 @@ class RollingUpgradeTest {
           Tasks.await(
               Duration.ofMinutes(1),
               () -> logOf("hub-1").contains("north-1: its jars were replaced")));
-      assertEquals(1, cluster.client().latestId());
+      assertEquals(published, cluster.client().latestId());
     } finally {
       node.destroyForcibly().onExit().join();
     }
