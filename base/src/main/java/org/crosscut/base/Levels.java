@@ -21,6 +21,9 @@ public record Levels(int oldest, int newest) {
   /** The entries, files and messages of release 0.6, and the stricter rules that apply to them. */
   public static final int GUARDS = 3;
 
+  /** The entries, files and messages of release 0.7. */
+  public static final int FOURTH = 4;
+
   /** Those that this build can write. */
   public static final Levels OFFERED = parse(Release.read("levels.txt"));
 
