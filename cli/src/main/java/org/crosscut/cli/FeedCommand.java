@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
     footer = {
       "  crosscut feed cluster --accounts 3333333 --k 2000",
       "  crosscut feed consortium --accounts 400000000 --k 2000 --only bank3",
+      "  crosscut feed cluster --accounts 3333333 --k 2000 --scattered --day 2027-01-28 --days 28",
       "  crosscut feed cluster --accounts 3333333 --k 2000 --night 1 --rate 60000 --seconds 60"
     })
 final class FeedCommand extends FolderAction {
@@ -49,6 +50,15 @@ final class FeedCommand extends FolderAction {
       description = "The share of the communities that are at bank0. Default: as the others.")
   private @Nullable Double firstBankShare;
 
+  @Option(
+      names = "--scattered",
+      description =
+          "Communities span three banks, and transfers that leave them join any two accounts.")
+  private boolean scattered;
+
+  @Option(names = "--families", paramLabel = "N", description = "Nest communities, N in a family.")
+  private int families;
+
   @Mixin private MarketOptions uneven;
 
   @Option(names = "--ids", description = "How accounts are named: ${COMPLETION-CANDIDATES}.")
@@ -73,6 +83,12 @@ final class FeedCommand extends FolderAction {
   @Option(names = "--day", paramLabel = "DATE", description = "Every row's booking date.")
   private @Nullable LocalDate day;
 
+  @Option(
+      names = "--days",
+      paramLabel = "N",
+      description = "Spread a load's rows evenly over N booking days, which end with --day.")
+  private int days = 1;
+
   @Option(names = "--transaction-ids", description = "Give each transfer an id.")
   private boolean transactionIds;
 
@@ -84,6 +100,9 @@ final class FeedCommand extends FolderAction {
     if (rate != null && (rate < 1 || seconds < 1 || transfers != null)) {
       throw new Failure(
           "--rate and --seconds must be positive, and take the place of --transfers.");
+    }
+    if (days < 1 || (days > 1 && (day == null || rate != null))) {
+      throw new Failure("--days must be positive, needs --day, and does not go with --rate.");
     }
     int clusters = k == null ? HardGraph.k(accounts) : k;
     int ringCount = rings == null ? clusters / 10 : rings;
@@ -97,7 +116,9 @@ final class FeedCommand extends FolderAction {
             processors,
             firstBankShare,
             ids,
-            uneven.market());
+            uneven.market(),
+            scattered,
+            families);
     long loaded = transfers == null ? 15L * accounts : transfers;
     try (ClusterClient cluster = client()) {
       List<String> banks = only == null ? cluster.banks() : List.of(only);
@@ -108,7 +129,7 @@ final class FeedCommand extends FolderAction {
               banks,
               night,
               rate == null ? loaded : (long) rate * seconds,
-              new Feeder.Columns(day, transactionIds));
+              new Feeder.Columns(day, days, transactionIds));
       long began = System.nanoTime();
       long owned =
           rate == null

@@ -41,6 +41,10 @@ class FeedTest {
             "--day=2027-03-01",
             "--transaction-ids");
       }
+      for (int run = 0; run < 2; run++) {
+        succeed("feed", dir, "--accounts=10000", "--night=3", "--day=2027-03-04", "--days=3");
+      }
+      refuse("needs --day", "feed", dir, "--accounts", 10_000, "--days", 3);
       refuse("another graph", "feed", dir, "--accounts", 20_000);
       succeed("round", dir, "--k", 10);
 

@@ -43,6 +43,9 @@ public final class Feeder {
   /** The same, with room for a date and a transaction id. */
   private static final int OWNED_A_WIDE_BATCH = 12_000;
 
+  /** The heap that a sender holds for each bank: a batch, and the buffer that it grew in. */
+  private static final long BYTES_A_BANK = 12 << 20;
+
   /** A live batch has a bank's rows among this many of the whole consortium's. */
   private static final int LIVE_TRANSFERS_A_BATCH = 1_000;
 
@@ -55,17 +58,22 @@ public final class Feeder {
   private final int night;
   private final Columns columns;
   private final int[] banks;
+  private final double largestShare;
   private final List<Receipts> receipts;
   private final LongAdder owned = new LongAdder();
 
   /**
    * What rows have beyond the five columns.
    *
-   * @param day the booking date of all, if they have one
+   * @param day the last booking date, if rows have one
+   * @param days over how many days, up to that one, the rows are spread evenly
    */
-  public record Columns(@Nullable LocalDate day, boolean transactionIds) {
-    public static final Columns FIVE = new Columns(null, false);
+  public record Columns(@Nullable LocalDate day, int days, boolean transactionIds) {
+    public static final Columns FIVE = new Columns(null, 1, false);
   }
+
+  /** One day's transfers, as a stream of this name. */
+  private record Day(Dataset transfers, String name, @Nullable LocalDate date) {}
 
   /** One bank's batch, and a name that no other has. */
   private record Made(String key, Batch batch) {}
@@ -83,6 +91,7 @@ public final class Feeder {
     this.cluster = cluster;
     this.graph = graph;
     this.dataset = graph.dataset(cluster, night, transfers);
+    this.largestShare = largestShare(dataset);
     this.name = "feed/%d/%d/".formatted(night, transfers);
     this.banks = banks.stream().mapToInt(cluster.banks()::indexOf).toArray();
     this.receipts = cluster.banks().stream().map(bank -> new Receipts(cluster, bank)).toList();
@@ -92,38 +101,53 @@ public final class Feeder {
 
   /** Sends all as fast as the banks take it, and returns how many transfers they own of it. */
   public long load(Reporter reporter) {
+    for (int day = 0; day < columns.days; day++) load(day, reporter);
+    return owned.sum();
+  }
+
+  private Day day(int index) {
+    return new Day(
+        dataset.part(index, columns.days),
+        columns.days == 1 ? name : "%s%d-of-%d/".formatted(name, index + 1, columns.days),
+        columns.day == null ? null : columns.day.minusDays(columns.days - 1L - index));
+  }
+
+  /** As many as keep the banks busy, if they fit in half of the heap that the accounts leave. */
+  static int senders(long heap, int accounts, int banks) {
+    return Math.clamp((heap - accounts) / 2 / (banks * BYTES_A_BANK), 1, BATCHES_IN_FLIGHT * banks);
+  }
+
+  private void load(int index, Reporter reporter) {
+    Day day = day(index);
     int ownedABatch = columns.equals(Columns.FIVE) ? OWNED_A_BATCH : OWNED_A_WIDE_BATCH;
-    int transfersABatch = (int) (ownedABatch / largestShare());
+    int transfersABatch = (int) (ownedABatch / largestShare);
     int chunksAGroup = Math.max(1, transfersABatch / Dataset.DRAWS_PER_CHUNK);
-    int groups = Math.ceilDiv(dataset.chunks(), chunksAGroup);
+    int groups = Math.ceilDiv(day.transfers.chunks(), chunksAGroup);
+    int senders = senders(Runtime.getRuntime().maxMemory(), dataset.accounts(), banks.length);
     // Groups are made side by side, and each then takes its offsets from the one before.
     List<CompletableFuture<long[]>> offsets =
         Stream.generate(CompletableFuture<long[]>::new).limit(groups + 1L).toList();
     offsets.getFirst().complete(new long[dataset.banks()]);
     Tasks.map(
-        Collections.nCopies(BATCHES_IN_FLIGHT * banks.length, new AtomicInteger()),
+        Collections.nCopies(senders, new AtomicInteger()),
         next -> {
           Batches batches = newBatches();
           for (int group = next.getAndIncrement(); group < groups; group = next.getAndIncrement()) {
-            List<Runnable> calls;
-            try {
-              List<Made> made = make(batches, group * chunksAGroup, chunksAGroup, transfersABatch);
-              long[] sent = offsets.get(group).join();
-              calls = place(made, transfersABatch, sent);
-              offsets.get(group + 1).complete(sent);
-            } finally {
-              offsets.get(group + 1).cancel(false);
-            }
+            List<Made> made =
+                make(day, batches, group * chunksAGroup, chunksAGroup, transfersABatch);
+            // If the sender before has failed, this wait is interrupted.
+            long[] sent = Tasks.result(offsets.get(group));
+            List<Runnable> calls = place(day, made, transfersABatch, sent);
+            offsets.get(group + 1).complete(sent);
             calls.forEach(Runnable::run);
-            reporter.progress(
-                "Fed %,d transfers, %d%%".formatted(owned.sum(), 100L * group / groups));
+            long percent = 100 * ((long) index * groups + group) / groups / columns.days;
+            reporter.progress("Fed %,d transfers, %d%%".formatted(owned.sum(), percent));
           }
           return next;
         });
-    return owned.sum();
   }
 
-  private double largestShare() {
+  private static double largestShare(Dataset dataset) {
     int[] accounts = new int[dataset.banks()];
     for (byte bank : dataset.bankOf()) {
       accounts[Byte.toUnsignedInt(bank)]++;
@@ -140,12 +164,14 @@ public final class Feeder {
     Queue<Runnable> ready = new ArrayDeque<>();
     AtomicInteger chunk = new AtomicInteger();
     long[] sent = new long[dataset.banks()];
+    Day day = day(0);
     for (Duration left = length; left.isPositive(); left = left.minus(REPORTED_SPAN)) {
       Duration span = Collections.min(List.of(left, REPORTED_SPAN));
       // Made beforehand, so that making them is not timed.
       while (ready.size() < callsASecond * span.toSeconds() && chunk.get() < dataset.chunks()) {
-        List<Made> made = make(newBatches(), chunk.getAndIncrement(), 1, LIVE_TRANSFERS_A_BATCH);
-        ready.addAll(place(made, LIVE_TRANSFERS_A_BATCH, sent));
+        List<Made> made =
+            make(day, newBatches(), chunk.getAndIncrement(), 1, LIVE_TRANSFERS_A_BATCH);
+        ready.addAll(place(day, made, LIVE_TRANSFERS_A_BATCH, sent));
       }
       LocalTime began = LocalTime.now().truncatedTo(ChronoUnit.SECONDS);
       Histogram micros =
@@ -156,22 +182,24 @@ public final class Feeder {
   }
 
   private Batches newBatches() {
-    return new Batches(dataset, graph.ids(), banks, further(""));
+    return new Batches(dataset, graph.ids(), banks, further(columns.day, ""));
   }
 
-  private Batches.Further further(String idPrefix) {
-    return new Batches.Further(columns.day, columns.transactionIds ? idPrefix : null);
+  private Batches.Further further(@Nullable LocalDate date, String idPrefix) {
+    return new Batches.Further(date, columns.transactionIds ? idPrefix : null);
   }
 
   /** The batches of some chunks, cut after every {@code transfersABatch} of all banks. */
-  private List<Made> make(Batches batches, int firstChunk, int chunks, int transfersABatch) {
+  private List<Made> make(
+      Day day, Batches batches, int firstChunk, int chunks, int transfersABatch) {
     String idPrefix =
-        "N%d-%x-%d-%d-".formatted(night, name.hashCode(), transfersABatch, firstChunk);
-    batches.restart(further(idPrefix));
+        "N%d-%x-%d-%d-".formatted(night, day.name.hashCode(), transfersABatch, firstChunk);
+    batches.restart(further(day.date, idPrefix));
     List<Made> all = new ArrayList<>();
     Runnable cut =
         () -> {
-          String key = name + transfersABatch + "/" + firstChunk + "/" + all.size() / banks.length;
+          String key =
+              day.name + transfersABatch + "/" + firstChunk + "/" + all.size() / banks.length;
           batches.take().forEach(batch -> all.add(new Made(key, batch)));
         };
     int[] made = {0};
@@ -201,8 +229,10 @@ public final class Feeder {
             }
           }
         };
-    for (int chunk = firstChunk; chunk < Math.min(dataset.chunks(), firstChunk + chunks); chunk++) {
-      dataset.transfers(chunk, cutting);
+    for (int chunk = firstChunk;
+        chunk < Math.min(day.transfers.chunks(), firstChunk + chunks);
+        chunk++) {
+      day.transfers.transfers(chunk, cutting);
     }
     if (made[0] > 0) {
       cut.run();
@@ -211,12 +241,12 @@ public final class Feeder {
   }
 
   /** Gives each batch the offsets after the rows that its bank has been {@code sent}. */
-  private List<Runnable> place(List<Made> made, int transfersABatch, long[] sent) {
+  private List<Runnable> place(Day day, List<Made> made, int transfersABatch, long[] sent) {
     List<Runnable> calls = new ArrayList<>();
     for (Made each : made) {
       long first = sent[each.batch.bank()] + 1;
       sent[each.batch.bank()] += each.batch.rows();
-      String offsets = name + transfersABatch + " " + first + " " + sent[each.batch.bank()];
+      String offsets = day.name + transfersABatch + " " + first + " " + sent[each.batch.bank()];
       calls.add(() -> send(each.key, offsets, each.batch));
     }
     return calls;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param processors at each bank
  * @param firstBankShare of the communities; absent if the banks are equal
+ * @param scattered as {@link Payments#scattered}
+ * @param families how many communities are nested in each; 0 for none
  */
 public record MadeUpGraph(
     int accounts,
@@ -26,7 +28,9 @@ public record MadeUpGraph(
     int processors,
     @Nullable Double firstBankShare,
     AccountIds ids,
-    Market market) {
+    Market market,
+    boolean scattered,
+    int families) {
   private static final double AWAY_SHARE = 0.07;
 
   /** One night's transfers among a cluster's banks, which must be named bank0, bank1 and so on. */
@@ -40,6 +44,8 @@ public record MadeUpGraph(
             .away(AWAY_SHARE)
             .processors(processors)
             .night(night);
+    if (scattered) payments.scattered();
+    if (families != 0) payments.families(families);
     Dataset dataset =
         (firstBankShare == null ? payments : payments.firstBank(firstBankShare)).build();
     if (!dataset.bankNames().equals(cluster.banks())) {

@@ -40,11 +40,17 @@ final class Communities {
 
   private final int stride;
   private final int[] away;
+
+  /** Half of the accounts that are away are here. Only a scattered community has a third bank. */
+  private final int[] further;
+
   private final long seed;
+  private final boolean scattered;
 
   /** Gives each bank a number of communities in proportion to its share. */
-  Communities(int accounts, int count, double[] bankShares, long seed) {
+  Communities(int accounts, int count, double[] bankShares, long seed, boolean scattered) {
     this.seed = seed;
+    this.scattered = scattered;
     SplittableRandom random = new SplittableRandom(seed);
     double[] sizes = new double[count];
     Arrays.setAll(sizes, _ -> StrictMath.exp(SIZE_SPREAD * random.nextGaussian()));
@@ -54,7 +60,8 @@ final class Communities {
     Arrays.setAll(
         leastDraw,
         community ->
-            StrictMath.pow(FIRST_PLACE / (size(community) + FIRST_PLACE), CUMULATIVE_POWER));
+            StrictMath.pow(
+                FIRST_PLACE / (size(community) + FIRST_PLACE), scattered ? 0.5 : CUMULATIVE_POWER));
     firstOfBank = apportion(count, bankShares);
     home = new int[count];
     for (int bank = 0; bank < bankShares.length; bank++) {
@@ -62,9 +69,12 @@ final class Communities {
     }
     int banks = bankShares.length;
     away = new int[count];
+    further = new int[count];
     for (int community = 0; community < count; community++) {
       int step = 1 + Math.floorMod(Hashing.mix(seed, community, 0), Math.max(1, banks - 1));
       away[community] = (home[community] + step) % banks;
+      if (scattered) step = 1 + (step - 1 + banks / 2) % Math.max(1, banks - 1);
+      further[community] = (home[community] + step) % banks;
     }
     stride = Integer.numberOfTrailingZeros(Integer.highestOneBit(accounts / count / 16 + 1));
     landmarks = new int[(accounts >> stride) + 1];
@@ -100,7 +110,8 @@ final class Communities {
   boolean mayConcern(Flow.Sink sink, int community, double draw, double awayShare) {
     return sink.needs(home[community])
         || moved.get(bit(community, (int) (draw * RANGES)))
-        || (sink.needs(away[community]) && isAway(member(community, draw), awayShare));
+        || ((sink.needs(away[community]) || sink.needs(further[community]))
+            && sink.needs(bank(community, member(community, draw), awayShare)));
   }
 
   /** With very many communities, several share their bits. */
@@ -108,17 +119,31 @@ final class Communities {
     return (char) community * RANGES + range;
   }
 
-  private boolean isAway(int account, double awayShare) {
-    return Hashing.unit(Hashing.mix(seed, account, 1)) < awayShare;
+  private int bank(int community, int account, double awayShare) {
+    double draw = Hashing.unit(Hashing.mix(seed, account, 1));
+    return (draw >= awayShare ? home : draw < awayShare / 2 ? further : away)[community];
   }
 
-  /** Each account's bank: its community's home, or for a share of them its one other bank. */
+  /** Any account that its community keeps at this bank, or after a few tries any near it. */
+  int anyAccountBeside(int account, double awayShare, SplittableRandom random) {
+    int bank = bank(of(account), account, awayShare);
+    int from = start[firstOfBank[bank]];
+    int to = start[firstOfBank[bank + 1]];
+    int found = account;
+    for (int tries = 0; tries < 4 && from < to; tries++) {
+      found = random.nextInt(from, to);
+      if (bank(of(found), found, awayShare) == bank) break;
+    }
+    return found;
+  }
+
+  /** Each account's bank: its community's home, or for a share of them another of its banks. */
   byte[] banks(double awayShare, int roomForMore) {
 
     byte[] bankOf = new byte[start[count()] + roomForMore];
     for (int community = 0; community < count(); community++) {
       for (int account = start[community]; account < start[community + 1]; account++) {
-        bankOf[account] = (byte) (isAway(account, awayShare) ? away[community] : home[community]);
+        bankOf[account] = (byte) bank(community, account, awayShare);
       }
     }
     return bankOf;
@@ -152,7 +177,7 @@ final class Communities {
   /** It never falls as the draw rises. */
   int member(int community, double draw) {
     // The inverse of the cumulative power is 2.25. Square roots are exact on every machine.
-    double fraction = draw * draw * Math.sqrt(Math.sqrt(draw));
+    double fraction = draw * draw * (scattered ? 1 : Math.sqrt(Math.sqrt(draw)));
     int place = (int) (fraction * (size(community) + FIRST_PLACE) - FIRST_PLACE);
     return start[community] + Math.clamp(place, 0, size(community) - 1);
   }

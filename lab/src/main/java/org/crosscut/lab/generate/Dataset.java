@@ -90,6 +90,21 @@ public record Dataset(
     }
   }
 
+  /** One of {@code count} even parts of every flow's draws, such as a day's. */
+  public Dataset part(int index, int count) {
+    if (count == 1) return this;
+    List<Flow> parts = new ArrayList<>();
+    for (Flow flow : flows) {
+      long first = flow.draws() * index / count;
+      parts.add(
+          new Flow(
+              flow.draws() * (index + 1) / count - first,
+              (draw, random, sink) -> flow.rule().draw(first + draw, random, sink)));
+    }
+    return new Dataset(
+        banks, bankOf, clusterOf, rings, parts, Hashing.mix(seed, index, count), turnover);
+  }
+
   /** This dataset with more accounts. The functions take an index among the new ones. */
   Dataset withAccounts(int count, IntUnaryOperator bank, IntUnaryOperator cluster) {
     int first = accounts();

@@ -16,6 +16,9 @@ public final class Payments {
   /** Of the transfers that leave their community, the share that stays with its home bank. */
   private static final double SAME_BANK_SHARE = 0.6;
 
+  /** The same, in a scattered graph. */
+  private static final double SCATTERED_SAME_BANK_SHARE = 0.75;
+
   /** With families, the share of a community's own transfers that goes to the wider family. */
   private static final double FAMILY_SHARE = 0.25;
 
@@ -38,6 +41,7 @@ public final class Payments {
   private int processorsABank;
   private int night;
   private int familySize = 1;
+  private boolean scattered;
   private Market market = Market.TIDY;
 
   final long transfers;
@@ -122,9 +126,20 @@ public final class Payments {
   }
 
   /** Nests communities in families of this many. */
-  Payments families(int size) {
+  public Payments families(int size) {
+    require(size >= 1, "a family has at least one community, got " + size);
     familySize = size;
     return this;
+  }
+
+  /**
+   * Spreads each community over three banks, with a milder tail of activity and amounts. Transfers
+   * that leave a community join any two accounts, so quiet ones have many pairs at other banks, and
+   * a fifth of the payments to processors go to another bank's.
+   */
+  public Payments scattered() {
+    scattered = true;
+    return amounts(Amounts.logNormal(1.3, Double.POSITIVE_INFINITY));
   }
 
   /** Deals accounts to banks at random. */
@@ -209,13 +224,15 @@ public final class Payments {
         Math.round(PROCESSED_SHARE * transfers),
         (_, random, sink) -> {
           int payer = communities.anyAccount(random);
-          int index = base.bank(payer) * processorsABank + random.nextInt(processorsABank);
+          boolean isAnywhere = scattered && random.nextDouble() > SCATTERED_SAME_BANK_SHARE;
+          int bank = isAnywhere ? random.nextInt(banks) : base.bank(payer);
+          int index = bank * processorsABank + random.nextInt(processorsABank);
           sink.transfer(payer, accounts + index, amounts.draw(random));
         });
   }
 
   Communities communities() {
-    return new Communities(accounts, k - k / 10, bankShares, seed);
+    return new Communities(accounts, k - k / 10, bankShares, seed, scattered);
   }
 
   int ringCount() {
@@ -232,6 +249,15 @@ public final class Payments {
     int from = communities.any(random);
     int to = from;
     double kind = random.nextDouble();
+    if (scattered && kind < mixing) {
+      int payer = communities.anyAccount(random);
+      int payee =
+          kind < mixing * SCATTERED_SAME_BANK_SHARE
+              ? communities.anyAccountBeside(payer, awayShare, random)
+              : communities.anyAccount(random);
+      sink.transfer(payer, payee, amounts.draw(random));
+      return;
+    }
     if (kind < mixing * SAME_BANK_SHARE) {
       to = communities.atSameBank(from, random);
     } else if (kind < mixing) {

@@ -19,6 +19,25 @@ class BatchesTest {
   }
 
   @Test
+  void soItDoesInADayOfAScatteredGraph() {
+    Dataset day = new Payments(5000, 60_000, 50, 1).processors(1).scattered().build().part(1, 3);
+    List<Batches.Batch> all = batches(day, IntStream.range(0, 9).toArray());
+    for (int bank = 0; bank < 9; bank++) {
+      assertArrayEquals(all.get(bank).csv(), batches(day, bank).getFirst().csv());
+    }
+  }
+
+  @Test
+  void theDaysHaveEveryDrawOnce() {
+    Dataset whole = new Payments(5000, 60_001, 50, 1).processors(1).build();
+    for (int flow = 0; flow < whole.flows().size(); flow++) {
+      long draws = 0;
+      for (int day = 0; day < 7; day++) draws += whole.part(day, 7).flows().get(flow).draws();
+      assertEquals(whole.flows().get(flow).draws(), draws);
+    }
+  }
+
+  @Test
   void numbersAreWrittenAsJavaWritesThem() {
     Random random = new Random(1);
     for (int trial = 0; trial < 100_000; trial++) {
