@@ -39,8 +39,8 @@
   </modules>
 
   <properties>
-    <!-- Nodes talk only to those of the same version, so every release needs its own. -->
-    <revision>0.6.0</revision>
+    <!-- Nodes name it in their handshakes, so every release needs its own. -->
+    <revision>0.7.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>

@@ -43,7 +43,7 @@ spec:
         # The secret has an archive for each voter. The node itself sees only its own.
         # This keeps running, so that a changed secret revokes tokens and renews certificates.
         - name: unpack
-          image: &image crosscut:0.6.0 # EDIT
+          image: &image crosscut:0.7.0 # EDIT
           restartPolicy: Always
           command:
             - bash

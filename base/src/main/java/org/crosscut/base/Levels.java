@@ -15,9 +15,6 @@ public record Levels(int oldest, int newest) {
   /** All that release 0.5 began with. Earlier releases had no levels. */
   public static final int FIRST = 1;
 
-  /** A bank's log may have sweeps, by which account ids leave its ledger. */
-  public static final int SWEEPS = 2;
-
   /** The entries, files and messages of release 0.6, and the stricter rules that apply to them. */
   public static final int GUARDS = 3;
 

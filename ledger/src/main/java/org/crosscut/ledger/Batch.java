@@ -100,12 +100,12 @@ record Batch(
   }
 
   /** One with no rows, from a source that can have no profile. */
-  static Batch empty(boolean guarded, byte[] keyDigest, Members members) {
+  static Batch empty(byte[] keyDigest, Members members) {
     Sender nobody =
         new Sender(
             Terms.EARLIER_RELEASE, 0, Set.of(), false, false, Unchecked.REFUSE, Recovery.NONE);
     return new Batch(
-        guarded,
+        true,
         false,
         keyDigest,
         0,

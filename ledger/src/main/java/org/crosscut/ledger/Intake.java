@@ -9,12 +9,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.BatchParser.Parsed;
 import org.crosscut.ledger.Recovery.Turn;
@@ -63,7 +61,7 @@ public final class Intake {
   private final Semaphore room = new Semaphore(ROOM_BYTES);
   private final HeapShare heap = new HeapShare(HEAP_BYTES_A_BYTE_OF_CSV);
   private final ColdStart coldStart = new ColdStart();
-  private volatile BooleanSupplier mayGuard = () -> true;
+
   private volatile Runnable catchUp = () -> {};
   private volatile Runnable confirmMembers = () -> {};
   private volatile Consumer<String> agree = _ -> {};
@@ -75,16 +73,6 @@ public final class Intake {
   public Intake(Ledger ledger, Function<byte[], CompletableFuture<byte[]>> append) {
     this.ledger = ledger;
     log = new GroupCommit(append, ledger::stamp);
-  }
-
-  /** Has batches logged as release 0.5 did until the site's level allows {@link Levels#GUARDS}. */
-  public void guardOnce(BooleanSupplier allowed) {
-    this.mayGuard = allowed;
-  }
-
-  /** Whether batches are now logged under the rules of {@link Levels#GUARDS}. */
-  public boolean isGuarded() {
-    return ledger.isGuarded() || mayGuard.getAsBoolean();
   }
 
   /** Has a batch that seems wrong wait until the ledger knows the latest keys and profiles. */
@@ -151,12 +139,10 @@ public final class Intake {
     return withRoom(
         csv,
         () -> {
-          Parsed parsed = parse("", csv, terms, true, null);
+          Parsed parsed = parse("", csv, terms, null);
           Preview preview = DryRun.of(ledger, parsed, checkReversals);
           parsed.deletes().check(ledger, parsed, catchUp);
-          if (!isGuarded()) {
-            LevelCheck.require(ledger, parsed, parse("", csv, terms, false, null).batch(), catchUp);
-          }
+
           return preview;
         });
   }
@@ -207,7 +193,7 @@ public final class Intake {
   /** Whether rows that another batch has saved would be saved again: only a new key names them. */
   public boolean takesAllAsNew(String key, byte[] csv, Terms terms) {
     return ledger.find(RowNames.ofKey(key)) == null
-        && withRoom(csv, () -> parse(key, csv, terms, true, null).batch().way().equals(Way.KEYS));
+        && withRoom(csv, () -> parse(key, csv, terms, null).batch().way().equals(Way.KEYS));
   }
 
   /**
@@ -227,7 +213,7 @@ public final class Intake {
 
   /** Has every voter know a fact for a week. It is an empty batch's key, which any level takes. */
   public void note(String fact) {
-    if (log.commit(Batch.empty(isGuarded(), keyOf(fact), ledger.members()).encode())
+    if (log.commit(Batch.empty(keyOf(fact), ledger.members()).encode())
         instanceof Verdict.Unsaved(Refusal refusal)) {
       throw new Unavailable(refusal.detail() + "; send this again");
     }
@@ -305,14 +291,13 @@ public final class Intake {
     return save(key, csv, terms);
   }
 
-  private record Rules(long profileAt, Members members, boolean guarded) {}
+  private record Rules(long profileAt, Members members) {}
 
   private Rules rulesFor(Terms terms) {
-    return new Rules(ledger.source(terms.source()).position(), ledger.members(), isGuarded());
+    return new Rules(ledger.source(terms.source()).position(), ledger.members());
   }
 
-  private Parsed parse(
-      String key, byte[] csv, Terms terms, boolean guarded, @Nullable KnownAccounts known) {
+  private Parsed parse(String key, byte[] csv, Terms terms, @Nullable KnownAccounts known) {
     Sources.Stored source = ledger.source(terms.source());
     if (source.position() == 0
         && terms.file() == null
@@ -332,17 +317,16 @@ public final class Intake {
               Refusal.STALE_BASIS, "this batch was read by other members than the bank has"));
     }
     return coldStart.parse(
-        csv.length, () -> BatchParser.parse(members, guarded, key, csv, terms, source, known));
+        csv.length, () -> BatchParser.parse(members, true, key, csv, terms, source, known));
   }
 
   private Receipt commit(String key, byte[] csv, Terms terms) {
-    boolean guarded = isGuarded();
-    Parsed parsed = parse(key, csv, terms, guarded, ledger.knownAccounts());
+
+    Parsed parsed = parse(key, csv, terms, ledger.knownAccounts());
     Batch batch = parsed.batch();
     parsed.deletes().check(ledger, parsed, catchUp);
-    Parsed asGuarded = guarded ? parsed : parse(key, csv, terms, true, null);
-    if (!guarded) LevelCheck.require(ledger, asGuarded, batch, catchUp);
-    DryRun.refuseIfEarlyReceiptStays(ledger, asGuarded, catchUp);
+
+    DryRun.refuseIfEarlyReceiptStays(ledger, parsed, catchUp);
     if (!batch.currency().isEmpty()
         && ledger.currency().isEmpty()
         && ledger.find(batch.keyDigest()) == null) {
@@ -351,7 +335,7 @@ public final class Intake {
     Verdict verdict = log.commit(batch.encode());
     if (verdict instanceof Verdict.Unsaved(Refusal refusal)
         && refusal.cause().equals(Refusal.OTHER_NUMBERS)) {
-      verdict = log.commit(parse(key, csv, terms, guarded, null).batch().encode());
+      verdict = log.commit(parse(key, csv, terms, null).batch().encode());
     }
     return switch (verdict) {
       case Verdict.Unsaved(Refusal refusal) -> throw parsed.locate(refusal);

@@ -28,17 +28,12 @@ class EarlyReceiptsTest extends OneBank {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "true, 0, ',insert', true",
-    "true, 3000, ',update', false",
-    "true, 300, '2,insert', false",
-    "false, 300, ',update', false"
-  })
-  void aCorrectedPayerIsRefusedUntilTheOldRowIsDeleted(
-      boolean guards, int others, String change, String correct) throws IOException {
+  @CsvSource({"0, ',insert', true", "3000, ',update', false", "300, '2,insert', false"})
+  void aCorrectedPayerIsRefusedUntilTheOldRowIsDeleted(int others, String change, String correct)
+      throws IOException {
     bank.post(ids("ZZ,wrong,a,q,3.0,@0,1"));
     bank.post(others(0, others));
-    bank.mayGuard = guards;
+    bank.mayGuard = true;
     bank.post(others(others, 2 * others));
     if (others > 0) bank.restart();
     String right = changes("ZZ,right,a,q,3,@0,1," + change);
@@ -59,7 +54,8 @@ class EarlyReceiptsTest extends OneBank {
     for (int id = 0; id < 2; id++) {
       bank.post(ids("ZZ,wrong,a,q,3,@0," + id));
       String right = ids("ZZ,right,a,q,3,," + id);
-      assertRefused("renamed", () -> bank.post(right, CORRECT));
+      assertRefused(
+          "renamed", () -> bank.intake.submit("k", right.getBytes(UTF_8), Replica.terms(CORRECT)));
     }
   }
 

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.Recovery.Turn;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -223,13 +222,11 @@ class RecoveryTest extends OneBank {
   }
 
   @Test
-  void aDeclarationIsNotedInAnEntryThatTheLastReleaseReads() throws IOException {
-    bank.mayGuard = false;
+  void aNotedDeclarationOutlivesARestart() throws IOException {
     bank.intake.note("declared");
     bank.restart();
     assertEquals(
         List.of(true, false), List.of(bank.intake.isNoted("declared"), bank.intake.isNoted("not")));
-    assertEquals(4, Envelope.version(bank.entries.getLast()));
   }
 
   @Test

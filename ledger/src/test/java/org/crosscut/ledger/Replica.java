@@ -37,7 +37,7 @@ final class Replica implements AutoCloseable {
   long position;
   long nowMillis = 20_000 * Window.DAY_MILLIS;
 
-  /** Whether the site's level allows guarded batches. */
+  /** If not, batches are logged as they were before the guards. */
   boolean mayGuard = true;
 
   /** How far the date is ahead of the true time. */
@@ -63,19 +63,26 @@ final class Replica implements AutoCloseable {
   }
 
   Receipt submit(String key, String... rows) {
-    return intake.submit(key, (HEADER + String.join("\n", rows)).getBytes(UTF_8));
+    return send(key, HEADER + String.join("\n", rows), Terms.NONE);
   }
 
   /**
    * Sends CSV that has its own header, under a new key. The headers are names and values in turn.
    */
   Receipt post(String csv, String... headers) {
-    return intake.submit("key " + position, csv.getBytes(UTF_8), terms(headers));
+    return send("key " + position, csv, terms(headers));
   }
 
   /** The same for a batch of a file, on the bank's present basis. */
   Receipt postFile(String id, String csv, String... headers) {
-    return intake.submit("key " + position, csv.getBytes(UTF_8), ofFile(id, headers));
+    return send("key " + position, csv, ofFile(id, headers));
+  }
+
+  private Receipt send(String key, String csv, Terms terms) {
+    byte[] body = csv.getBytes(UTF_8);
+    return mayGuard || ledger.isGuarded()
+        ? intake.submit(key, body, terms)
+        : EarlyIntake.submit(this, key, body, terms);
   }
 
   Terms ofFile(String id, String... headers) {
@@ -285,9 +292,7 @@ final class Replica implements AutoCloseable {
   }
 
   private Intake newIntake() {
-    Intake made = new Intake(ledger, this::append);
-    made.guardOnce(() -> mayGuard);
-    return made;
+    return new Intake(ledger, this::append);
   }
 
   private Ledger newLedger() {

@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Hoist;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.ledger.Books;
 import org.crosscut.ledger.NamePage;
@@ -34,7 +33,7 @@ final class Directory {
   private final byte[] bankNumbers;
   private final int[] places;
   private final int[] tags;
-  private final IntSet watched = new IntOpenHashSet();
+
   private final int own;
 
   /**
@@ -66,7 +65,6 @@ final class Directory {
       count += Integer.bitCount(bits);
     }
     this.own = count;
-    if (spec.level() < Levels.GUARDS) watched.addAll(find(brief.watched()).keySet());
   }
 
   /** Its place in the tables. They go by shard, as the pairs and the links do. */
@@ -140,15 +138,6 @@ final class Directory {
   /** The same at every bank that knows the account, and all that a mirror keeps of its payer. */
   int tag(int account) {
     return tags[cell(account)];
-  }
-
-  /** For the {@link Watch}, and so never from {@link Levels#GUARDS} on. */
-  boolean watchesAny() {
-    return !watched.isEmpty();
-  }
-
-  boolean isWatched(int account) {
-    return watchesAny() && watched.contains(account);
   }
 
   /** Reads the ids of some accounts. */

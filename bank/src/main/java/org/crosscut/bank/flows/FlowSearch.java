@@ -11,7 +11,6 @@ import java.util.Optional;
 import org.crosscut.bank.rings.RingMemory;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -81,8 +80,7 @@ public final class FlowSearch implements AutoCloseable {
                 .of(reply.pictures(), brief.memory());
         RingOverlaps overlaps = overlaps(file);
         Parcels.send(courier, spec.hub(), FlowPictures.OVERLAPS_TOPIC, overlaps.encode());
-        // A round at an earlier level finds none of its own, but must not forget any.
-        int ranks = Objects.requireNonNullElse(reply.listed(), 0);
+        int ranks = Objects.requireNonNull(reply.listed());
         WatchedFlows own =
             WatchedFlows.decode(brief.watchedBefore())
                 .next(overlaps.since(), spec.round(), spec.numberOf(bank), ranks, searched.watched);
@@ -98,30 +96,24 @@ public final class FlowSearch implements AutoCloseable {
       Scan scan = new Scan(brief, voters, directory, pool);
       Halves halves = scan.run();
       Quotas quotas = Quotas.of(spec, halves.active());
-      BitSet seeds = Watch.seeds(pool, directory, quotas.watched());
+
       List<BitSet> picked =
           Parallel.map(Scoring.LISTS.size(), list -> Picks.of(list, pool, halves, quotas));
-      picked.getFirst().or(seeds);
+
       Swap swap = new Swap(banks, pool, directory, halves, picked);
-      BitSet wanted = swap.wanted(quotas.peers(), seeds);
-      Peers peers;
-      List<WatchedFlows.Found> found = List.of();
-      if (spec.level() < Levels.GUARDS) {
-        peers = Peers.meet(courier, spec.hub(), wanted);
-        picked.getFirst().or(Watch.sequels(pool, swap.withSeedsOf(peers, seeds), quotas.sequels()));
-      } else {
-        Dealings dealings = new Dealings(scan, directory, brief.newestDay());
-        WatchedAccounts watched = new WatchedAccounts(spec, dealings, brief.watched());
-        peers = Peers.meet(courier, spec.hub(), watched.withPeers(wanted, quotas));
-        found =
-            watched.follow(
-                new Tracing(banks, dealings, peers, quotas, brief),
-                quotas,
-                WatchedFlows.decode(brief.watchedBefore()));
-        // A peer that only a watch has brought in must not change the lists.
-        if (banks - 1 > Quotas.FEWEST_PEERS) peers = peers.narrowed(wanted);
-      }
-      List<Relay> relays = Relay.run(swap.run(peers), seeds, directory, peers);
+      BitSet wanted = swap.wanted(quotas.peers());
+
+      Dealings dealings = new Dealings(scan, directory, brief.newestDay());
+      WatchedAccounts watched = new WatchedAccounts(spec, dealings, brief.watched());
+      Peers peers = Peers.meet(courier, spec.hub(), watched.withPeers(wanted, quotas));
+      List<WatchedFlows.Found> found =
+          watched.follow(
+              new Tracing(banks, dealings, peers, quotas, brief),
+              quotas,
+              WatchedFlows.decode(brief.watchedBefore()));
+      // A peer that only a watch has brought in must not change the lists.
+      if (banks - 1 > Quotas.FEWEST_PEERS) peers = peers.narrowed(wanted);
+      List<Relay> relays = Relay.run(swap.run(peers), directory, peers);
       Submission submission = new Submission(banks, directory, relays, brief.scrambler());
       Parcels.send(courier, spec.hub(), FlowLinks.TOPIC, submission.agree(quotas, peers));
       return new Searched(submission.links(), found);

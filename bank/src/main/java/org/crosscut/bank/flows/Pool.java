@@ -8,12 +8,12 @@ import org.crosscut.base.files.Spill;
 import org.crosscut.ledger.Snapshot;
 
 /**
- * The bank's largest links, one for each account, and those of watched accounts first. Each shard
- * has an equal part of the room, which one thread fills. A link's number is its place here, and
- * follows from the cut alone. Its pair's exact payments wait on disk, in case it is listed.
+ * The bank's largest links, one for each account. Each shard has an equal part of the room, which
+ * one thread fills. A link's number is its place here, and follows from the cut alone. Its pair's
+ * exact payments wait on disk, in case it is listed.
  *
  * <pre>
- * Facts = peer:8 isIncoming:1 day:5 isWatched:1 size:13       bits
+ * Facts = peer:8 isIncoming:1 day:5 size:13       bits
  * </pre>
  */
 final class Pool implements AutoCloseable {
@@ -22,9 +22,8 @@ final class Pool implements AutoCloseable {
   /** Few accounts are spread unevenly over the shards. */
   private static final int SPARE_LINKS_A_SHARD = 64;
 
-  private static final int WATCHED = 1 << Sizes.BITS;
-  private static final int CLAIM = 2 * WATCHED - 1;
-  private static final int DAY_AT = Sizes.BITS + 1;
+  private static final int CLAIM = (1 << Sizes.BITS) - 1;
+  private static final int DAY_AT = Sizes.BITS;
   private static final int DAYS = 32;
   private static final int INCOMING = DAYS << DAY_AT;
   private static final int PEER_AT = DAY_AT + 6;
@@ -65,8 +64,8 @@ final class Pool implements AutoCloseable {
     private int size;
     private int leastClaim;
 
-    boolean wants(int linkSize, boolean isWatched) {
-      return (linkSize | (isWatched ? WATCHED : 0)) >= leastClaim;
+    boolean wants(int linkSize) {
+      return linkSize >= leastClaim;
     }
 
     /**
@@ -74,16 +73,13 @@ final class Pool implements AutoCloseable {
      *
      * @param payerBank the place of a mirror's, and else -1
      */
-    ByteWriter add(
-        int account, int other, int payerBank, int day, int linkSize, boolean isWatched) {
+    ByteWriter add(int account, int other, int payerBank, int day, int linkSize) {
       if (size == factsOf.length) keepLargest();
       accountOf[size] = account;
       otherOf[size] = other;
       factsOf[size] =
-          (payerBank < 0 ? 0 : payerBank << PEER_AT | INCOMING)
-              | day << DAY_AT
-              | (isWatched ? WATCHED : 0)
-              | linkSize;
+          (payerBank < 0 ? 0 : payerBank << PEER_AT | INCOMING) | day << DAY_AT | linkSize;
+
       paymentsFrom[size++] = written.size();
       return written;
     }
@@ -186,11 +182,6 @@ final class Pool implements AutoCloseable {
     return Math.min(1, peer(link) ^ bank) + (facts[link] & INCOMING) / INCOMING;
   }
 
-  /** Whether an account of this bank at either end is. */
-  boolean isWatched(int link) {
-    return (facts[link] & WATCHED) != 0;
-  }
-
   /** Its day, since 1970. */
   int date(int link) {
     return firstDay + day(link);
@@ -202,7 +193,7 @@ final class Pool implements AutoCloseable {
   }
 
   int size(int link) {
-    return facts[link] & WATCHED - 1;
+    return facts[link] & CLAIM;
   }
 
   /** What was written for it. */

@@ -50,10 +50,7 @@ record Quotas(int accounts) {
     return accounts / 80;
   }
 
-  /**
-   * The links of watched accounts that are followed. Under a {@link Watch}, they come out of the
-   * busy list.
-   */
+  /** The links of watched accounts that are followed. */
   int watched() {
     return accounts / 200;
   }
@@ -61,10 +58,5 @@ record Quotas(int accounts) {
   /** The links that a {@link Tracing} shows to one peer: no more than the hub may get. */
   int answered() {
     return submitted();
-  }
-
-  /** The links that it picks because they continue those of watched accounts. */
-  int sequels() {
-    return accounts / 25;
   }
 }

@@ -156,11 +156,9 @@ record Scan(FlowBrief brief, Voters voters, Directory directory, Pool pool) impl
       int account = sums.account(pair);
       int other = sums.other(pair);
       int size = days.size(link);
-      boolean isWatched =
-          directory.isWatched(account) || (payerBank < 0 && directory.isWatched(other));
-      if (links.wants(size, isWatched)) {
-        days.writePayments(
-            sums, pair, links.add(account, other, payerBank, days.day(link), size, isWatched));
+
+      if (links.wants(size)) {
+        days.writePayments(sums, pair, links.add(account, other, payerBank, days.day(link), size));
       }
     }
   }

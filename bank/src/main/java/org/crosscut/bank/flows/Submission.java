@@ -61,13 +61,11 @@ final class Submission {
 
   /** Agrees the links with the peers, and returns the upload. */
   byte[] agree(Quotas quotas, Peers peers) {
-    BitSet watched = lists.get(FlowList.WATCHED.ordinal()).choose(quotas.watched());
-    int left = quotas.submitted() - quotas.main() - watched.cardinality();
+    int left = quotas.submitted() - quotas.main();
     List<BitSet> chosen =
         List.of(
             lists.get(FlowList.MAIN.ordinal()).choose(quotas.main()),
-            lists.get(FlowList.BUSY.ordinal()).choose(left),
-            watched);
+            lists.get(FlowList.BUSY.ordinal()).choose(left));
     peers.swap("flow-chosen", (out, peer) -> tell(out, peer, chosen), this::hear);
     tell(new SymbolWriter(), directory.bank(), chosen);
     Int2IntMap pseudonyms = pseudonyms();
@@ -93,6 +91,12 @@ final class Submission {
       }
       Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
     }
+    out.putSet(0, new int[0], sharedOnMain(peer));
+  }
+
+  /** The message ends with a list that is always empty, drawn from these links. */
+  private int sharedOnMain(int peer) {
+    return lists.getFirst().live().with(peer).length;
   }
 
   private void hear(SymbolReader in, int peer) {
@@ -105,6 +109,7 @@ final class Submission {
       }
       Collections.shuffle(lane, new SplittableRandom(Hashing.mix(salt, list)));
     }
+    var _ = in.getSet(0, sharedOnMain(peer));
   }
 
   private int check(int list, int live) {
@@ -150,7 +155,6 @@ final class Submission {
             new FlowLinks.Link(
                 lane,
                 relay.live().weight(entry.live),
-                entry.isSame ? relay.source(entry.live) : 0,
                 isIncoming ? far : near,
                 isIncoming ? near : far));
       }

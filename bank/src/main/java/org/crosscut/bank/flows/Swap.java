@@ -19,7 +19,6 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * as for want of a mirror, is dropped.
  *
  * <pre>
- * Seeds   = Envelope("flow-seeds", 1, Symbols({@link LinkNames}))
  * Names   = Envelope("flow-names", 1, Symbols({@link LinkNames} Half{lists}{names}))
  * Answers = Envelope("flow-halves", 1, Symbols(Half*))     one for each Half given in the Names
  * Half    = isGiven [points:signed]
@@ -51,14 +50,14 @@ final class Swap {
   }
 
   /** The peers of the picked links or, if those are too many, of the best. */
-  BitSet wanted(int most, BitSet seeds) {
+  BitSet wanted(int most) {
     double[] worth = new double[talks.size()];
     for (int list = 0; list < picked.size(); list++) {
       BitSet links = picked.get(list);
       for (int link = links.nextSetBit(0); link >= 0; link = links.nextSetBit(link + 1)) {
         if (pool.isInner(link)) continue;
         worth[pool.peer(link)] +=
-            most >= talks.size() - 1 || seeds.get(link)
+            most >= talks.size() - 1
                 ? Double.POSITIVE_INFINITY
                 : Math.scalb(1.0, halves.points(list, link) / 2);
       }
@@ -71,18 +70,6 @@ final class Swap {
         .limit(most)
         .forEach(wanted::set);
     return wanted;
-  }
-
-  /** Tells the peers the seeds of the {@link Watch} here, and returns them with theirs. */
-  BitSet withSeedsOf(Peers peers, BitSet seeds) {
-    int[][] heard = new int[talks.size()][0];
-    peers.swap(
-        "flow-seeds",
-        (out, peer) -> talks.get(peer).links.write(out, seeds),
-        (in, peer) -> heard[peer] = talks.get(peer).links.read(in));
-    BitSet all = (BitSet) seeds.clone();
-    Arrays.stream(heard).flatMapToInt(Arrays::stream).filter(link -> link >= 0).forEach(all::set);
-    return all;
   }
 
   /** By list. */

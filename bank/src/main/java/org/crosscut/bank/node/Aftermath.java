@@ -5,7 +5,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
-import org.crosscut.base.Levels;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Receipt;
@@ -38,7 +37,6 @@ record Aftermath(
         .state()
         .unacceptedLoss()
         .filter(loss -> loss.id() != positions.last().loss() && !loss.isErasure())
-        .filter(_ -> voter.level().allows(Levels.GUARDS))
         .map(loss -> voter.log().appendControl(marks.leapPast(loss)))
         .orElseGet(() -> CompletableFuture.completedFuture(new byte[0]));
   }

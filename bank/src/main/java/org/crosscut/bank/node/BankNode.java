@@ -7,7 +7,6 @@ import java.time.Duration;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
@@ -72,7 +71,7 @@ public final class BankNode {
       new MemberRoutes(config.site(), servedClusterings, tables).add(api, cases);
       new DeskRoutes(voter, servedClusterings, role.desk(), decisions, flows).add(api);
       Intake intake = new Intake(ledger, voter.log()::append);
-      intake.guardOnce(() -> voter.level().allows(Levels.GUARDS));
+
       intake.beforeRefusing(() -> catchUp(voter));
       intake.beforeOutsiders(role::requireCertainMembers);
       currency.start(node, voter.log(), intake);
@@ -89,10 +88,9 @@ public final class BankNode {
 
   /** An entry that is lost, or that meets a new cut, is simply logged again. */
   private static void sweep(Voter<?, ?, ?> voter, Ledger ledger) {
-    if (voter.log().isLeader() && voter.level().allows(Levels.SWEEPS)) {
+    if (voter.log().isLeader()) {
       ledger
           .guardsEntry()
-          .filter(_ -> voter.level().allows(Levels.GUARDS))
           .or(ledger::sweepEntry)
           .ifPresent(entry -> voter.log().appendControl(entry).exceptionally(_ -> entry).join());
     }

@@ -88,7 +88,7 @@ record CaseRoutes(
           "its evidence is over the %d MiB that a case may have; download it instead"
               .formatted(Pins.MOST_BYTES_A_CASE >> 20));
     }
-    decisions.make(_ -> Optional.of(Pins.pinning(asked.name(), json)));
+    decisions.make(() -> Optional.of(Pins.pinning(asked.name(), json)));
     PinnedCase kept = pins.cover(asked.name()).orElseThrow(CaseRoutes::full);
     Note first = kept.pinned();
     if (!note.repeats(first)) {
@@ -111,13 +111,13 @@ record CaseRoutes(
 
   private void unpin(Context request) {
     String name = request.pathParam("case").toUpperCase(Locale.ROOT);
-    decisions.make(guarded -> {
+    decisions.make(() -> {
       // Taken first, it cannot be that of a later case than the one that is judged.
       String digest = pins.digest(name);
       PinnedCase gone = named(request, name, pins::cover);
       gone.notes().requireSeen(request);
       Api.json(request, new Row(gone));
-      return Optional.of(guarded ? Pins.unpinning(name, digest) : Pins.unpinning(name));
+      return Optional.of(Pins.unpinning(name, digest));
     });
   }
 

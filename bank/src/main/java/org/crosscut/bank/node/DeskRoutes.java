@@ -115,7 +115,7 @@ record DeskRoutes(
 
   /** The caller may have seen the account's own note, or the whole list. */
   private void setWatch(Context request, Desk.Change change) {
-    decisions.make(guarded -> {
+    decisions.make(() -> {
       List<Desk.Change> watches = desk.watchlist();
       Note old =
           watches.stream()
@@ -127,7 +127,7 @@ record DeskRoutes(
       if (!notesOf(watches).areSeenBy(request)) {
         admit(request, notesOn(change.name(), old), change.note(), old);
       }
-      return Optional.of(guarded ? change.entryReplacing(old) : change.entry());
+      return Optional.of(change.entryReplacing(old));
     });
   }
 
@@ -163,19 +163,11 @@ record DeskRoutes(
 
   private void decide(Context request, String id, Trail trail, @Nullable Note note) {
     Desk.Change change = new Desk.Change(id, trail.revision(), note);
-    decisions.make(guarded -> {
+    decisions.make(() -> {
       Dismissals.Standing standing = desk.standing(id, trail);
       if (isDone(note, standing.dismissed())) return Optional.empty();
-      if (guarded) {
-        admit(request, standing.all(), note, standing.dismissed());
-        return Optional.of(change.entryReplacing(standing.dismissed()));
-      }
-      // Below that level an id has room for one note.
-      if (desk.notesOn(id).keySet().stream().anyMatch(other -> other > trail.revision())) {
-        throw standing.all().refusal(request, 409, "it is dismissed in a later clustering");
-      }
-      admit(request, standing.all(), note, standing.all().notes().stream().findAny().orElse(null));
-      return Optional.of(change.entry());
+      admit(request, standing.all(), note, standing.dismissed());
+      return Optional.of(change.entryReplacing(standing.dismissed()));
     });
     Dismissals.Standing after = desk.standing(id, trail);
     after.all().show(request);

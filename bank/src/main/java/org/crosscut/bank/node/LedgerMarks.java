@@ -9,7 +9,6 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.crosscut.bank.node.WatermarkSeal.Context;
 import org.crosscut.bank.node.WatermarkSeal.Mark;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Watermark;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class LedgerMarks {
   private static final Duration GROW_EVERY = Duration.ofSeconds(1);
 
-  /** From level 3 on. It takes a folder eleven days to creep past one second's growth. */
+  /** It takes a folder eleven days to creep past one second's growth. */
   private static final long AGE_A_MILLISECOND = 1000;
 
   private final Ledger ledger;
@@ -58,10 +57,6 @@ final class LedgerMarks {
     site.complete(new Site(voter, origins));
     node.own(origin);
     node.repeat("origin-age", GROW_EVERY, () -> present(voter).ifPresent(Inquiry::raiseAge));
-  }
-
-  private long ageAMillisecond() {
-    return site.join().voter.level().allows(Levels.GUARDS) ? AGE_A_MILLISECOND : 1;
   }
 
   Witness.Marks of(Tenure<?, ?, ?> tenure) {
@@ -92,7 +87,7 @@ final class LedgerMarks {
     long age = Math.max(origin.age(), lost.map(Mark::age).orElse(0L));
     return Positions.leaping(
         loss.id(),
-        Math.max(age, System.currentTimeMillis() * ageAMillisecond()),
+        Math.max(age, System.currentTimeMillis() * AGE_A_MILLISECOND),
         highestPosition(lost));
   }
 
@@ -156,14 +151,14 @@ final class LedgerMarks {
     /** A folder must not outgrow the hub's watermark before it has been compared with it. */
     void raiseAge() {
       if (settled) {
-        origin.grow(ageAMillisecond());
+        origin.grow(AGE_A_MILLISECOND);
       } else if (hasSealed) {
         creep();
       }
     }
 
     private void creep() {
-      if (!lacksOne && ageAMillisecond() > 1) origin.creep();
+      if (!lacksOne) origin.creep();
     }
 
     @Override
@@ -251,7 +246,7 @@ final class LedgerMarks {
                 if (doubt.copy() == null
                     && seal.open(sealed).filter(mark -> isRolledBack(mark, highest)).isEmpty()) {
                   // So this tenure's first watermark already outdates all earlier copies.
-                  origin.grow(ageAMillisecond());
+                  origin.grow(AGE_A_MILLISECOND);
                 }
                 return doubt;
               });

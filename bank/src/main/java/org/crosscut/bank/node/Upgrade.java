@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.Disk;
@@ -71,7 +70,7 @@ final class Upgrade {
                     tryToLog(log, entry.apply(new BankEvent.Lost(BankState.Loss.ERASED_EARLY)));
               } else if (unsaved.getAndSet(false)) {
                 log.requestCheckpoint();
-              } else if (erased.isUnsettled() && voter.level().allows(Levels.GUARDS)) {
+              } else if (erased.isUnsettled()) {
                 releaseKeys(log);
               }
             });

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable;
@@ -120,7 +119,7 @@ public record RingMemory(long round, int[] forgotten, List<Members> rings) {
   public RingOverlaps overlaps(
       RoundSpec spec, int @Nullable [] revisions, int[] sightings, int[] withClusters) {
     List<RingOverlaps.Name> names = new ArrayList<>();
-    if (spec.level() >= Levels.GUARDS && revisions != null && spec.round() > round + 1) {
+    if (revisions != null && spec.round() > round + 1) {
       for (int place = 0; place < rings.size(); place++) {
         Members one = rings.get(place);
         if (one.hashes.length > 0 && Arrays.binarySearch(forgotten, place) < 0) {

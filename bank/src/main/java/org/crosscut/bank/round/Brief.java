@@ -4,7 +4,6 @@ import java.util.List;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.flows.FlowBrief;
 import org.crosscut.bank.rings.RingMemory;
-import org.crosscut.base.Levels;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlier the bank's last label table, if it has one that can be read
  * @param blocks the files of its {@link KeptBlocks}, or none
  * @param flows null if the bank does not search for flows; only rank 0 needs it
- * @param incomeKey for exact comparisons of sums with peers; null below {@link Levels#GUARDS}
+ * @param incomeKey for exact comparisons of sums with peers; only rank 0 has it
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Brief(
@@ -68,7 +67,7 @@ public record Brief(
         earlier,
         blocks,
         null,
-        spec.level() >= Levels.GUARDS ? Greeting.keyFor("income", secret, spec.round()) : null);
+        Greeting.keyFor("income", secret, spec.round()));
   }
 
   public Brief forRank(int rank) {

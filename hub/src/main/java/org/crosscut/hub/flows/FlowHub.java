@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Levels;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -65,7 +64,7 @@ public final class FlowHub implements AutoCloseable {
 
   private static final class Steps {
     private final int banks;
-    private final int level;
+
     private final Courier courier;
     private final List<Group> listed = new ArrayList<>();
     private final List<Flow> flows = new ArrayList<>();
@@ -75,7 +74,7 @@ public final class FlowHub implements AutoCloseable {
 
     Steps(RoundSpec spec, Courier courier) {
       this.banks = spec.banks().size();
-      this.level = spec.level();
+
       this.courier = courier;
     }
 
@@ -83,9 +82,7 @@ public final class FlowHub implements AutoCloseable {
       int[] searching = introduce();
       List<LinkGraph> graphs = receiveLinks(searching);
       int places = Math.clamp(graphs.getFirst().size() / LINKS_A_PLACE, FEWEST_PLACES, MOST_PLACES);
-      for (FlowList list : FlowList.values()) {
-        fill(list, graphs.get(list.ordinal()), list == FlowList.WATCHED ? MOST_PLACES : places);
-      }
+      for (FlowList list : FlowList.SHARED) fill(list, graphs.get(list.ordinal()), places);
       sendPictures(searching);
       Succession.Rings past =
           Succession.ofFlows(
@@ -122,7 +119,7 @@ public final class FlowHub implements AutoCloseable {
 
     private List<LinkGraph> receiveLinks(int[] searching) {
       List<LinkGraph> graphs =
-          Stream.generate(LinkGraph::new).limit(FlowList.values().length).toList();
+          Stream.generate(LinkGraph::new).limit(FlowList.SHARED.size()).toList();
       List<byte[]> uploads = Parcels.receive(courier, searching, FlowLinks.TOPIC);
       for (int i = 0; i < searching.length; i++) {
         List<FlowLinks> byList = FlowLinks.decode(uploads.get(i), searching[i]);
@@ -137,28 +134,24 @@ public final class FlowHub implements AutoCloseable {
     /** Lists the best groups that no earlier list has. Loops and banks lift a group only so far. */
     private void fill(FlowList list, LinkGraph graph, int places) {
       List<Group> best =
-          new Trees(graph, list)
+          new Trees(graph)
               .groups()
-              .filter(group -> group.qualifiesFor(list) && !isListed(group, list))
+              .filter(group -> group.qualifies() && !isListed(group))
               .limit(4L * places)
               .sorted(Comparator.comparingInt(group -> -group.points()))
               .limit(places)
               .toList();
       for (Group group : best) {
-        // A lone payment is listed only for a watched account that has no other flow.
-        if (group.accounts().size() == 2 && earlier.keySet().containsAll(group.watched())) continue;
+
         group.accounts().forEach(account -> earlier.putIfAbsent(account, group));
         listed.add(group);
         flows.add(group.asFlow(list, banks));
       }
     }
 
-    /**
-     * Whether one flow has most of its accounts or, since none must go unlisted if watched, all.
-     */
-    private boolean isListed(Group group, FlowList list) {
-      int size = group.accounts().size();
-      int enough = list == FlowList.WATCHED ? size : Math.ceilDiv(3 * size, 4);
+    /** Whether one flow has most of its accounts. */
+    private boolean isListed(Group group) {
+      int enough = Math.ceilDiv(3 * group.accounts().size(), 4);
       return group.accounts().stream()
           .flatMap(account -> Stream.ofNullable(earlier.get(account)))
           .collect(Collectors.groupingBy(flow -> flow, Collectors.counting()))
@@ -179,7 +172,7 @@ public final class FlowHub implements AutoCloseable {
                 .intStream()
                 .mapToObj(rank -> listed.get(rank - 1).pictureFor(bank, rank))
                 .toList();
-        Integer count = level < Levels.GUARDS ? null : listed.size();
+        int count = listed.size();
         Parcels.send(courier, bank, FlowPictures.TOPIC, new FlowPictures(pictures, count).encode());
       }
     }

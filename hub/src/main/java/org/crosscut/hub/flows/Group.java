@@ -63,18 +63,11 @@ final class Group {
     return accounts.keySet();
   }
 
-  List<Long> watched() {
-    return accounts().stream()
-        .filter(account -> graph.watchedAccounts.contains((long) account))
-        .toList();
-  }
-
   IntStream banks() {
     return banks.stream();
   }
 
-  boolean qualifiesFor(FlowList list) {
-    if (list == FlowList.WATCHED) return !watched().isEmpty();
+  boolean qualifies() {
     return points > 0
         && accounts.size() >= 3
         && accounts.size() <= Flow.MOST_ACCOUNTS

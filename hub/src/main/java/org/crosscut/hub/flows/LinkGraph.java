@@ -2,8 +2,6 @@ package org.crosscut.hub.flows;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,8 +20,6 @@ final class LinkGraph {
   final LongArrayList payers = new LongArrayList();
   final LongArrayList payees = new LongArrayList();
   final IntArrayList weights = new IntArrayList();
-  final BitSet watched = new BitSet();
-  final LongSet watchedAccounts = new LongOpenHashSet();
 
   // By link, its place in the upload of each end's bank.
   final IntArrayList placesAtPayer = new IntArrayList();
@@ -80,11 +76,7 @@ final class LinkGraph {
   }
 
   private void set(int number, long bank, FlowLinks.Link link, int place) {
-    if (link.watched() > 0) {
-      watched.set(number);
-      watchedAccounts.add(
-          bank << Integer.SIZE | (link.watched() == 1 ? link.payee() : link.payer()));
-    }
+
     if (link.payer() != FlowLinks.NOBODY) {
       payers.set(number, bank << Integer.SIZE | link.payer());
       placesAtPayer.set(number, place);

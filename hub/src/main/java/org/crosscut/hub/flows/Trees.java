@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Indices;
 import org.crosscut.protocol.flows.FlowLinks;
-import org.crosscut.protocol.flows.FlowList;
 import org.crosscut.protocol.outcome.Flow;
 import org.crosscut.spectral.components.DisjointSets;
 
@@ -26,18 +25,14 @@ import org.crosscut.spectral.components.DisjointSets;
  * or is better off alone.
  */
 final class Trees {
-  /**
-   * Lent to each link around a watched account, where less is reason enough, and twice to its own.
-   */
-  private static final int WATCHED_POINTS = 6;
 
-  /** Two groups that stand by themselves part at a joint that costs more, unless one is watched. */
+  /** Two groups that stand by themselves part at a joint that costs more. */
   private static final int POINTS_A_GROUP = 16;
 
   private static final int NONE = -1;
 
   private final LinkGraph graph;
-  private final int lent;
+
   private final int[] looks;
 
   /** By account, a link that it pays; and by link, the next with the same payer. */
@@ -56,8 +51,7 @@ final class Trees {
   /** By link, its weight with that of the branches that it keeps. */
   private final int[] points;
 
-  Trees(LinkGraph graph, FlowList list) {
-    this.lent = list == FlowList.WATCHED ? WATCHED_POINTS : 0;
+  Trees(LinkGraph graph) {
     this.graph = graph;
     this.looks = graph.looks();
     this.firstHalf = new int[graph.size()];
@@ -67,17 +61,13 @@ final class Trees {
     this.nextPaid = new int[graph.size()];
     firstPaid.defaultReturnValue(NONE);
     for (int link = 0; link < points.length; link++) {
-      points[link] += lentTo(link);
+
       nextPaid[link] = firstPaid.put(graph.payers.getLong(link), link);
     }
     Arrays.fill(firstHalf, NONE);
     Arrays.fill(upward, NONE);
     span();
-    prune(hang(), list == FlowList.WATCHED ? Integer.MAX_VALUE / 2 : POINTS_A_GROUP);
-  }
-
-  private int lentTo(int link) {
-    return graph.watched.get(link) ? 2 * lent : lent;
+    prune(hang(), POINTS_A_GROUP);
   }
 
   /** Joint j has the halves 2j, at its first link, and 2j + 1. */
@@ -168,8 +158,8 @@ final class Trees {
         }
       }
     }
-    int sum = points[root] - links.intStream().map(this::lentTo).sum();
-    return new Group(graph, withChords(links), sum, passing.size());
+
+    return new Group(graph, withChords(links), points[root], passing.size());
   }
 
   /**

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Unavailable;
 import org.crosscut.protocol.control.Health;
 import org.crosscut.protocol.control.HubEvent;
@@ -45,10 +44,7 @@ final class Promotion {
     if (without == null) return claim(voter, health);
     List<Integer> lost =
         Stream.of(without.split(",", -1)).map(bank -> lost(voter, health, bank.strip())).toList();
-    if (!voter.level().allows(Levels.GUARDS)) {
-      throw new ApiError(
-          409, "this hub gives no bank up until its site has risen to level " + Levels.GUARDS);
-    }
+
     long epoch = claim(voter, health);
     log(voter, new HubEvent.GivenUp(lost));
     return epoch;

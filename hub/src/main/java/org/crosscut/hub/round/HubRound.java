@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LastingTeam;
@@ -90,8 +89,7 @@ public final class HubRound {
     ClusterTotals sent = post.send(courier);
     progress.stage("refine at banks");
     Shortlist found =
-        new Screening(merged, courier, spec.level())
-            .run(solved.fresh().survey(), solution.label(), limit);
+        new Screening(merged, courier).run(solved.fresh().survey(), solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
     int[] refined = post.receiveChanges(courier);
     RingPost rings = proposing.finish();
@@ -129,10 +127,7 @@ public final class HubRound {
             past.trails(),
             past.unlisted(),
             flows.await(),
-            spec.level() < Levels.GUARDS
-                ? null
-                : new BankChanges(
-                    previous == null ? List.of() : previous.departed(), past.turned()));
+            new BankChanges(previous == null ? List.of() : previous.departed(), past.turned()));
     return Optional.of(conclude(courier, solved.uploads(), vertices, solution, outcome, progress));
   }
 

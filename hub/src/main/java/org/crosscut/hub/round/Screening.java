@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
-import org.crosscut.base.Levels;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
@@ -25,16 +24,11 @@ final class Screening {
   /** The search has too few edges for more groups than this. */
   private static final int MOST_SCREENED = 1 << 21;
 
-  /** Below {@link Levels#GUARDS}, where a member costs more bytes. */
-  private static final int GROUPS_A_PLACE = 32;
-
   private final Merged merged;
   private final Partition banks;
   private final Courier courier;
-  private final int level;
 
-  Screening(Merged merged, Courier courier, int level) {
-    this.level = level;
+  Screening(Merged merged, Courier courier) {
     this.merged = merged;
     this.banks = merged.tiling().banks();
     this.courier = courier;
@@ -44,8 +38,7 @@ final class Screening {
   Shortlist run(Survey survey, int[] label, int limit) {
     Team team = merged.graph().team();
     int[] asked = Collectives.broadcast(team, team.rank() == 0 ? withNonMembers() : new int[0]);
-    int most = Shortlist.places(banks.total());
-    if (asked.length > 0) most = level < Levels.GUARDS ? GROUPS_A_PLACE * most : MOST_SCREENED;
+    int most = asked.length > 0 ? MOST_SCREENED : Shortlist.places(banks.total());
     return Shortlist.of(
         Shortlist.search(banks, most)
             .find(merged.graph(), survey, label, limit, members -> leaks(members, asked)),
@@ -63,8 +56,7 @@ final class Screening {
     for (int bank : asked) {
       int[] own = Indices.where(members.length, i -> banks.owner(members[i]) == bank);
       int[] seats = Arrays.stream(own).map(i -> members[i] - banks.first(bank)).toArray();
-      courier.send(
-          bank, Watchlist.SCREEN_TOPIC, Watchlist.encodeEach(seats, banks.count(bank), level));
+      courier.send(bank, Watchlist.SCREEN_TOPIC, Watchlist.encodeEach(seats, banks.count(bank)));
       places.add(own);
     }
     TallySums sums = new TallySums(members.length);

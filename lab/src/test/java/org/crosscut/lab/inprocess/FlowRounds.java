@@ -9,7 +9,6 @@ import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.flows.FlowFile;
-import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
@@ -40,7 +39,7 @@ abstract class FlowRounds extends Rounds {
   @Nullable Result last;
   private List<Snapshot> cuts = List.of();
   private int loaded;
-  int level = Levels.OFFERED.newest();
+
   long rounds;
 
   /** By bank, the round whose files it has in place of the last one's. */
@@ -78,8 +77,7 @@ abstract class FlowRounds extends Rounds {
                 .batches(bank, news.stream().filter(p -> isSent.test(bank, p)).toList())
                 .forEach(ledgers.get(bank)::addCsv));
     RoundSpec spec =
-        new RoundSpec(++rounds, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT)
-            .atLevel(level);
+        new RoundSpec(++rounds, 1, 0.5, 1, Method.MULTILEVEL, banks, false, Weighting.AMOUNT);
     if (!news.isEmpty()) cuts = ledgers.stream().map(LocalLedger::cut).toList();
     InProcessRound round = new InProcessRound(spec, cuts, _ -> Progress.NONE).watching(watchlists);
     links = new Switchboard();

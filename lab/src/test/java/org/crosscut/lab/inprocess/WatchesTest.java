@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosscut.bank.flows.FlowCase;
 import org.crosscut.bank.flows.FlowFile;
-import org.crosscut.base.Levels;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Weeks;
 import org.crosscut.node.inprocess.Switchboard;
@@ -45,18 +44,6 @@ class WatchesTest extends FlowRounds {
     assertEquals(
         List.of(FlowList.WATCHED),
         file(bank).watchedFlows().flows().stream().map(Flow::list).toList());
-
-    // Beside release 0.5 the hub lists it.
-    level = Levels.SWEEPS;
-    table = round();
-    int[] ranks =
-        file(bank)
-            .ranksWith(ids(chain).getFirst())
-            .filter(rank -> members(rank).containsAll(ids(chain)))
-            .toArray();
-    assertEquals(1, ranks.length);
-    assertEquals(FlowList.WATCHED, table.flows().get(ranks[0] - 1).list());
-    assertEquals(1, file(bank).watchedFlows().unlisted().size());
 
     watchlists = _ -> ids(IntStream.range(0, 400).boxed().toList());
     round();

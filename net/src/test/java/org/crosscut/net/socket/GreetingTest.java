@@ -24,9 +24,11 @@ class GreetingTest {
   }
 
   @Test
-  void thisBuildTalksToRelease05AtEitherOfItsLevels() {
-    Greeting own = Greeting.onLink("test/1", Levels.GUARDS);
-    assertTrue(own.fits(of(LINK, 1, 2, 1)) && own.fits(of(LINK, 1, 2, 2)));
+  void thisBuildTalksToRelease06OnceThatIsAtLevelThree() {
+    Greeting own = Greeting.onLink("test/1", Levels.FOURTH);
+    assertTrue(own.fits(of(LINK, 1, 3, 3)));
+    assertFalse(own.fits(of(LINK, 1, 3, 2)));
+    assertFalse(own.fits(of(LINK, 1, 2, 2)));
   }
 
   @Test

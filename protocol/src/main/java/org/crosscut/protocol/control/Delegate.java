@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.crosscut.base.Levels;
 import org.crosscut.protocol.members.Agenda;
 import org.crosscut.protocol.members.Membership;
 import org.crosscut.protocol.members.Motion;
@@ -55,18 +54,13 @@ final class Delegate {
   /** Logs what is news in each letter, and tells its sender what that lacked. */
   void step(BankState state, long nowMillis) {
     Fence fence = state.fence();
-    Register.Clerk self =
-        effects.level() >= Levels.GUARDS ? new Register.Clerk(tenure, fence.epoch()) : null;
-    sworn = self == null || self.equals(state.register().clerk());
+    Register.Clerk self = new Register.Clerk(tenure, fence.epoch());
+    sworn = self.equals(state.register().clerk());
     if (!sworn && unlogged != null && unlogged.poll() != null) unlogged = null;
-    if (self != null
-        && !sworn
-        && agenda.poll() != null
-        && effects.isUnrivalled()
-        && oaths.due(self, nowMillis)) {
+    if (!sworn && agenda.poll() != null && effects.isUnrivalled() && oaths.due(self, nowMillis)) {
       effects.propose(new BankEvent.Sworn(self));
     }
-    if (self != null) pledge(state.register(), nowMillis);
+    pledge(state.register(), nowMillis);
     Membership own = circle.members();
     if (unlogged != null && own.merged(unlogged.members()).equals(own)) unlogged = null;
     letters.forEach((hub, letter) -> {

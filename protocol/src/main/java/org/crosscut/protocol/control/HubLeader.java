@@ -4,7 +4,6 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
-import org.crosscut.base.Levels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +126,7 @@ public final class HubLeader implements Decider<HubState> {
   private void note(
       int bank, @Nullable Long echo, @Nullable Map<Long, String> logged, long nowMillis) {
     echoes.hear(bank, echo, nowMillis);
-    if (logged != null && effects.level() >= Levels.GUARDS) keys.putAll(logged);
+    if (logged != null) keys.putAll(logged);
   }
 
   private boolean lacksKeys(HubState state) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.crosscut.base.Levels;
 import org.crosscut.protocol.control.Ballot.Change;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ final class Mandate {
   private final Pacer records = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Pacer preparations = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
 
-  /** Stands in for the log's, until the site's level lets that have one. */
+  /** The newest that this leader has seen, which the log may still lack. */
   private @Nullable Muster remembered;
 
   /** By the count of changes, the bank that this leader was about to make an heir. */
@@ -56,8 +55,7 @@ final class Mandate {
     if (allHeard && !now.isLike(remembered)) remembered = now.withHeir(heirs.get(now.changes()));
     if (stances.inReach(nowMillis, _ -> true).stream().anyMatch(state.office()::hasGivenUp)) {
       propose(new HubEvent.GivenUp(List.of()), records, nowMillis);
-    } else if (logs()
-        && remembered != null
+    } else if (remembered != null
         && now.isLike(remembered)
         && !now.isLike(state.office().muster())) {
       propose(new HubEvent.Mustered(remembered), records, nowMillis);
@@ -119,7 +117,7 @@ final class Mandate {
       return bequeaths(rest.getFirst(), state, nowMillis);
     }
     remembered = due;
-    if (logs()) propose(new HubEvent.Mustered(remembered), preparations, nowMillis);
+    propose(new HubEvent.Mustered(remembered), preparations, nowMillis);
     return false;
   }
 
@@ -127,11 +125,8 @@ final class Mandate {
   private boolean bequeaths(int heir, HubState state, long nowMillis) {
     Muster last = muster(state);
     if (last == null || last.withAnotherHeir(heir).equals(last)) return true;
-    if (logs()) {
-      propose(new HubEvent.Bequeathed(heir, circle.edition().changes()), preparations, nowMillis);
-    } else {
-      remembered = last.withAnotherHeir(heir);
-    }
+    propose(new HubEvent.Bequeathed(heir, circle.edition().changes()), preparations, nowMillis);
+
     return false;
   }
 
@@ -170,12 +165,8 @@ final class Mandate {
         state.epoch(), circle.edition().changes(), errands.lastOverrule().orElse(null), null);
   }
 
-  private @Nullable Muster muster(HubState state) {
-    return logs() ? state.office().muster() : remembered;
-  }
-
-  private boolean logs() {
-    return effects.level() >= Levels.GUARDS;
+  private static @Nullable Muster muster(HubState state) {
+    return state.office().muster();
   }
 
   private void propose(HubEvent event, Pacer pacer, long nowMillis) {

@@ -6,7 +6,6 @@ import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
-import org.crosscut.base.Levels;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.members.Motion;
@@ -409,7 +408,7 @@ public final class Participant implements Decider<BankState> {
               tenure,
               wanted.requestedAt(),
               wanted.fence().epoch(),
-              effects.level() >= Levels.GUARDS ? wanted.key() : null));
+              wanted.key()));
     }
     if (state.open()
         && state.prepared() == null
@@ -437,7 +436,7 @@ public final class Participant implements Decider<BankState> {
       return Optional.of(new BankEvent.Introduced());
     if (witness == null || witness.isSettled()) return Optional.empty();
     // The loss cannot wait for the hub to hear all banks: this one may have to remove some first.
-    boolean mustNote = !certain && !noted && effects.level() >= Levels.GUARDS;
+    boolean mustNote = !certain && !noted;
     return witness
         .loss(state)
         .map(loss -> mustNote ? new BankEvent.Provisional() : afterWithdrawals(state, loss));

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.crosscut.base.Levels;
 import org.crosscut.protocol.control.Ballot.Change;
 import org.crosscut.protocol.control.Stances.Heard;
 import org.crosscut.protocol.members.Agenda;
@@ -32,14 +31,10 @@ final class Registrar {
   private static final long AGAIN_MILLIS = 3000;
 
   /** {@code changes} are those that it may still decide. */
-  private record Poll(long id, List<Change> changes, long beganMillis, long endsMillis) {
-    /** A bank of release 0.5 names no poll, so all that can be had is a later heartbeat. */
+  private record Poll(long id, List<Change> changes, long endsMillis) {
     boolean isAnswered(Heard heard) {
       Long named = heard.stance().confirms();
-      return named != null
-          ? named == id
-          : heard.stance().level() < Levels.GUARDS
-              && heard.atMillis() - beganMillis >= Timing.HEARTBEAT_MILLIS;
+      return named != null && named == id;
     }
   }
 
@@ -150,7 +145,7 @@ final class Registrar {
     if (!all.equals(own) && (!shrinks || waited)) {
       if (state.current() == null && proposals.due(all, nowMillis)) {
         circle.where(bank -> !all.has(bank)).forEach(leaver -> tell(leaver, all));
-        effects.propose(new HubEvent.Seated(all, effects.level() >= Levels.GUARDS ? taken : null));
+        effects.propose(new HubEvent.Seated(all, taken));
       } else if (state.offered().isPresent()
           && circle.where(all::has).isEmpty()
           && proposals.due(state.version(), nowMillis)) {
@@ -194,7 +189,7 @@ final class Registrar {
     } else if (poll == null
         || nowMillis >= poll.endsMillis
         || (entrusted.isEmpty() && !poll.changes.containsAll(due))) {
-      poll = new Poll(++lastPoll, due, nowMillis, nowMillis + Timing.UNREACHABLE_MILLIS);
+      poll = new Poll(++lastPoll, due, nowMillis + Timing.UNREACHABLE_MILLIS);
     } else {
       decide(poll, state, nowMillis);
     }
@@ -228,7 +223,7 @@ final class Registrar {
         effects.signal(clerk.get(), new Signal.Members(change.next(), open.id, taken));
         entrusted.put(clerk.get(), change);
         decided = open.id;
-        poll = new Poll(open.id, List.of(), open.beganMillis, nowMillis + Timing.HEARTBEAT_MILLIS);
+        poll = new Poll(open.id, List.of(), nowMillis + Timing.HEARTBEAT_MILLIS);
       }
       return;
     }

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import org.crosscut.base.Levels;
 import org.crosscut.protocol.members.Agenda;
 
 /**
@@ -148,8 +147,7 @@ final class Understudy implements Decider<HubState> {
         .noneMatch(bank -> circle.isWitness(bank.getKey(), bank.getValue().joined()))) {
       doubted = state.attempt().round();
     }
-    Long witnessed =
-        effects.level() >= Levels.GUARDS ? Math.max(doubted + 1, firstWitnessed()) : null;
+    long witnessed = Math.max(doubted + 1, firstWitnessed());
     return Optional.of(
         new HubEvent.TookOver(state.epoch(), joined, taken() + 1, doubted, witnessed));
   }
@@ -160,12 +158,11 @@ final class Understudy implements Decider<HubState> {
 
   /**
    * A number that is skipped counts as refused, so it is reserved as a round's is: see {@link
-   * Fence}. A bank of release 0.5 takes no number from a call.
+   * Fence}.
    */
   private boolean allHaveTaken() {
     long taken = taken();
-    return answers.values().stream()
-        .allMatch(each -> each.fence().taken() == taken || each.stance().level() < Levels.GUARDS);
+    return answers.values().stream().allMatch(each -> each.fence().taken() == taken);
   }
 
   /** The first round from which on some bank is known to have been a member. */

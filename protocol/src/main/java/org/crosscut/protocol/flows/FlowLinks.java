@@ -1,7 +1,6 @@
 package org.crosscut.protocol.flows;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
@@ -12,9 +11,9 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * learns the other's pseudonym.
  *
  * <pre>
- * Upload = Envelope("flow-links", 1, Symbols(Links{lists}))
+ * Upload = Envelope("flow-links", 1, Symbols(Links{3}))             the last is empty
  * Links  = count Link{count} count Joint{count}
- * Link   = laneGap weight:signed watched [payer] [payee + 1]      own ends only
+ * Link   = laneGap weight:signed 0 [payer] [payee + 1]      own ends only
  * Joint  = firstGap second score:signed isPassedOn
  * </pre>
  *
@@ -30,7 +29,7 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
   private static final int COUNT = 0;
   private static final int LANE = 1;
   private static final int WEIGHT = 2;
-  private static final int WATCHED = 3;
+  private static final int UNUSED = 3;
   private static final int ACCOUNT = 4;
   private static final int FIRST = 5;
   private static final int SECOND = 6;
@@ -39,9 +38,8 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
 
   /**
    * @param lane twice the other end's bank, plus one if that is another bank and pays
-   * @param watched 1 if this bank watches the payee, 2 if the payer; only said on the list for that
    */
-  public record Link(int lane, int weight, int watched, int payer, int payee) {}
+  public record Link(int lane, int weight, int payer, int payee) {}
 
   /**
    * Of two links, by their places.
@@ -65,6 +63,7 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
   public static byte[] encode(List<FlowLinks> byList, int bank) {
     SymbolWriter out = new SymbolWriter();
     byList.forEach(links -> links.write(out, bank));
+    new FlowLinks(List.of(), List.of()).write(out, bank);
     return out.seal(TOPIC, 1);
   }
 
@@ -75,7 +74,7 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
       out.put(LANE, link.lane - lane);
       lane = link.lane;
       out.putSigned(WEIGHT, link.weight);
-      out.put(WATCHED, link.watched);
+      out.put(UNUSED, 0);
       if (hasPayer(lane)) out.put(ACCOUNT, link.payer);
       if (hasPayee(lane, bank)) out.put(ACCOUNT, link.payee + 1);
     }
@@ -90,10 +89,11 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
     }
   }
 
-  /** By {@link FlowList}. */
+  /** By {@link FlowList#SHARED}. */
   public static List<FlowLinks> decode(byte[] bytes, int bank) {
     SymbolReader in = SymbolReader.open(TOPIC, 1, bytes);
-    List<FlowLinks> byList = Arrays.stream(FlowList.values()).map(_ -> read(in, bank)).toList();
+    List<FlowLinks> byList = FlowList.SHARED.stream().map(_ -> read(in, bank)).toList();
+    var _ = read(in, bank);
     in.expectEnd();
     return byList;
   }
@@ -102,11 +102,12 @@ public record FlowLinks(List<Link> links, List<Joint> joints) {
     List<Link> links = new ArrayList<>();
     for (int left = in.getCount(COUNT), lane = 0; left > 0; left--) {
       lane += in.get(LANE);
+      int weight = in.getSigned(WEIGHT);
+      var _ = in.get(UNUSED);
       links.add(
           new Link(
               lane,
-              in.getSigned(WEIGHT),
-              in.get(WATCHED),
+              weight,
               hasPayer(lane) ? in.get(ACCOUNT) : NOBODY,
               hasPayee(lane, bank) ? in.get(ACCOUNT) - 1 : NOBODY));
     }

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.flows;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -14,10 +15,13 @@ public enum FlowList {
   /** Among the accounts with most turnover, for which no single payment is unusual. */
   BUSY,
   /**
-   * Around the accounts that a bank watches, however they score. From {@link
-   * org.crosscut.base.Levels#GUARDS} on, only that bank has them.
+   * Around the accounts that a bank watches, however they score. Only that bank has them, except in
+   * outcomes from before {@link org.crosscut.base.Levels#GUARDS}.
    */
   WATCHED;
+
+  /** Those that the hub makes. */
+  public static final List<FlowList> SHARED = List.of(MAIN, BUSY);
 
   public static final int POINTS_A_UNIT = 4;
 

@@ -2,7 +2,6 @@ package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.base.Levels;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 
@@ -68,9 +67,8 @@ public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
         new int[0], seats.length, seats, IntStream.range(0, seats.length).toArray());
   }
 
-  /** Such a list, for a round at that level. */
-  public static byte[] encodeEach(int[] seats, int allSeats, int level) {
-    if (level < Levels.GUARDS) return ofEach(seats).encode(allSeats);
+  /** Such a list. */
+  public static byte[] encodeEach(int[] seats, int allSeats) {
     SymbolWriter out = new SymbolWriter();
     out.putSet(SEATS, seats, allSeats);
     return out.seal(TOPIC, 2);

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import org.crosscut.base.Levels;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,18 +213,6 @@ class LostSitesTest {
     scene.until(() -> scene.standby.health().nextRound() > 0);
 
     assertEquals(Optional.of(2L), scene.standby.state.roundOf("night"));
-  }
-
-  @Test
-  void sitesBelowLevelThreeLogNothingThatTheReleaseBeforeCannotRead() {
-    Simulation world = new Simulation(1);
-    for (int site = 0; site < world.sites(); site++) world.site(site).level = Levels.SWEEPS;
-    world.runCalmly();
-    world.hub.request("night");
-    world.time.runFor(10_000);
-
-    assertEquals(Office.FIRST, world.hub.state.office());
-    assertNull(world.banks.getFirst().state.keys());
   }
 
   @ParameterizedTest

@@ -34,15 +34,11 @@ public final class Raiser {
   private static final long ASK_AGAIN_MILLIS = 1000;
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
 
-  /** For an added worker to miss its leader, or to be restarted, and to greet this voter. */
-  private static final long GREETINGS_MILLIS = 15_000;
-
   private final Node node;
   private final ReplicatedLog log;
   private final SiteLevel level;
   private volatile List<String> awaited = List.of();
-  private final long startedMillis = Node.monotonicMillis();
-  private long dueMillis = startedMillis;
+  private long dueMillis = Node.monotonicMillis();
 
   private boolean owesHold;
 
@@ -90,7 +86,7 @@ public final class Raiser {
 
   private void hold() {
     try {
-      log.appendControl(level.holding(true)).join();
+      log.appendControl(level.holdingRestored()).join();
       Files.deleteIfExists(node.path(HOLD_FILE));
       Disk.sync(Disk.parent(node.path(HOLD_FILE)));
       owesHold = false;
@@ -111,7 +107,7 @@ public final class Raiser {
     } else if (isCurrent() && Node.monotonicMillis() >= dueMillis) {
       int common = newestOfAll();
       dueMillis = Node.monotonicMillis() + ASK_AGAIN_MILLIS;
-      if (common > level.logged() && !level.isHeld() && !mayOverlookWorkers()) raise(common);
+      if (common > level.logged() && !level.isHeld()) raise(common);
       trouble().ifPresent(log::giveWay);
     }
   }
@@ -121,13 +117,6 @@ public final class Raiser {
    */
   private boolean isCurrent() {
     return log.isAbreast();
-  }
-
-  /** Release 0.5 kept no list of added workers. A local cluster's nodes are upgraded together. */
-  private boolean mayOverlookWorkers() {
-    return level.logged() == Levels.GUARDS - 1
-        && node.config().link() == null
-        && Node.monotonicMillis() - startedMillis < GREETINGS_MILLIS;
   }
 
   private int newestOfAll() {

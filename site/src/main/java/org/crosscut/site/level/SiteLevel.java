@@ -69,6 +69,11 @@ public final class SiteLevel implements Machine {
     return new Change(current(), held).entry();
   }
 
+  /** A backup may be from a level that this build no longer writes, at which it could not serve. */
+  byte[] holdingRestored() {
+    return new Change(Math.max(current(), offered.oldest()), true).entry();
+  }
+
   static byte[] raising(int level) {
     return new Change(level, null).entry();
   }

@@ -62,6 +62,16 @@ class SiteLevelTest {
   }
 
   @Test
+  void aBackupFromBelowTheLevelsOnOfferIsHeldAtTheOldestOfThem() {
+    SiteLevel level = offering(3, 4);
+    level.apply(1, SiteLevel.raising(2));
+    assertTrue(level.trouble().isPresent());
+    level.apply(2, level.holdingRestored());
+    assertEquals(3, level.current());
+    assertTrue(level.isHeld() && level.trouble().isEmpty());
+  }
+
+  @Test
   void anEarlierReleaseRefusesTheRiseInTheLogAndInACheckpoint() throws IOException {
     SiteLevel later = offering(1, 2);
     SiteLevel earlier = offering(1, 1);

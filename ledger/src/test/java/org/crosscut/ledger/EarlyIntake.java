@@ -6,29 +6,23 @@ import org.crosscut.ledger.BatchParser.Parsed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Until a site is at {@link Levels#GUARDS}, its log decides batches by the rules of release 0.5,
- * which lose or double some rows in silence. So a voter first decides each batch by both rules, and
- * logs it only if they agree on all but mirrors.
+ * Logs batches as a site below {@link Levels#GUARDS} did, so that tests have such entries to read.
+ * It took a batch only if the rules of release 0.5 and the later ones agreed on all but mirrors.
  */
-final class LevelCheck {
-  private LevelCheck() {}
+final class EarlyIntake {
+  private EarlyIntake() {}
 
-  /**
-   * Takes one batch, as each rule has read it.
-   *
-   * @param catchUp has the ledger apply all that is acknowledged, which a follower may not have
-   * @throws Refused if the newer rule refuses it, or the older would do something else with it
-   */
-  static void require(Ledger ledger, Parsed guarded, Batch early, Runnable catchUp) {
-    catchUp.run();
-    if (objection(ledger, guarded.batch(), early) == null) return;
-    // This time no entry may come between the two decisions.
-    var _ =
-        ledger.between(state -> {
-          Refusal refusal = objection(ledger, guarded.batch(), early);
-          if (refusal != null) throw guarded.locate(refusal);
-          return state;
-        });
+  static Receipt submit(Replica bank, String key, byte[] csv, Terms terms) {
+    Ledger ledger = bank.ledger;
+    Sources.Stored source = ledger.source(terms.source());
+    Parsed early = BatchParser.parse(ledger.members(), false, key, csv, terms, source, null);
+    Parsed guarded = BatchParser.parse(ledger.members(), true, key, csv, terms, source, null);
+    Refusal refusal = objection(ledger, guarded.batch(), early.batch());
+    if (refusal != null) throw guarded.locate(refusal);
+    return switch (new GroupCommit(bank::append, ledger::stamp).commit(early.batch().encode())) {
+      case Verdict.Unsaved unsaved -> throw early.locate(unsaved.refusal());
+      case Verdict.Saved saved -> saved.receipt();
+    };
   }
 
   /** What is wrong with a batch as a whole is the same by both rules, and for the log to say. */
@@ -57,10 +51,6 @@ final class LevelCheck {
   }
 
   private static Refusal tooEarly(long row) {
-    String detail =
-        ("this cannot be saved rightly until the bank is at level %d. Upgrade all of its nodes, end"
-                + " any hold on its level, and send it again")
-            .formatted(Levels.GUARDS);
-    return new Refusal(detail, Refusal.LEVEL, row, "", "", "");
+    return new Refusal("the rules disagree", Refusal.LEVEL, row, "", "", "");
   }
 }
