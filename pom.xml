@@ -45,7 +45,8 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <junit.version>6.1.3</junit.version>
-    <test.jvm>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0 -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges -Xmx4g</test.jvm>
+    <!-- The options of every test's JVM, which bin/check reads here too. -->
+    <test.jvm>-ea --add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0 -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges -Xmx4g -Djunit.jupiter.execution.timeout.default=15m -Djqwik.database= -Djqwik.reporting.onlyfailures=true -Djqwik.seeds.whenFixed=ALLOW</test.jvm>
   </properties>
 
   <dependencyManagement>
@@ -192,6 +193,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <version>${junit.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
       <version>1.9.3</version>
@@ -219,20 +226,17 @@
         <version>3.5.1</version>
       </plugin>
       <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+      </plugin>
+      <!-- For 'mvn test'. bin/check runs the same classes in lanes, and is much quicker. -->
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm}</argLine>
-          <!-- Tests of real processes mostly wait. One runs at a time below 16 cores. -->
-          <forkCount>0.13C</forkCount>
           <!-- The only limit on jqwik's properties, which have none of their own. -->
           <forkedProcessTimeoutInSeconds>7200</forkedProcessTimeoutInSeconds>
-          <systemPropertyVariables>
-            <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
-            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
-            <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
-            <jqwik.seeds.whenFixed>ALLOW</jqwik.seeds.whenFixed>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>
@@ -255,6 +259,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- Its own folder holds only classes that have passed, and lets tests run meanwhile. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

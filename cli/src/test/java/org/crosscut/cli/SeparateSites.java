@@ -1,8 +1,6 @@
 package org.crosscut.cli;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,34 +8,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.crosscut.cluster.ClusterFolder;
 import org.crosscut.node.Preparation;
+import org.crosscut.testing.Ports;
 
 /** A folder for each site, whose nodes run by {@code crosscut node} as they would on real hosts. */
 final class SeparateSites implements AutoCloseable {
-  /** These lie below the ports of local clusters. */
-  private static final int FIRST_PORT = 7400;
-
-  private static final int LAST_PORT = 10_000;
-  private static final int PORTS = 32;
-
   private final Path scratch;
-  private final ServerSocket claim;
+  private final Ports ports;
   private final Map<String, Process> nodes = new HashMap<>();
 
   SeparateSites(Path scratch) throws IOException {
     this.scratch = scratch;
-    int base =
-        IntStream.iterate(FIRST_PORT, port -> port < LAST_PORT, port -> port + PORTS)
-            .filter(port -> IntStream.range(port, port + PORTS).allMatch(SeparateSites::isFree))
-            .findFirst()
-            .orElseThrow();
-    claim = new ServerSocket(base, 1, InetAddress.getLoopbackAddress());
+    ports = Ports.claim();
   }
 
   int firstPort() {
-    return claim.getLocalPort() + 1;
+    return ports.first();
   }
 
   Path folder(String site) {
@@ -81,7 +68,7 @@ final class SeparateSites implements AutoCloseable {
   @Override
   public void close() throws IOException {
     nodes.keySet().forEach(this::stop);
-    claim.close();
+    ports.close();
   }
 
   private void stop(String node) {
@@ -92,13 +79,5 @@ final class SeparateSites implements AutoCloseable {
 
   private ClusterFolder folderOf(String node) {
     return new ClusterFolder(folder(node.substring(0, node.lastIndexOf('-'))));
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
   }
 }

@@ -1,11 +1,17 @@
 package org.crosscut.cluster;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
@@ -30,6 +36,14 @@ final class PortBlock implements AutoCloseable {
   private static final int RESERVED_PORTS = 2;
   private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(2);
 
+  /**
+   * Names a file through which many clusters take the blocks in turn. None then gets the block of
+   * one that is down for a moment. It is unset because the file outlives them, and a cluster that
+   * finds its ports taken moves. {@code bin/check} sets it, as its clusters stop and start by the
+   * hundred (journal/tests-in-lanes.md).
+   */
+  private static final String TURNS_VARIABLE = "CROSSCUT_PORT_TURNS";
+
   private final ServerSocket claim;
 
   private PortBlock(ServerSocket claim) {
@@ -45,13 +59,25 @@ final class PortBlock implements AutoCloseable {
     int blocks = Math.floorDiv(end - first - size(nodes), blockPorts) + 1;
     int start = ThreadLocalRandom.current().nextInt(Math.max(1, blocks));
     for (int step = 0; step < blocks; step++) {
-      Optional<PortBlock> block = claim(first + (start + step) % blocks * blockPorts, nodes);
+      int place = Math.floorMod(nextTurn().orElse(start + step), blocks);
+      Optional<PortBlock> block = claim(first + place * blockPorts, nodes);
       if (block.isPresent()) {
         return block.get();
       }
     }
     throw new Failure(
         "no %d consecutive ports are free from %d to %d.".formatted(size(nodes), first, end - 1));
+  }
+
+  /** The file's length counts the turns. Two that get the same still cannot share a claim. */
+  private static OptionalLong nextTurn() {
+    String file = System.getenv(TURNS_VARIABLE);
+    if (file == null) return OptionalLong.empty();
+    try {
+      return OptionalLong.of(Files.size(Files.write(Path.of(file), new byte[1], CREATE, APPEND)));
+    } catch (IOException e) {
+      throw new Failure("cannot write to " + file + ", which " + TURNS_VARIABLE + " names.", e);
+    }
   }
 
   /** Claims the same block again, or any other if some program has taken part of it. */

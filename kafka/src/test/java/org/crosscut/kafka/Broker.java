@@ -5,8 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -16,6 +14,7 @@ import kafka.tools.StorageTool;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.crosscut.testing.Ports;
 
 /** A real Kafka broker on the loopback address, with a plain port and one for SASL over TLS. */
 final class Broker implements AutoCloseable {
@@ -25,21 +24,15 @@ final class Broker implements AutoCloseable {
 
   private final Path folder;
   private final Uuid cluster = Uuid.randomUuid();
-  private final int plainPort;
-  private final int securePort;
+  private final Ports ports = Ports.claim();
+  private final int plainPort = ports.first();
+  private final int securePort = ports.first() + 1;
   private KafkaRaftServer server;
 
   Broker(Path folder) throws IOException, InterruptedException {
     this.folder = Files.createDirectories(folder);
     makeKey();
-    int controllerPort;
-    try (ServerSocket first = free();
-        ServerSocket second = free();
-        ServerSocket third = free()) {
-      plainPort = first.getLocalPort();
-      securePort = second.getLocalPort();
-      controllerPort = third.getLocalPort();
-    }
+    int controllerPort = ports.first() + 2;
     Files.writeString(
         settings(),
         """
@@ -97,10 +90,6 @@ final class Broker implements AutoCloseable {
     }
   }
 
-  private static ServerSocket free() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-  }
-
   private void makeKey() throws IOException, InterruptedException {
     Path keytool = Path.of(System.getProperty("java.home"), "bin", "keytool");
     Process made =
@@ -141,20 +130,20 @@ final class Broker implements AutoCloseable {
   }
 
   void restart() throws IOException {
-    close();
+    stop();
     server = start();
   }
 
   /** Restarts it, and keeps a copy of its disk. */
   void backUp() throws IOException, InterruptedException {
-    close();
+    stop();
     Scene.copy(folder.resolve("log"), folder.resolve("copy"));
     server = start();
   }
 
   /** Restarts it on that copy. Its epochs go back too. */
   void goBack() throws IOException {
-    close();
+    stop();
     Utils.delete(folder.resolve("log").toFile());
     Files.move(folder.resolve("copy"), folder.resolve("log"));
     server = start();
@@ -162,7 +151,7 @@ final class Broker implements AutoCloseable {
 
   /** Restarts it with none of these partitions' records. */
   void lose(String... partitions) throws IOException {
-    close();
+    stop();
     for (String partition : partitions) {
       try (var files = Files.newDirectoryStream(folder.resolve("log").resolve(partition), "0*")) {
         for (Path file : files) {
@@ -195,6 +184,11 @@ final class Broker implements AutoCloseable {
 
   @Override
   public void close() {
+    stop();
+    ports.close();
+  }
+
+  private void stop() {
     server.shutdown();
     server.awaitShutdown();
   }
