@@ -214,8 +214,7 @@ public final class ClusterClient implements AutoCloseable {
         }
         case "refused" ->
             throw new Failure("round " + id + " was refused: " + round.path("reason").asString());
-        default ->
-            reporter.progress("Round " + id + ": " + round.path("stage").asString("running"));
+        default -> reporter.progress(RoundProgress.describe(round));
       }
       Tasks.sleep(ROUND_POLL);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
+import org.crosscut.hub.timeline.Lookout;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Outcome;
@@ -45,7 +46,9 @@ public final class HubNode {
       Jury jury = role.convene(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       Api api = new Api(voter, servedClusterings);
-      RoundDesk desk = new RoundDesk(voter, jury);
+      Lookout lookout = new Lookout(voter);
+      voter.admit(lookout);
+      RoundDesk desk = new RoundDesk(voter, jury, lookout);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings, Dismissals.NONE);
       HubRoutes.add(api, servedClusterings, desk);

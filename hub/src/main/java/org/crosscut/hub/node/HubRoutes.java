@@ -34,7 +34,7 @@ final class HubRoutes {
     api.get(
         "/v1/rounds/{id}",
         Api.ANALYSIS_OR_ADMIN,
-        request -> Api.json(request, standing(desk, request)));
+        request -> Api.json(request, desk.inDetail(standing(desk, request))));
     api.post(
         "/v1/rounds/{id}/cancel", Api.ADMIN, Action.CANCEL_ROUND, request -> cancel(desk, request));
     api.get(
@@ -68,7 +68,8 @@ final class HubRoutes {
     Paging paging = Paging.of(request);
     ServedClusterings.sayIfBehind(request, desk.mayBeBehind());
     List<RoundDesk.Standing> all = desk.rounds();
-    Api.json(request, new Page(all.size(), paging.rows(all.size(), all::get)));
+    Api.json(
+        request, new Page(all.size(), paging.rows(all.size(), row -> desk.inDetail(all.get(row)))));
   }
 
   private static RoundDesk.Standing standing(RoundDesk desk, Context request) {

@@ -3,6 +3,7 @@ package org.crosscut.hub.node;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.Sha256;
+import org.crosscut.hub.timeline.Lookout;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
@@ -71,7 +73,9 @@ final class RoundDesk {
       @Nullable String stage,
       @Nullable Instant requestedAt,
       String requestedBy,
-      @Nullable Instant endedAt) {
+      @Nullable Instant endedAt,
+      @Nullable Map<String, Lookout.Site> sites,
+      @Nullable List<String> waitingFor) {
     static Standing of(Ended round) {
       String state = round.refusal() == null ? "published" : "refused";
       return new Standing(
@@ -81,11 +85,30 @@ final class RoundDesk {
           null,
           round.requestedAt(),
           Objects.requireNonNullElse(round.requestedBy(), "unknown"),
-          round.endedAt());
+          round.endedAt(),
+          null,
+          null);
     }
 
     Standing stillPublishing() {
-      return new Standing(id, "running", null, "publishing", requestedAt, requestedBy, null);
+      return running(id, "publishing", requestedAt, requestedBy);
+    }
+
+    static Standing running(long id, String stage, @Nullable Instant at, String by) {
+      return new Standing(id, "running", null, stage, at, by, null, null, null);
+    }
+
+    Standing with(Lookout.View view) {
+      return new Standing(
+          id,
+          state,
+          reason,
+          stage,
+          requestedAt,
+          requestedBy,
+          endedAt,
+          view.sites(),
+          view.waitingFor());
     }
   }
 
@@ -96,8 +119,10 @@ final class RoundDesk {
   private final Voter<HubState, HubEvent, Coordinator.Result> voter;
   private final NodeConfig config;
   private final Jury jury;
+  private final Lookout lookout;
 
-  RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter, Jury jury) {
+  RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter, Jury jury, Lookout lookout) {
+    this.lookout = lookout;
     this.jury = jury;
     this.voter = voter;
     this.config = voter.node().config();
@@ -312,6 +337,11 @@ final class RoundDesk {
         .toList();
   }
 
+  /** With its sites, if it is running and the leader tells. */
+  Standing inDetail(Standing round) {
+    return round.stage == null ? round : lookout.view(round.id).map(round::with).orElse(round);
+  }
+
   /** Whether this voter may not have heard of the latest rounds. */
   boolean mayBeBehind() {
     return !voter.ready() || voter.bulletin().filter(told -> told.health().behind()).isPresent();
@@ -383,6 +413,6 @@ final class RoundDesk {
               verdict.get().reason()));
     }
     String stage = voter.bulletin().map(told -> told.health().stage()).orElse("");
-    return new Standing(id, "running", null, stage, round.requestedAt(), round.requestedBy(), null);
+    return Standing.running(id, stage, round.requestedAt(), round.requestedBy());
   }
 }

@@ -72,6 +72,10 @@ final class Banks {
     lastHeardMillis = nowMillis;
   }
 
+  long silentMillis(int bank, long nowMillis) {
+    return hearing.silentMillis(bank, nowMillis);
+  }
+
   Silence silence(long nowMillis) {
     return hearing.silence(circle.banks(), millisSinceData, nowMillis);
   }

@@ -62,6 +62,7 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   private final Effects<HubEvent, Result> effects;
+  private final int site;
   private final Errands errands;
   private final Banks banks;
   private final Budget budget;
@@ -88,6 +89,7 @@ public final class Coordinator implements Decider<HubState> {
     Circle circle = new Circle(charter.configured());
     circle.follow(state);
     this.effects = effects;
+    this.site = charter.site();
     this.errands = errands;
     this.banks = new Banks(circle, echoes, effects::millisSinceData, nowMillis);
     this.budget = new Budget(circle, effects.tally());
@@ -217,6 +219,12 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public CommonLevel commonLevel(HubState state) {
     return banks.commonLevel(effects.level(), state);
+  }
+
+  @Override
+  public Optional<Outlook> outlook(HubState state, long nowMillis) {
+    Outlook.Site own = new Outlook.Site(stage(state), false, 0, effects.level());
+    return Optional.of(Outlook.of(state, budget.circle(), banks, pace, site, own, nowMillis));
   }
 
   @Override

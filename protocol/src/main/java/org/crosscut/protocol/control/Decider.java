@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -33,6 +34,11 @@ public interface Decider<S extends SiteState> {
   /** At the hub that publishes. */
   default CommonLevel commonLevel(S state) {
     return CommonLevel.UNKNOWN;
+  }
+
+  /** Likewise. */
+  default Optional<Outlook> outlook(S state, long nowMillis) {
+    return Optional.empty();
   }
 
   Health health(S state, long nowMillis);

@@ -32,6 +32,11 @@ public interface Effects<E, R> {
 
   Work<R> work(AttemptId attempt);
 
+  /** Whether only a message from another site can move the computation on. */
+  default boolean isIdle() {
+    return false;
+  }
+
   /** What the computation has taken from other sites, also once it has ended. */
   Basis basis(AttemptId attempt);
 

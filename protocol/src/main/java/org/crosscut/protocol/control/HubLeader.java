@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -199,6 +200,11 @@ public final class HubLeader implements Decider<HubState> {
   @Override
   public CommonLevel commonLevel(HubState state) {
     return acting.commonLevel(state);
+  }
+
+  @Override
+  public Optional<Outlook> outlook(HubState state, long nowMillis) {
+    return acting.outlook(state, nowMillis);
   }
 
   @Override

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys as {@link BankState#keys}
  * @param echo the stamp of the newest directive
  * @param standby absent if the bank knows of only one hub
+ * @param idle present while {@link Effects#isIdle}; it only informs an {@link Outlook}
  */
 public record Report(
     long tenure,
@@ -52,7 +53,8 @@ public record Report(
     Stance stance,
     @Nullable Map<Long, String> keys,
     @Nullable Long echo,
-    @Nullable Standby standby)
+    @Nullable Standby standby,
+    @Nullable Boolean idle)
     implements Signal {
   /**
    * What the bank hears of the hub that stands by.

@@ -136,7 +136,8 @@ final class Reports {
             stance,
             state.keys(),
             heard == null ? 0 : heard.stamp(),
-            standby);
+            standby,
+            effects.isIdle() ? true : null);
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
     hubs.tell(report);

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.protocol.Json;
@@ -35,6 +36,8 @@ final class Helm<S extends SiteState, E, R> {
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Set<Integer> knocks = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Leading<S, E, R> leading;
+  private volatile Onlooker onlooker = Onlooker.NONE;
+  private volatile boolean onlookerFailed;
 
   Helm(Voter<S, E, R> voter, Node node, Gateway gateway) {
     this.voter = voter;
@@ -106,7 +109,22 @@ final class Helm<S extends SiteState, E, R> {
     tenure.note(decider.commonLevel(state));
     voter.hearOwn(bulletin, silence, nowMillis);
     tenure.announce(bulletin, silence, nowMillis);
+    tell(it -> decider.outlook(state, nowMillis).ifPresent(it::see));
     decider.step(state, nowMillis);
+  }
+
+  void admit(Onlooker only) {
+    onlooker = only;
+  }
+
+  /** An onlooker's bug must cost no round. */
+  private void tell(Consumer<Onlooker> news) {
+    try {
+      news.accept(onlooker);
+    } catch (RuntimeException e) {
+      if (!onlookerFailed) LOG.error("the timeline may have gaps", e);
+      onlookerFailed = true;
+    }
   }
 
   private @Nullable Leading<S, E, R> updateLeadership(long nowMillis) {

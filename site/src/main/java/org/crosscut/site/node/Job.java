@@ -75,9 +75,12 @@ final class Job<R> {
   /** A rank may wait for another site while it, or another rank, has work to do. */
   Basis basis() {
     Basis taken = courier.basis();
+    return new Basis(taken.attempts(), taken.contradicted(), taken.starved() && isIdle());
+  }
+
+  boolean isIdle() {
     Running team = running;
-    boolean starved = taken.starved() && team != null && team.idle();
-    return new Basis(taken.attempts(), taken.contradicted(), starved);
+    return team != null && team.idle();
   }
 
   synchronized Work<R> work() {

@@ -203,6 +203,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
+  public boolean isIdle() {
+    return job != null && job.isIdle();
+  }
+
+  @Override
   public Basis basis(AttemptId attempt) {
     return job != null && job.attempt().equals(attempt) ? job.basis() : Basis.NONE;
   }

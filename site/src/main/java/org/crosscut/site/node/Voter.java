@@ -230,6 +230,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     }
   }
 
+  /** There is one at most. */
+  public void admit(Onlooker onlooker) {
+    helm.admit(onlooker);
+  }
+
   /** This node's tenure, while it leads. */
   public Optional<Tenure<S, E, R>> tenure() {
     return helm.tenure();

@@ -5,6 +5,7 @@ import { get, post } from './api.js';
 import { el } from './dom.js';
 import { count, moment, seconds } from './format.js';
 import { card, empty, heading, link, note, oneFieldForm, tag } from './parts.js';
+import { runningCard, updateRunning } from './running.js';
 import { table } from './table.js';
 
 const LISTED = 50;
@@ -33,7 +34,9 @@ function stateOf([newest]) {
 
 /** Asks for the list itself, since a round can begin and be refused between two looks at the status. */
 export async function roundsHaveChanged() {
-  return stateOf((await get('rounds', { limit: 1 })).rounds) !== shown;
+  const { rounds } = await get('rounds', { limit: 1 });
+  updateRunning(rounds[0]);
+  return stateOf(rounds) !== shown;
 }
 
 export async function roundsPage(view) {
@@ -54,6 +57,7 @@ export async function roundsPage(view) {
   return [
     heading('Rounds', 'A round publishes a whole clustering, or is refused and changes nothing.'),
     view.roles.includes('admin') && requestForm(view),
+    rounds[0]?.state === 'running' && runningCard(view, rounds[0]),
     card(
       'History',
       total > rounds.length && note(`the latest ${LISTED} of ${count(total)}`),
@@ -69,13 +73,17 @@ export async function roundsPage(view) {
 function requestForm(view) {
   const { k, epsilon, seed, method, group_size: groupSize } = view.manifest ?? {};
   const hadGroups = groupSize > 1;
-  const submit = async (text) => {
+  const ask = async (text) => {
     await post('rounds', { k: Number(text), epsilon, seed, method });
     await view.refresh();
   };
+  // A second press joins the first. That may be over, and the form drawn anew, within a double click.
+  const once = (event) => event.detail > 1 && event.target.closest('button') && event.preventDefault();
+  let asking = null;
+  const submit = (text) => (asking ??= ask(text).finally(() => (asking = null)));
   return el(
     'div',
-    { class: 'card' },
+    { class: 'card', on: { click: once } },
     hadGroups &&
       el(
         'p',
