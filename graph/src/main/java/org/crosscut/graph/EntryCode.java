@@ -52,6 +52,14 @@ public final class EntryCode {
     return (code & PAID) != 0 ? other >>> 1 << BITS | code : code >>> 1 << BITS | other;
   }
 
+  /** Any code, with another's one step in place of the one that the same bank gave, if any. */
+  static int replaced(int code, int step) {
+    int paid = (code & PAID) == 0 ? 0 : code & ((1 << BITS) - 1);
+    int unpaid = paid == 0 ? code : code >>> BITS << 1;
+    int stays = (step & PAID) == 0 ? paid : unpaid;
+    return stays == 0 ? step : sum(step, stays);
+  }
+
   private static int bitsOfStep(int step) {
     return Float.floatToRawIntBits(WeightCode.weight(step));
   }

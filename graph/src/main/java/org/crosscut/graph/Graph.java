@@ -146,6 +146,17 @@ public final class Graph {
     return new Graph(team, partition, others, halo);
   }
 
+  Entries.InColumns columns() {
+    if (weigher == null && entries instanceof Entries.InColumns columns) {
+      return columns;
+    }
+    throw new IllegalStateException("only a packed graph has columns");
+  }
+
+  Halo halo() {
+    return halo;
+  }
+
   public Team team() {
     return team;
   }

@@ -24,13 +24,26 @@ public final class GraphWriter {
    * @param named all neighbours that other ranks own, and no other of their vertices
    */
   public GraphWriter(Team team, Partition partition, Distinct named, long aboutEntries) {
+    this(
+        team,
+        partition,
+        new Halo(team, partition, named),
+        new Shelf(pages(team, partition), aboutEntries),
+        new Shelf(pages(team, partition), aboutEntries));
+  }
+
+  GraphWriter(Team team, Partition partition, Halo halo, Shelf targets, Shelf weights) {
     this.team = team;
     this.partition = partition;
-    this.halo = new Halo(team, partition, named);
+    this.halo = halo;
     this.start = new int[partition.count(team.rank()) + 1];
-    this.entriesOfPage = new int[Math.ceilDiv(start.length - 1, Graph.PAGE_ROWS)];
-    this.targets = new Shelf(entriesOfPage.length, aboutEntries);
-    this.weights = new Shelf(entriesOfPage.length, aboutEntries);
+    this.entriesOfPage = new int[pages(team, partition)];
+    this.targets = targets;
+    this.weights = weights;
+  }
+
+  private static int pages(Team team, Partition partition) {
+    return Math.ceilDiv(partition.count(team.rank()), Graph.PAGE_ROWS);
   }
 
   /**
@@ -47,14 +60,19 @@ public final class GraphWriter {
       int page = first / Graph.PAGE_ROWS;
       int begin = rowStart[first - from];
       int end = rowStart[last - from];
-      for (int v = first + 1; v <= last; v++) {
-        start[v] = rowStart[v - from] - begin;
-      }
-      entriesOfPage[page] = end - begin;
+      count(first, last, rowStart, first - from);
       halo.toSlotsInPlace(target, begin, end);
       targets.put(page, coder.write(target, begin, end));
       weights.put(page, coder.write(code, begin, end));
     }
+  }
+
+  /** Notes the lengths of one page's rows, whose starts begin at {@code rowStart[at]}. */
+  void count(int from, int to, int[] rowStart, int at) {
+    for (int v = from + 1; v <= to; v++) {
+      start[v] = rowStart[at + v - from] - rowStart[at];
+    }
+    entriesOfPage[from / Graph.PAGE_ROWS] = start[to];
   }
 
   /** Once all rows are written. */

@@ -67,6 +67,18 @@ public final class Halo {
     this.served = Parallel.map(wanted.length, rank -> served(wanted[rank]));
   }
 
+  /** A halo with these ids too. Collective. */
+  Halo with(int[] more) {
+    Distinct all = ids.copy();
+    all.addAll(more, 0, team.size() == 1 ? 0 : more.length);
+    return new Halo(team, partition, all);
+  }
+
+  /** For each id that only a larger halo has, the first slot here with a higher one. */
+  int[] slotsAfterNewcomers(Halo larger) {
+    return Arrays.stream(larger.ids.without(ids)).map(id -> owned + ids.numberOf(id)).toArray();
+  }
+
   /** As bits, or as a list if that is shorter. */
   private byte[] wanted(int rank) {
     int count = rank == team.rank() ? 0 : firstSlot(rank + 1) - firstSlot(rank);

@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
+import java.util.Arrays;
 import org.crosscut.base.files.Spill;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Shelf {
   private final long[] length;
   private final @Nullable Spill spill;
   private Cleaner.@Nullable Cleanable mapping;
+  private @Nullable Shelf base;
 
   private static final class Unmapping {
     static final Cleaner CLEANER = Cleaner.create();
@@ -31,6 +33,14 @@ public final class Shelf {
     this.offset = new long[count];
     this.length = new long[count];
     this.spill = numbers > MOST_ON_HEAP ? new Spill() : null;
+  }
+
+  /** One that takes over another's columns, but for those that are put. */
+  Shelf(Shelf base, long numbers) {
+    this(base.columns.length, numbers);
+    this.base = base;
+    System.arraycopy(base.columns, 0, columns, 0, columns.length);
+    Arrays.fill(offset, -1);
   }
 
   public void put(int index, Column column) {
@@ -52,7 +62,7 @@ public final class Shelf {
         mapping = Unmapping.CLEANER.register(this, arena::close);
         MemorySegment all = written.map(0, written.size(), arena);
         for (int i = 0; i < columns.length; i++) {
-          columns[i] = columns[i].at(all.asSlice(offset[i], length[i]));
+          if (offset[i] >= 0) columns[i] = columns[i].at(all.asSlice(offset[i], length[i]));
         }
       }
     }
@@ -68,6 +78,9 @@ public final class Shelf {
   public void close() {
     if (mapping != null) {
       mapping.clean();
+    }
+    if (base != null) {
+      base.close();
     }
   }
 }

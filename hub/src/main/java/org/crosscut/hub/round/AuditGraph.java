@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +26,8 @@ import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Patch;
 import org.crosscut.protocol.wire.Upload;
-import org.crosscut.protocol.wire.UploadTerms;
 
 /**
  * The merged sparsifier of an audited round, kept as the uploads themselves. It is read back by the
@@ -96,7 +95,8 @@ public final class AuditGraph {
             Parallel.forEach(
                 parts.size(), i -> reader.accept(layers.apply(parts.get(i)).getFirst(), i));
     int[][] ghosts = new Ghosts(Team.SOLO, layout, tiling, rosters).tables(tiling);
-    Lines lines = new Lines(banks, uploads, layout, tiling.banks(), ghosts, layers);
+    List<List<Patch>> patches = uploads.stream().map(upload -> patches(upload, layers)).toList();
+    Lines lines = new Lines(banks, uploads, patches, layout, tiling.banks(), ghosts, layers);
     out.write("from_bank,from_pseudonym,to_bank,to_pseudonym,weight\n".getBytes(UTF_8));
     List<Page> pages = tiling.pages(0);
     for (int from = 0; from < pages.size(); from += Parallel.threads()) {
@@ -105,6 +105,15 @@ public final class AuditGraph {
         out.write(text);
       }
     }
+  }
+
+  private static List<Patch> patches(Upload upload, Function<Parts.Part, List<byte[]>> layers) {
+    return Stream.concat(
+            Stream.of(upload.terms().mended()),
+            IntStream.range(upload.firstPatch(), upload.parts())
+                .mapToObj(number -> layers.apply(new Parts.Part(upload.stamp().bank(), number)))
+                .map(body -> upload.header().patch(body.getFirst())))
+        .toList();
   }
 
   private static void forEachPart(List<Upload> uploads, ObjIntConsumer<Upload> action) {
@@ -123,6 +132,7 @@ public final class AuditGraph {
   private record Lines(
       List<String> banks,
       List<Upload> uploads,
+      List<List<Patch>> patches,
       Layout layout,
       Partition ids,
       int[][] ghosts,
@@ -134,7 +144,7 @@ public final class AuditGraph {
         coded.addAll(layers.apply(layout.restOf(layout.part(page))));
       }
       EdgePage edges = layout.header(bank).page(page.index()).decode(coded, _ -> {});
-      uploads.get(bank).terms().mends().forEach(mend -> mendInPlace(edges, mend));
+      for (Patch patch : patches.get(bank)) edges = patch.applyTo(edges);
       StringBuilder text = new StringBuilder();
       for (int row = 0; row < page.rows(); row++) {
         for (int e = edges.start()[row]; e < edges.start()[row + 1]; e++) {
@@ -144,15 +154,6 @@ public final class AuditGraph {
         }
       }
       return text.toString().getBytes(UTF_8);
-    }
-
-    private static void mendInPlace(EdgePage page, UploadTerms.Mend mend) {
-      int row = mend.row() - page.firstRow();
-      if (row >= 0 && row < page.rows()) {
-        int[] start = page.start();
-        page.step()[Arrays.binarySearch(page.target(), start[row], start[row + 1], mend.target())] =
-            mend.step();
-      }
     }
 
     private int vertex(int bank, int target) {

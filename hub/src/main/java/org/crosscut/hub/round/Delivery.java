@@ -69,11 +69,6 @@ final class Delivery implements Parts {
     return layout;
   }
 
-  /** Waits for the indexes. */
-  Mends mends() {
-    return Mends.of(admission.get());
-  }
-
   @Override
   public void fetch(List<Part> parts, ObjIntConsumer<byte[]> reader) {
     Map<Integer, List<Integer>> byBank =
@@ -94,7 +89,7 @@ final class Delivery implements Parts {
     }
     Feed.drain(
         sources,
-        this::mends,
+        admission::get,
         arrived -> {
           Map<Boolean, List<Arrival>> areFirst =
               arrived.stream()

@@ -45,8 +45,8 @@ final class Ghosts {
   /** By page and payer, the ghosts on this rank's earlier pages. */
   private final int[][] before;
 
-  /** By payer, the ghosts that earlier ranks hold. */
-  private final int[] firstGhost;
+  /** By payer, which rank holds which of its ghosts. */
+  private final Partition[] holders;
 
   /** Some of a payer's ghosts. */
   private record Stretch(int firstGhost, Column vertices) {}
@@ -74,10 +74,14 @@ final class Ghosts {
       }
     }
     requireAnnouncedLengths();
-    this.firstGhost = new int[layout.banks()];
     int[] held = Collectives.allGather(team, before[pages.size()]);
-    for (int i = 0; i < team.rank() * layout.banks(); i++) {
-      firstGhost[i % layout.banks()] += held[i];
+    this.holders = new Partition[layout.banks()];
+    for (int payer = 0; payer < holders.length; payer++) {
+      int[] sizes = new int[team.size()];
+      for (int rank = 0; rank < sizes.length; rank++) {
+        sizes[rank] = held[rank * holders.length + payer];
+      }
+      holders[payer] = Partition.ofSizes(sizes);
     }
   }
 
@@ -169,7 +173,24 @@ final class Ghosts {
   }
 
   private int firstGhost(int payer, int page) {
-    return firstGhost[payer] + before[page][payer];
+    return holders[payer].first(team.rank()) + before[page][payer];
+  }
+
+  /** The rank that knows a ghost's vertex. */
+  int holder(int payer, int ghost) {
+    return holders[payer].owner(ghost);
+  }
+
+  /** Of a ghost that this rank holds. */
+  int vertex(int payer, int ghost, Column.Coder coder) {
+    int page = 0;
+    for (int span = pages.size(); span > 1; span -= span / 2) {
+      page += firstGhost(payer, page + span / 2) <= ghost ? span / 2 : 0;
+    }
+    int place = byPayer[page].first(payer) + ghost - firstGhost(payer, page);
+    int[] vertex = new int[1];
+    vertices.read(page, coder, place, place + 1, vertex, 0);
+    return vertex[0];
   }
 
   private void copy(int payer, int page, Column.Coder coder, int[] into, int at) {

@@ -9,34 +9,45 @@ import org.crosscut.graph.Graph;
 import org.crosscut.hub.round.Tiling.Page;
 import org.crosscut.protocol.wire.LabelRuns;
 import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadTerms;
 
 /**
  * One rank's part of the merged sparsifier: the sum of the banks' Laplacians.
  *
  * @param entries the {@link Upload#entry} of each part that this rank has read
+ * @param terms by bank, those that it was patched by; none before that
  * @param runs for each of this rank's pages, its {@link LabelRuns#starts}
  */
 record Merged(
     Layout layout,
     Tiling tiling,
     Map<Parts.Part, byte[]> entries,
-    Mends mends,
+    List<UploadTerms> terms,
     Graph graph,
     Ghosts ghosts,
     List<int[]> runs) {
 
-  /** Reads the uploads as they arrive. Collective. */
+  /** Reads the uploads' pages as they arrive. Collective. */
   static Merged of(Team team, Delivery delivery, Progress progress) {
     Layout layout = delivery.layout();
     Tiling tiling = new Tiling(layout.rows(), team.size());
     Ghosts ghosts = new Ghosts(team, layout, tiling, delivery);
     try (Uploaded uploaded =
         new Uploaded(team.rank(), layout, tiling, ghosts.tables(tiling), delivery)) {
-      Graph graph =
-          MergedRows.of(team, tiling, uploaded, () -> progress.stage("merge"), delivery::mends);
+      Graph graph = MergedRows.of(team, tiling, uploaded, () -> progress.stage("merge"));
       return new Merged(
-          layout, tiling, delivery.entries(), delivery.mends(), graph, ghosts, uploaded.runs());
+          layout, tiling, delivery.entries(), List.of(), graph, ghosts, uploaded.runs());
     }
+  }
+
+  /** With the patches that these indexes name. It takes this one's place. Collective. */
+  Merged patched(List<Upload> indexes, Delivery delivery) {
+    Graph patched = Patches.apply(this, indexes, delivery);
+    return new Merged(layout, tiling, delivery.entries(), termsOf(indexes), patched, ghosts, runs);
+  }
+
+  private static List<UploadTerms> termsOf(List<Upload> indexes) {
+    return indexes.stream().map(Upload::terms).toList();
   }
 
   /** Whether all ranks have read just the parts and mends that these indexes name. Collective. */
@@ -46,7 +57,7 @@ record Merged(
             .filter(read ->
                 !indexes.get(read.getKey().bank()).names(read.getKey().number(), read.getValue()))
             .count();
-    return Collectives.sum(graph.team(), others) == 0 && mends.equals(Mends.of(indexes));
+    return Collectives.sum(graph.team(), others) == 0 && terms.equals(termsOf(indexes));
   }
 
   /** This rank's pages. */

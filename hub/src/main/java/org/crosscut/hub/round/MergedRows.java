@@ -3,8 +3,6 @@ package org.crosscut.hub.round;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Supplier;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
@@ -40,10 +38,6 @@ final class MergedRows {
   private int[] target = new int[0];
   private int[] code = new int[0];
 
-  private interface Bucket {
-    void rows(int from, int to, Mends mended);
-  }
-
   private MergedRows(int bits) {
     this.bits = bits;
     this.keyStart = new int[(1 << bits) + 1];
@@ -54,10 +48,8 @@ final class MergedRows {
    * Collective.
    *
    * @param onArrival runs once every rank has its edges
-   * @param mends may wait, and so is asked only once all rows are written
    */
-  static Graph of(
-      Team team, Tiling tiling, Uploaded uploaded, Runnable onArrival, Supplier<Mends> mends) {
+  static Graph of(Team team, Tiling tiling, Uploaded uploaded, Runnable onArrival) {
     Pool<Reversed.Edges> copies = new Pool<>(Reversed.Edges::new);
     Reversed reversed = new Reversed(team, tiling, uploaded, copies);
     uploaded.awaitAll();
@@ -69,8 +61,10 @@ final class MergedRows {
     int first = tiling.vertices().first(team.rank());
     Pool<MergedRows> sorters = new Pool<>(() -> new MergedRows(bits));
     int owned = tiling.vertices().count(team.rank());
-    Bucket write =
-        (from, to, mended) ->
+    Parallel.forRange(
+        owned,
+        1 << bits,
+        (from, to) ->
             copies.use(edges -> {
               uploaded.read(from, to, edges.listed);
               reversed.read(from >> bits, edges);
@@ -79,30 +73,11 @@ final class MergedRows {
                 for (int page = from, end; page < to; page = end) {
                   end = page + Math.min(to - page, Graph.PAGE_ROWS);
                   rows.sort(page - from, first + from);
-                  for (Mends.Entry entry : mended.at(first + page, first + end)) {
-                    rows.mend(entry.vertex() - first - page, entry);
-                  }
                   graph.write(page, end, rows.start, rows.target, rows.code, edges.listed.coder);
                 }
               });
-            });
-    Parallel.forRange(owned, 1 << bits, (from, to) -> write.rows(from, to, new Mends(List.of())));
-    Mends late = mends.get();
-    Parallel.forRange(
-        owned,
-        1 << bits,
-        (from, to) -> {
-          if (!late.at(first + from, first + to).isEmpty()) write.rows(from, to, late);
-        });
+            }));
     return graph.finish();
-  }
-
-  private void mend(int row, Mends.Entry entry) {
-    int place = Arrays.binarySearch(target, start[row], start[row + 1], entry.neighbour());
-    if (place < 0) {
-      throw new FormatException("a bank has mended a pair that it did not list: " + entry);
-    }
-    code[place] = EntryCode.ofStep(entry.step());
   }
 
   private void deal(Reversed.Edges reversed, int firstVertex) {

@@ -28,7 +28,7 @@ final class Promises {
     for (int bank = 0; bank < uploads.size(); bank++) {
       double error =
           uploads.get(bank).header().errors().getOrDefault(UploadHeader.MEASURED, Double.NaN);
-      if (!(error <= spec.epsilon()) && !uploads.get(bank).terms().isProvisional()) {
+      if (!(error <= spec.epsilon())) {
         throw refusal(
             "%s measured an error of %.3f in its sparsifier, above epsilon %s",
             spec.banks().get(bank), error, spec.epsilon());

@@ -1,8 +1,6 @@
 package org.crosscut.hub.round;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aside;
@@ -26,8 +24,8 @@ import org.crosscut.spectral.pass.Survey;
  * <p>A later attempt takes the last one's graph and solution, if the team is the same and the
  * indexes name the same parts. No step depends on when a message came, so a rank can be replayed.
  *
- * <p>A mended sample is solved while its bank measures it again. The solution is given out only if
- * that sample passes.
+ * <p>The rows are built while the banks measure their samples, and then patched. Only a graph whose
+ * samples have all passed is solved.
  */
 final class Solving {
   /** The graph of the uploads, its solution, and what the banks said of both. */
@@ -58,42 +56,12 @@ final class Solving {
     progress.expect(HubMemory.bytes(spec, vertices, layout.ghosts().total(), team.size()));
     try (Aside<List<Upload>> indexes = new Aside<>("indexes", () -> admit(courier, layout))) {
       Delivery delivery = new Delivery(spec.round(), courier, layout, indexes::await);
-      Optional<Solved> solved = solve(courier, delivery, indexes::await, progress);
-      return solved.orElseGet(() -> {
-        List<Upload> passed = confirm(courier, layout, indexes.await());
-        return solve(courier, delivery.asNamedBy(passed), () -> passed, progress).orElseThrow();
-      });
-    }
-  }
-
-  /** Empty if a bank has since rejected the sample that its index named. */
-  private Optional<Solved> solve(
-      Courier courier, Delivery delivery, Supplier<List<Upload>> indexes, Progress progress) {
-    Merged merged = merge(delivery, indexes, progress);
-    try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-      Fresh fresh = keptSolution.get(team, null, () -> cluster(merged.graph(), progress));
-      List<Upload> passed = confirm(courier, merged.layout(), indexes.get());
-      Solved solved = new Solved(passed, merged, fresh, history.await());
-      boolean stands = passed.equals(indexes.get()) || merged.isOf(passed);
-      return stands ? Optional.of(solved) : Optional.empty();
-    }
-  }
-
-  /** Waits for the index that follows each provisional one. */
-  private List<Upload> confirm(Courier courier, Layout layout, List<Upload> indexes) {
-    List<Upload> passed = new ArrayList<>(indexes);
-    for (int bank = 0; bank < passed.size(); bank++) {
-      if (passed.get(bank).terms().isProvisional()) {
-        passed.set(
-            bank, layout.open(courier.receive(bank, Upload.FINAL_TOPIC), spec.round(), bank));
-      }
-      if (passed.get(bank).terms().isProvisional()) {
-        throw new FormatException(
-            "expected bank %d's final index, found a provisional one".formatted(bank));
+      Merged merged = merge(delivery, indexes::await, progress);
+      try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
+        Fresh fresh = keptSolution.get(team, null, () -> cluster(merged.graph(), progress));
+        return new Solved(indexes.await(), merged, fresh, history.await());
       }
     }
-    Promises.checkUploads(spec, passed, IntStream.of(layout.rows()).sum());
-    return passed;
   }
 
   private Fresh cluster(Graph graph, Progress progress) {
@@ -107,15 +75,28 @@ final class Solving {
     List<byte[]> indexes = Banks.hear(courier, spec.hub(), Upload.TOPIC);
     List<Upload> uploads =
         IntStream.range(0, spec.hub())
-            .mapToObj(bank -> layout.open(indexes.get(bank), spec.round(), bank))
+            .mapToObj(
+                bank -> passed(courier, layout, layout.open(indexes.get(bank), spec.round(), bank)))
             .toList();
     Promises.checkUploads(spec, uploads, IntStream.of(layout.rows()).sum());
     return uploads;
   }
 
+  /** Waits for the index that follows a provisional one. */
+  private Upload passed(Courier courier, Layout layout, Upload first) {
+    if (!first.terms().isProvisional()) return first;
+    int bank = first.stamp().bank();
+    Upload last = layout.open(courier.receive(bank, Upload.FINAL_TOPIC), spec.round(), bank);
+    if (last.terms().isProvisional()) {
+      throw new FormatException(
+          "expected bank %d's final index, found a provisional one".formatted(bank));
+    }
+    return last;
+  }
+
   /**
    * The first try may give the graph of an earlier attempt's uploads, or of a sample that was then
-   * repaired.
+   * drawn again.
    */
   private Merged merge(Delivery first, Supplier<List<Upload>> indexes, Progress progress) {
     for (int tries = 0; tries < 2; tries++) {
@@ -126,7 +107,7 @@ final class Solving {
               delivery.layout().headers(),
               () -> {
                 keptSolution.drop();
-                return Merged.of(team, delivery, progress);
+                return Merged.of(team, delivery, progress).patched(indexes.get(), delivery);
               });
       if (merged.isOf(indexes.get())) {
         return merged;

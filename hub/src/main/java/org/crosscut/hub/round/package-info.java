@@ -7,8 +7,8 @@
  *   <li>{@code Delivery} fetches a rank's {@code Parts} as they arrive, through a {@code Feed}. The
  *       rosters become {@code Ghosts}, and the pages the {@code Uploaded} edges.
  *   <li>Each edge goes, {@code Reversed} and in {@code Waves}, to its other end's rank, and {@code
- *       MergedRows} sorts both kinds into the {@code Merged} graph. {@code Solving} runs all of
- *       this, and the solver.
+ *       MergedRows} sorts both kinds into the {@code Merged} graph, which then gets the banks'
+ *       {@code Patches}. {@code Solving} runs all of this, and the solver.
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.
  *   <li>{@code Screening} finds ring candidates, and {@code RingPost} has the banks score them.

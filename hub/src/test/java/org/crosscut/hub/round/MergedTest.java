@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -31,9 +33,11 @@ import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Patch;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
@@ -41,7 +45,7 @@ import org.crosscut.protocol.wire.UploadHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The merge against the plain sum of the edges that the banks uploaded. */
 @Timeout(120)
@@ -55,10 +59,10 @@ class MergedTest {
   private static final int ROSTER_PAGE = EdgePage.ROWS / 2;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final EdgeList all = new EdgeList();
+  private EdgeList all = new EdgeList();
   private final Map<List<Integer>, Float> paid = new HashMap<>();
   private final Map<String, CompletableFuture<byte[]>> mail = new ConcurrentHashMap<>();
-  private final List<Sealed> uploads = uploads();
+  private List<Sealed> uploads = uploads(0);
 
   private final Courier courier =
       new Courier() {
@@ -76,8 +80,9 @@ class MergedTest {
       };
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 7, 17})
-  void anyTeamBuildsTheSumOfTheUploads(int ranks) {
+  @CsvSource({"1, 0", "2, 0", "7, 0", "17, 0", "1, 0.3", "2, 0.3", "7, 0.00002", "17, 0.01"})
+  void anyTeamBuildsTheSumOfTheUploads(int ranks, double patched) {
+    if (patched > 0) uploads = uploads(patched);
     IntStream.range(0, BANKS).forEach(this::post);
     LocalTeams.run(
         ranks,
@@ -92,6 +97,8 @@ class MergedTest {
           int entries = expected.entries();
           assertTrue(Arrays.equals(expected.target(), 0, entries, found.target(), 0, entries));
           assertTrue(Arrays.equals(expected.weight(), 0, entries, found.weight(), 0, entries));
+          assertEquals(expected.slots(), found.slots());
+          assertHaloIsServed(found);
           assertSightings(merged);
           assertPaidByOtherBanks(merged);
           return true;
@@ -159,7 +166,7 @@ class MergedTest {
   void aRosterThatLacksSomeOfAListFails() {
     UploadHeader header = Upload.open(uploads.getFirst().index(), 1, 0).header();
     Roster none = new Roster(1, new int[ROWS[0]], new int[BANKS][0]);
-    List<byte[]> pages = pages(0, header, none);
+    List<byte[]> pages = pages(0, header, none, page -> page);
     uploads.set(0, Sealed.of(0, header, inPages(none), pages));
     IntStream.range(0, BANKS).forEach(this::post);
     assertThrows(FormatException.class, () -> merge(Team.SOLO));
@@ -201,6 +208,13 @@ class MergedTest {
     assertThrows(Aborted.class, () -> merge(Team.SOLO));
   }
 
+  private static void assertHaloIsServed(Graph graph) {
+    int[] ids = IntStream.range(0, graph.slots()).map(graph::globalId).toArray();
+    int[] heard = Arrays.copyOf(Arrays.copyOf(ids, graph.owned()), ids.length);
+    graph.refresh(heard);
+    assertArrayEquals(ids, heard);
+  }
+
   private void assertPaidByOtherBanks(Merged merged) {
     Graph graph = merged.graph();
     graph.forRows((rows, from, to) -> {
@@ -228,7 +242,8 @@ class MergedTest {
   }
 
   private Merged merge(Team team) {
-    return Merged.of(team, delivery(() -> {}), Progress.NONE);
+    Delivery delivery = delivery(() -> {});
+    return Merged.of(team, delivery, Progress.NONE).patched(indexes(layout()), delivery);
   }
 
   private List<Parts.Part> pagesOf(Team team) {
@@ -272,8 +287,13 @@ class MergedTest {
     }
   }
 
-  /** Each bank is one block, so a row is its pseudonym. Every row is on every peer's list. */
-  private List<Sealed> uploads() {
+  /**
+   * Each bank is one block, so a row is its pseudonym. Every row is on every peer's list. Of such a
+   * part of the pairs, the pages lack half and have the wrong weight for the others.
+   */
+  private List<Sealed> uploads(double patched) {
+    all = new EdgeList();
+    paid.clear();
     List<Sealed> sealed = new ArrayList<>();
     for (int bank = 0; bank < BANKS; bank++) {
       List<UploadHeader.Peer> peers = new ArrayList<>();
@@ -284,15 +304,47 @@ class MergedTest {
       }
       UploadHeader header = new UploadHeader(ROWS[bank], peers, Map.of());
       Roster roster = new Roster(1, new int[ROWS[bank]], paidBy);
-      sealed.add(Sealed.of(bank, header, inPages(roster), pages(bank, header, roster)));
+      List<byte[]> patch = new ArrayList<>();
+      List<byte[]> pages = pages(bank, header, roster, page -> spoiled(page, patched, patch));
+      sealed.add(Sealed.of(bank, header, inPages(roster), pages, patch));
     }
     return sealed;
   }
 
-  private List<byte[]> pages(int bank, UploadHeader header, Roster roster) {
+  /** Adds the part that mends it to the patch. */
+  private EdgePage spoiled(EdgePage page, double part, List<byte[]> patch) {
+    if (part == 0) return page;
+    int[] start = new int[page.rows() + 1];
+    int[] step = page.step().clone();
+    IntArrayList sent = new IntArrayList();
+    IntArrayList late = new IntArrayList();
+    IntArrayList lateRows = new IntArrayList();
+    for (int row = 0; row < page.rows(); start[++row] = sent.size()) {
+      for (int e = page.start()[row]; e < page.start()[row + 1]; e++) {
+        if (random.nextDouble() < part) {
+          late.add(e);
+          lateRows.add(page.firstRow() + row);
+          step[e]++;
+          if (random.nextBoolean()) continue;
+        }
+        sent.add(e);
+      }
+    }
+    int[] places = late.toIntArray();
+    int[] targets = Tables.select(page.target(), places);
+    patch.add(
+        new Patch(lateRows.toIntArray(), targets, Tables.select(page.step(), places)).encode());
+    places = sent.toIntArray();
+    return new EdgePage(
+        page.firstRow(), start, Tables.select(page.target(), places), Tables.select(step, places));
+  }
+
+  private List<byte[]> pages(
+      int bank, UploadHeader header, Roster roster, UnaryOperator<EdgePage> asSent) {
     int[] ghostStarts = header.ghostStarts();
     return IntStream.range(0, EdgePage.count(ROWS[bank]))
         .mapToObj(page -> page(bank, page * EdgePage.ROWS, ghostStarts))
+        .map(asSent)
         .map(page -> page.encode(roster.blockStarts(), ghostStarts[BANKS]))
         .toList();
   }

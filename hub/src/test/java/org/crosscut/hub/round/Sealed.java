@@ -6,15 +6,22 @@ import java.util.stream.Stream;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.protocol.wire.UploadTerms;
 
 /** An upload of round 1 as it crosses the link. */
 record Sealed(byte[] index, List<byte[]> parts) {
   static Sealed of(int bank, UploadHeader header, List<byte[]> roster, List<byte[]> pages) {
-    List<byte[]> bodies = Stream.concat(roster.stream(), pages.stream()).toList();
+    return of(bank, header, roster, pages, List.of());
+  }
+
+  static Sealed of(
+      int bank, UploadHeader header, List<byte[]> roster, List<byte[]> pages, List<byte[]> patch) {
+    List<byte[]> bodies = Stream.of(roster, pages, patch).flatMap(List::stream).toList();
     byte[] entries = Packed.join(bodies.stream().map(Upload::entry).toArray(byte[][]::new));
     long cut = header.peers().get(bank).cut();
     return new Sealed(
-        Upload.index(1, bank, header, entries),
+        Upload.index(
+            1, bank, header, entries, new UploadTerms(UploadTerms.Pages.WHOLE, patch.size())),
         IntStream.range(0, bodies.size())
             .mapToObj(number -> Upload.part(1, bank, cut, number, bodies.get(number)))
             .toList());

@@ -34,6 +34,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Patch;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
@@ -53,12 +54,13 @@ class SolvingTest {
   private static final Roster ROSTER = new Roster(1, new int[ROWS], new int[1][0]);
   private static final int SAMPLE = 4;
   private static final int OTHER = 5;
+  private static final UploadTerms PATCHED = new UploadTerms(UploadTerms.Pages.WHOLE, 1);
 
   private final Map<String, CompletableFuture<byte[]>> mail = new ConcurrentHashMap<>();
   private final Map<Integer, Rank> ranks = new ConcurrentHashMap<>();
   private final byte[] roster = RosterPage.encode(ROSTER, ROSTER.rows(), ROWS, 0, ROWS);
   private final List<String> stages = new CopyOnWriteArrayList<>();
-  private final CompletableFuture<Boolean> solving = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> merging = new CompletableFuture<>();
   private final Courier courier = new Mailbox();
 
   private record Rank(LastingTeam team, Solving solving) {}
@@ -112,17 +114,17 @@ class SolvingTest {
     byte[] page = sendPage(OTHER);
     courier.send(1, Upload.resentTopic(1, 2), courier.receive(0, Upload.partTopic(1)));
     sendPage(SAMPLE);
-    sendIndex(Upload.TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, List.of(), false));
+    sendIndex(Upload.TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, 0));
     assertEquals(entries(OTHER), solve());
     assertEquals(entries(OTHER), solve());
     assertEquals(1, Collections.frequency(stages, "components"));
   }
 
   @Test
-  void aMendedSampleIsSolvedOnceWhileItIsMeasured() {
+  void aMendedSampleIsMergedOnceWhileItIsMeasured() {
     byte[] page = sendPage(SAMPLE);
     sendIndex(Upload.TOPIC, page, Double.NaN, mended(9, true));
-    var _ = solving.thenRun(() -> sendIndex(Upload.FINAL_TOPIC, page, 0.3, mended(9, false)));
+    var _ = merging.thenRun(() -> sendIndex(Upload.FINAL_TOPIC, page, 0.3, mended(9, false)));
     assertEquals(entries(SAMPLE) + 2, solve());
     assertEquals(1, Collections.frequency(stages, "merge"));
     assertEquals(1, Collections.frequency(stages, "components"));
@@ -133,8 +135,7 @@ class SolvingTest {
     byte[] page = sendPage(OTHER);
     courier.send(1, Upload.resentTopic(1, 2), courier.receive(0, Upload.partTopic(1)));
     sendIndex(Upload.TOPIC, sendPage(SAMPLE), Double.NaN, mended(9, true));
-    sendIndex(
-        Upload.FINAL_TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, List.of(), false));
+    sendIndex(Upload.FINAL_TOPIC, page, 0.3, new UploadTerms(UploadTerms.Pages.RESENT, 0));
     assertEquals(entries(OTHER), solve());
     Upload passed = Upload.open(courier.receive(0, Upload.FINAL_TOPIC), 1, 0);
     ByteArrayOutputStream audit = new ByteArrayOutputStream();
@@ -148,6 +149,7 @@ class SolvingTest {
     sendIndex(Upload.TOPIC, page, 0.3, mended(9, true));
     sendIndex(Upload.FINAL_TOPIC, page, 0.6, mended(9, false));
     assertThrows(Refusal.class, this::solve);
+    assertEquals(0, Collections.frequency(stages, "components"));
     sendIndex(Upload.FINAL_TOPIC, page, 0.3, mended(9, true));
     assertThrows(FormatException.class, this::solve);
     sendIndex(Upload.FINAL_TOPIC, page, 0.3, UploadTerms.PLAIN);
@@ -155,9 +157,44 @@ class SolvingTest {
   }
 
   @Test
-  void aMendOfAPairThatWasNotSentFails() {
-    sendIndex(Upload.TOPIC, sendPage(SAMPLE), 0.3, mended(30, false));
+  void aPatchIsAppliedWithoutAnotherMergeAndTheAuditHasIt() throws IOException {
+    byte[] page = sendPage(SAMPLE);
+    byte[] patch = sendPatch(9, 30);
+    var _ = merging.thenRun(() -> sendIndex(Upload.TOPIC, page, 0.3, PATCHED, patch));
+    assertEquals(entries(SAMPLE) + 2 + 4, solve());
+    assertEquals(entries(SAMPLE) + 2 + 4, solve());
+    assertEquals(1, Collections.frequency(stages, "merge"));
+    assertEquals(1, Collections.frequency(stages, "components"));
+    Upload passed = Upload.open(courier.receive(0, Upload.TOPIC), 1, 0);
+    ByteArrayOutputStream audit = new ByteArrayOutputStream();
+    AuditGraph.writeCsv(AuditGraph.encode(SPEC, List.of(passed), courier), audit);
+    List<String> lines = audit.toString(StandardCharsets.UTF_8).lines().toList();
+    assertEquals(2 + entries(SAMPLE) / 2, lines.size());
+    assertEquals(
+        List.of("a,7,a,9,2.0", "a,7,a,30,2.0"),
+        lines.stream().filter(line -> line.endsWith(",2.0")).toList());
+  }
+
+  @Test
+  void aLaterAttemptKeepsNoPatchThatItsIndexDoesNotName() {
+    byte[] page = sendPage(SAMPLE);
+    sendIndex(Upload.TOPIC, page, 0.3, PATCHED, sendPatch(30));
+    assertEquals(entries(SAMPLE) + 4, solve());
+    sendIndex(Upload.TOPIC, page, 0.3, PATCHED, sendPatch(9));
+    assertEquals(entries(SAMPLE) + 2, solve());
+    sendIndex(page, 0.3);
+    assertEquals(entries(SAMPLE), solve());
+    sendIndex(Upload.TOPIC, page, 0.3, PATCHED, new byte[1]);
     assertThrows(FormatException.class, this::solve);
+  }
+
+  /** Gives these pairs of row 7 the weight two. */
+  private byte[] sendPatch(int... targets) {
+    int[] rows = IntStream.of(targets).map(_ -> 7).toArray();
+    int[] steps = IntStream.of(targets).map(_ -> WeightCode.STEPS_AN_OCTAVE).toArray();
+    byte[] body = new Patch(rows, targets, steps).encode();
+    courier.send(1, Upload.partTopic(2), Upload.part(1, 0, 1, 2, body));
+    return body;
   }
 
   /** Doubles one weight. */
@@ -165,7 +202,8 @@ class SolvingTest {
     return new UploadTerms(
         UploadTerms.Pages.WHOLE,
         List.of(new UploadTerms.Mend(7, target, WeightCode.STEPS_AN_OCTAVE)),
-        isProvisional);
+        isProvisional,
+        0);
   }
 
   @Test
@@ -205,7 +243,7 @@ class SolvingTest {
 
   private void reach(String stage) {
     stages.add(stage);
-    if (stage.equals("components")) solving.complete(true);
+    if (stage.equals("merge")) merging.complete(true);
   }
 
   private static int entries(int reach) {
@@ -230,9 +268,11 @@ class SolvingTest {
     sendIndex(Upload.TOPIC, page, error, UploadTerms.PLAIN);
   }
 
-  private void sendIndex(String topic, byte[] page, double error, UploadTerms terms) {
+  private void sendIndex(
+      String topic, byte[] page, double error, UploadTerms terms, byte[]... patch) {
     UploadHeader header = new UploadHeader(ROWS, PEERS, Map.of(UploadHeader.MEASURED, error));
     byte[] entries = Packed.join(Upload.entry(roster), Upload.entry(page));
+    for (byte[] part : patch) entries = Packed.join(entries, Upload.entry(part));
     courier.send(1, topic, Upload.index(1, 0, header, entries, terms));
     courier.send(1, EarlierLabels.TOPIC, EarlierLabels.encodeRound(Lineage.NO_ROUND));
   }

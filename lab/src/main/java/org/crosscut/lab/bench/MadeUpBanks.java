@@ -3,7 +3,6 @@ package org.crosscut.lab.bench;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -155,7 +154,7 @@ final class MadeUpBanks implements Courier {
       throw new Aborted("interrupted", e);
     }
     UploadHeader header = sample.header(bank, Map.of(UploadHeader.MEASURED, 0.0));
-    UploadTerms terms = new UploadTerms(UploadTerms.Pages.LAYERED, List.of(), false);
+    UploadTerms terms = new UploadTerms(UploadTerms.Pages.LAYERED, 0);
     return Upload.index(ROUND, bank, header, Packed.join(entries[bank]), terms);
   }
 

@@ -3,7 +3,6 @@ package org.crosscut.lab.inprocess;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.ByteArrayOutputStream;
@@ -11,7 +10,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
@@ -25,6 +24,7 @@ import org.crosscut.node.inprocess.Switchboard;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.protocol.wire.UploadTerms;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +62,7 @@ class EarlyUploadTest extends Rounds {
 
   /** The limit is set just under a sample's error. In so small a share not every fault is local. */
   @Test
-  void aMendedSampleIsNotSentAgain() throws IOException {
+  void aPatchedSampleIsNotSentAgain() throws IOException {
     Dataset data = new Payments(100_000, 850_000, K, 1).banks(1).build();
     List<Snapshot> snapshots = snapshots(data, true);
     for (int seed = 1; seed <= 8; seed++) {
@@ -81,20 +81,37 @@ class EarlyUploadTest extends Rounds {
       assertArrayEquals(measuredFirst, merged(spec, snapshots, links));
       assertFalse(Arrays.equals(unmended, measuredFirst));
       Upload passed = indexes(links).getLast();
-      if (!passed.terms().mends().isEmpty()) {
-        assertTrue(indexes(links).getFirst().terms().isProvisional());
+      if (passed.terms().patches() > 0) {
+        assertEquals(UploadTerms.Pages.LAYERED, passed.terms().pages());
         assertEquals(
             passed.parts() + 1, links.messages().stream().filter(Rounds::isUpload).count());
+        Switchboard older = new Switchboard();
+        assertArrayEquals(measuredFirst, merged(atLevel(Levels.GUARDS, spec), snapshots, older));
+        assertEquals(UploadTerms.Pages.RESENT, indexes(older).getLast().terms().pages());
         return;
       }
     }
-    fail("no sample was mended");
+    fail("no sample was patched");
+  }
+
+  private static RoundSpec atLevel(int level, RoundSpec spec) {
+    return new RoundSpec(
+        spec.round(),
+        spec.k(),
+        spec.epsilon(),
+        spec.seed(),
+        spec.method(),
+        1,
+        spec.banks(),
+        spec.numbers(),
+        spec.audit(),
+        spec.weights(),
+        level);
   }
 
   private static List<Upload> indexes(Switchboard links) {
-    return Stream.of(Upload.TOPIC, Upload.FINAL_TOPIC)
-        .flatMap(
-            topic -> links.messages().stream().filter(message -> message.topic().equals(topic)))
+    return links.messages().stream()
+        .filter(message -> message.topic().equals(Upload.TOPIC))
         .map(message -> Upload.open(message.body(), 1, 0))
         .toList();
   }

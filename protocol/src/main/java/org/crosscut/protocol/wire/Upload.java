@@ -15,10 +15,10 @@ import org.crosscut.protocol.Courier;
 
 /**
  * The index of one bank's sparsifier, which vouches for its parts. The first parts are {@link
- * RosterPage}s, and the rest are the {@link EdgePage}s in order.
+ * RosterPage}s, the next are the {@link EdgePage}s in order, and the last may be a {@link Patch}.
  *
  * <pre>
- * Index    = Envelope("upload", 4, Stamp contents:bytes {@link UploadHeader Errors}
+ * Index    = Envelope("upload", 4 or 5, Stamp contents:bytes {@link UploadHeader Errors}
  *                     {@link UploadTerms Terms})
  * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
  * Part     = Envelope("upload-part", 2, false:bool round:varint bank:varint cut:varint
@@ -46,7 +46,8 @@ public final class Upload {
   public static final String FINAL_TOPIC = "upload-final";
 
   private static final int MOST_LAYERS = 4;
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
+  private static final int UNPATCHED_VERSION = 4;
   private static final int PART_VERSION = 2;
 
   private static final String PART = "upload-part";
@@ -83,7 +84,10 @@ public final class Upload {
     this.header = UploadHeader.read(in).withErrorsFrom(version == 1 ? in : rest);
     if (version == 2) rest.readBoolean();
     this.layers = version == 3 ? rest.readVarInt() : 1;
-    this.terms = version > 3 ? UploadTerms.read(rest, header.vertices()) : UploadTerms.PLAIN;
+    this.terms =
+        version > 3
+            ? UploadTerms.read(rest, header.vertices(), version > UNPATCHED_VERSION)
+            : UploadTerms.PLAIN;
     if (layers < 1 || layers > MOST_LAYERS) {
       throw new FormatException("expected 1 to %d layers, found %d".formatted(MOST_LAYERS, layers));
     }
@@ -120,7 +124,8 @@ public final class Upload {
     byte[] contents = fields.writeRaw(entries, 0, entries.length).toArray();
     Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     ByteWriter out = UploadHeader.writeErrors(header.errors(), stamp.write().writeBytes(contents));
-    return Envelope.seal(TOPIC, VERSION, terms.writeTo(out).toArray());
+    int version = terms.patches() == 0 ? UNPATCHED_VERSION : VERSION;
+    return Envelope.seal(TOPIC, version, terms.writeTo(out).toArray());
   }
 
   /** Seals a part. */
@@ -186,7 +191,12 @@ public final class Upload {
 
   /** The number of the first part that is an {@link EdgePage}. */
   public int rosterPages() {
-    return parts() - partsAPage() * EdgePage.count(header.vertices());
+    return firstPatch() - partsAPage() * EdgePage.count(header.vertices());
+  }
+
+  /** The number of the first part after the pages. */
+  public int firstPatch() {
+    return parts() - terms.patches();
   }
 
   public int partsAPage() {

@@ -63,6 +63,11 @@ public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> e
     return new EdgeLayers(index, vertices, ghostStarts()[peers.size()]);
   }
 
+  /** Reads a part of this bank's patch. */
+  public Patch patch(byte[] body) {
+    return Patch.decode(body, vertices, ghostStarts()[peers.size()]);
+  }
+
   /** As it travels first. */
   public UploadHeader withoutErrors() {
     return new UploadHeader(vertices, peers, Map.of());

@@ -11,17 +11,21 @@ import org.crosscut.base.codec.WeightCode;
  * How the sample that an {@link Upload} stands for follows from its parts.
  *
  * <pre>
- * Terms = pages:u8 isProvisional:bool count:varint Mend{count}
+ * Terms = pages:u8 isProvisional:bool count:varint Mend{count} patches:varint?
  * Mend  = row:varint target:varint step:varint        the step counts from the lowest
  * </pre>
  *
- * @param mends the weights that a repair has changed since the pages left
+ * <p>Only banks of release 0.6 send mends or provisional indexes. An index has {@code patches} from
+ * version 5, which is written only if there are any.
+ *
+ * @param mends the weights that a repair has changed since the pages left, in the order of a patch
  * @param isProvisional whether the sample is still being measured. Another index then follows on
  *     {@link Upload#FINAL_TOPIC}, and may name another sample.
+ * @param patches how many of the last parts are a {@link Patch}
  */
-public record UploadTerms(Pages pages, List<Mend> mends, boolean isProvisional) {
+public record UploadTerms(Pages pages, List<Mend> mends, boolean isProvisional, int patches) {
   /** For a sample that was sent once, whole, and has passed. */
-  public static final UploadTerms PLAIN = new UploadTerms(Pages.WHOLE, List.of(), false);
+  public static final UploadTerms PLAIN = new UploadTerms(Pages.WHOLE, 0);
 
   /** How the pages were sent. */
   public enum Pages {
@@ -35,6 +39,24 @@ public record UploadTerms(Pages pages, List<Mend> mends, boolean isProvisional) 
   /** The new weight of an edge between a row and a later one, as a step of {@link WeightCode}. */
   public record Mend(int row, int target, int step) {}
 
+  /** For a sample that has passed. */
+  public UploadTerms(Pages pages, int patches) {
+    this(pages, List.of(), false, patches);
+  }
+
+  /** Whether the sample is not just that of the pages. */
+  public boolean isPatched() {
+    return patches > 0 || !mends.isEmpty();
+  }
+
+  /** The mends. */
+  public Patch mended() {
+    return new Patch(
+        mends.stream().mapToInt(Mend::row).toArray(),
+        mends.stream().mapToInt(Mend::target).toArray(),
+        mends.stream().mapToInt(Mend::step).toArray());
+  }
+
   ByteWriter writeTo(ByteWriter out) {
     out.writeByte(List.of(Pages.values()).indexOf(pages))
         .writeBoolean(isProvisional)
@@ -44,11 +66,11 @@ public record UploadTerms(Pages pages, List<Mend> mends, boolean isProvisional) 
           .writeVarInt(mend.target)
           .writeVarInt(mend.step - WeightCode.MIN_STEP);
     }
-    return out;
+    return patches == 0 ? out : out.writeVarInt(patches);
   }
 
   /** Of a bank with so many rows. */
-  static UploadTerms read(ByteReader in, int rows) {
+  static UploadTerms read(ByteReader in, int rows, boolean hasPatches) {
     int pages = in.readByte();
     if (pages >= Pages.values().length) {
       throw new FormatException("no way of sending pages has the number " + pages);
@@ -66,6 +88,7 @@ public record UploadTerms(Pages pages, List<Mend> mends, boolean isProvisional) 
       }
       mends.add(mend);
     }
-    return new UploadTerms(Pages.values()[pages], mends, isProvisional);
+    return new UploadTerms(
+        Pages.values()[pages], mends, isProvisional, hasPatches ? in.readVarInt() : 0);
   }
 }

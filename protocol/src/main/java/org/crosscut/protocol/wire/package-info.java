@@ -8,8 +8,9 @@
  *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank, first as support.
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.RosterPage}s and {@link org.crosscut.protocol.wire.EdgePage}s,
- *       in {@link org.crosscut.protocol.wire.EdgeLayers}, and its {@link
- *       org.crosscut.protocol.wire.UploadTerms}: bank to hub.
+ *       in {@link org.crosscut.protocol.wire.EdgeLayers}, a {@link
+ *       org.crosscut.protocol.wire.Patch}, and its {@link org.crosscut.protocol.wire.UploadTerms}:
+ *       bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.EarlierLabels} and {@link
  *       org.crosscut.protocol.wire.EarlierRings}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment}: hub to bank.

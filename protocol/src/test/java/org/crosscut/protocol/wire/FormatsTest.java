@@ -9,7 +9,9 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -64,6 +66,38 @@ class FormatsTest {
       assertTruncationRefused(first, bytes -> layers.decode(List.of(bytes, rest), _ -> {}));
       assertTruncationRefused(rest, bytes -> layers.decode(List.of(first, bytes), _ -> {}));
     });
+  }
+
+  @Test
+  void aPatchAddsPairsAndReplacesWeights() {
+    forEachSeed(random -> {
+      int rows = 1 + random.nextInt(60);
+      int targets = rows + random.nextInt(40);
+      EdgePage page = page(random, 0, rows, targets);
+      SortedMap<Integer, Integer> changes = steps(page(random, 0, rows, targets), targets);
+      byte[] coded =
+          new Patch(
+                  changes.keySet().stream().mapToInt(pair -> pair / targets).toArray(),
+                  changes.keySet().stream().mapToInt(pair -> pair % targets).toArray(),
+                  changes.values().stream().mapToInt(step -> step).toArray())
+              .encode();
+      SortedMap<Integer, Integer> expected = steps(page, targets);
+      expected.putAll(changes);
+      EdgePage patched = Patch.decode(coded, rows, targets).applyTo(page);
+      assertEquals(expected, steps(patched, targets));
+      assertEquals(expected.size(), patched.target().length);
+      assertTruncationRefused(coded, bytes -> Patch.decode(bytes, rows, targets));
+    });
+  }
+
+  private static SortedMap<Integer, Integer> steps(EdgePage page, int targets) {
+    SortedMap<Integer, Integer> steps = new TreeMap<>();
+    for (int row = 0; row < page.rows(); row++) {
+      for (int e = page.start()[row]; e < page.start()[row + 1]; e++) {
+        steps.put(row * targets + page.target()[e], page.step()[e]);
+      }
+    }
+    return steps;
   }
 
   private static EdgePage pairs(EdgePage page, IntPredicate isTaken) {

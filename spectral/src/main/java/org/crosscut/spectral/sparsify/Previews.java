@@ -5,7 +5,7 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.pairs.Pairs;
 
 /**
- * Is shown a first sample as it takes shape, if it is likely to pass as it is or once mended. All
+ * Is shown a first sample as it takes shape, if it is likely to pass as it is or once patched. All
  * ranks make each call.
  */
 public interface Previews {
@@ -15,15 +15,16 @@ public interface Previews {
   default void drawn(List<Pairs> files) {}
 
   /**
-   * The sample before it is measured, which is the result if that has no {@link Sample#repairs}.
+   * The sample before it is measured, which is the result unless that is {@link #patched} or {@link
+   * Sample#redrawn}.
    *
    * @param added have just those of its pairs that were not shown as drawn
    */
   default void fitted(Pairs kept, List<Pairs> added) {}
 
   /**
-   * The first repair only gives these few edges between own accounts new weights, and is yet to be
-   * measured. Each has its lower end first.
+   * The fitted sample has passed once these edges were added to it, or given these weights. Each is
+   * there once, with its lower end first. It is called at most once.
    */
-  default void mended(EdgeList edges) {}
+  default void patched(EdgeList edges) {}
 }

@@ -11,8 +11,9 @@ import org.crosscut.graph.pairs.Pairs;
  * @param boundedEdges the boundary pairs, kept or not, that were sampled on the strength of a
  *     peer's resistance class. The measurement takes that class on trust.
  * @param repairs how many samples were measured and rejected before this one
+ * @param redrawn whether it is another than the one that {@link Previews} were shown and patched
  */
-public record Sample(Pairs kept, double error, long boundedEdges, int repairs)
+public record Sample(Pairs kept, double error, long boundedEdges, int repairs, boolean redrawn)
     implements AutoCloseable {
   @Override
   public void close() {

@@ -90,6 +90,7 @@ public final class Sparsifier {
       try {
         progress.stage("measure");
         shown.fitted(kept, draw.added());
+        Optional<Mend> mend = Optional.empty();
         for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
           Measurement measurement =
               new Measurement(
@@ -98,12 +99,13 @@ public final class Sparsifier {
                   remoteness,
                   Hashing.mix(seed, -1, repairs));
           if (measurement.passed()) {
-            return new Sample(kept, measurement.error(), boundedEdges, repairs);
+            mend.map(Mend::edges).ifPresent(shown::patched);
+            return new Sample(
+                kept, measurement.error(), boundedEdges, repairs, repairs > 0 && mend.isEmpty());
           }
-          Optional<Mend> mend =
+          mend =
               repairs == 0 && remoteness.isLargeAndPlain() ? measurement.mend() : Optional.empty();
           if (mend.isPresent()) {
-            shown.mended(mend.get().edges());
             kept = mend.get().applyTo(kept);
           } else {
             draw.repair(kept, measurement.raises(repairs)::of);

@@ -16,8 +16,8 @@ public final class Sparsifying {
   private static final int FINE_BYTES_AN_ACCOUNT = 38;
 
   /**
-   * A sample of so many edges takes seconds to send, and so leaves as it is made. A repair that is
-   * more than a mend then doubles its bytes. Tests lower this by the system property.
+   * A sample of so many edges takes seconds to send, and so leaves as it is made. A sample that is
+   * drawn again then doubles its bytes. Tests lower this by the system property.
    */
   private static final int LONG_UPLOAD_EDGES = 1 << 24;
 

@@ -4,7 +4,9 @@ import static org.crosscut.protocol.wire.UploadTerms.Pages.LAYERED;
 import static org.crosscut.protocol.wire.UploadTerms.Pages.RESENT;
 import static org.crosscut.protocol.wire.UploadTerms.Pages.WHOLE;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +16,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.base.Levels;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -21,10 +24,12 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Tables;
 import org.crosscut.graph.pairs.Pairs;
 import org.crosscut.graph.pairs.Tile;
 import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Patch;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadTerms;
@@ -36,18 +41,16 @@ import org.crosscut.spectral.sparsify.Sample;
  * measurement the index. Each part is sent by one rank.
  *
  * <p>A long upload leaves as its {@link Previews} are made. The pairs between own accounts fill the
- * link while the sample is completed and fitted, and the rest does while it is measured.
+ * link while the sample is completed and fitted, and the rest does while it is measured. A repair
+ * then follows as a {@link Patch}.
  */
 final class Uploading implements Previews {
   private final Post post;
   private final RowMap map;
   private final LongPredicate leavesEarly;
 
-  /** How many were sent. Before the last, that is the number of repairs that the hub knows of. */
-  private int indexes;
-
   private boolean hasLeft;
-  private List<UploadTerms.Mend> mends = List.of();
+  private EdgeList patch = new EdgeList();
 
   /** The numbers and entries of the parts that this rank has sent of the latest sample. */
   private final List<byte[]> sent = new ArrayList<>();
@@ -99,21 +102,15 @@ final class Uploading implements Previews {
   }
 
   @Override
-  public void mended(EdgeList edges) {
-    if (!hasLeft) return;
-    mends =
-        IntStream.range(0, edges.size())
-            .mapToObj(i ->
-                new UploadTerms.Mend(
-                    edges.from()[i], edges.to()[i], WeightCode.step(edges.weight()[i])))
-            .toList();
-    sendIndex(Map.of(), new UploadTerms(LAYERED, mends, true));
+  public void patched(EdgeList edges) {
+    patch = edges;
   }
 
   /** Sends what the hub still lacks of a sample that has passed. Collective. */
   void finish(Sample sample) {
-    if (hasLeft && sample.repairs() == indexes) {
-      sendIndex(errors(sample), new UploadTerms(LAYERED, mends, false));
+    boolean hubCanPatch = post.spec().level() >= Levels.FOURTH;
+    if (hasLeft && !sample.redrawn() && (hubCanPatch || patch.size() == 0)) {
+      sendIndex(errors(sample), new UploadTerms(LAYERED, sendPatch()));
       return;
     }
     sent.clear();
@@ -122,7 +119,30 @@ final class Uploading implements Previews {
     for (Pages all = pages(List.of(new Pages.Source(sample.kept(), Tile.ONCE))); all.hasMore(); ) {
       sendNext(all, 0, topic, page -> page.encode(map.blockStarts(), map.seats()));
     }
-    sendIndex(errors(sample), new UploadTerms(hasLeft ? RESENT : WHOLE, List.of(), false));
+    sendIndex(errors(sample), new UploadTerms(hasLeft ? RESENT : WHOLE, 0));
+  }
+
+  /** The ranks take turns. Returns the number of parts. */
+  private int sendPatch() {
+    int count = Math.ceilDiv(patch.size(), Patch.MOST_PAIRS);
+    Patch seated = seatedPatch();
+    for (int i = post.team().rank(); i < count; i += post.team().size()) {
+      int from = i * Patch.MOST_PAIRS;
+      Patch part = seated.slice(from, Math.min(seated.size(), from + Patch.MOST_PAIRS));
+      sent.add(send(Upload::partTopic, parts(2) + i, part.encode()));
+    }
+    return count;
+  }
+
+  private Patch seatedPatch() {
+    int[] row = Arrays.copyOf(patch.from(), patch.size());
+    int[] seat = Arrays.stream(patch.to(), 0, row.length).map(map::seatOf).toArray();
+    int[] order = IntStream.range(0, row.length).toArray();
+    IntArrays.radixSortIndirect(order, row, seat, false);
+    return new Patch(
+        Tables.select(row, order),
+        Tables.select(seat, order),
+        Arrays.stream(order).map(i -> WeightCode.step(patch.weight()[i])).toArray());
   }
 
   private static List<Pages.Source> inner(List<Pairs> files) {
@@ -145,19 +165,21 @@ final class Uploading implements Previews {
   private void sendNext(
       Pages pages, int layer, IntFunction<String> topic, Function<EdgePage, byte[]> coder) {
     sent.addAll(
-        pages.mapNext(page -> {
-          byte[] body = coder.apply(page);
-          int number = parts(layer) + page.firstRow() / EdgePage.ROWS;
-          sendPart(post, topic.apply(number), number, body);
-          return new ByteWriter().writeVarInt(number).writeBytes(Upload.entry(body)).toArray();
-        }));
+        pages.mapNext(page ->
+            send(topic, parts(layer) + page.firstRow() / EdgePage.ROWS, coder.apply(page))));
+  }
+
+  /** Returns what {@link #sent} keeps of it. */
+  private byte[] send(IntFunction<String> topic, int number, byte[] body) {
+    sendPart(post, topic.apply(number), number, body);
+    return new ByteWriter().writeVarInt(number).writeBytes(Upload.entry(body)).toArray();
   }
 
   private void sendIndex(Map<String, Double> errors, UploadTerms terms) {
     byte[][] sentByRank = Collectives.gather(post.team(), Packed.join(sent.toArray(byte[][]::new)));
-    int parts = parts(terms.pages() == LAYERED ? 2 : 1);
+    int parts = parts(terms.pages() == LAYERED ? 2 : 1) + terms.patches();
     post.tellHub(
-        indexes++ == 0 ? Upload.TOPIC : Upload.FINAL_TOPIC,
+        Upload.TOPIC,
         () ->
             Upload.index(
                 post.spec().round(),

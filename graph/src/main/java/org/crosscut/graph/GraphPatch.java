@@ -1,0 +1,187 @@
+package org.crosscut.graph;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Pool;
+import org.crosscut.base.codec.FormatException;
+
+/**
+ * New entries and new weights for a graph that a {@link GraphWriter} has made. Only the pages that
+ * they touch are made again, and the others' targets are renumbered if the halo grows.
+ *
+ * <pre>
+ * Change = rowInPage:12 neighbour:31 entryCode:12
+ * </pre>
+ */
+public final class GraphPatch {
+  private static final int ROW_SHIFT = EntryCode.BITS + Integer.SIZE - 1;
+  private static final int CODE_MASK = (1 << EntryCode.BITS) - 1;
+
+  private final Graph graph;
+  private final Entries.InColumns old;
+
+  /** By page. */
+  private final LongArrayList[] changes;
+
+  private final IntArrayList neighbours = new IntArrayList();
+
+  /** One thread's copy of a page, which grows in place. */
+  private static final class Page {
+    final Column.Coder coder = new Column.Coder();
+    int[] target = new int[0];
+    int[] code = new int[0];
+  }
+
+  public GraphPatch(Graph graph) {
+    this.graph = graph;
+    this.old = graph.columns();
+    this.changes = new LongArrayList[old.isCoded().length];
+    Arrays.setAll(changes, _ -> new LongArrayList());
+  }
+
+  /**
+   * Gives an owned vertex's entry this step, in place of the one from the same bank, if any. The
+   * caller keeps the graph symmetric.
+   *
+   * @param vertex a global id, as is the neighbour
+   * @param code an {@link EntryCode} of one step
+   */
+  public void set(int vertex, int neighbour, int code) {
+    int row = vertex - graph.first();
+    changes[row / Graph.PAGE_ROWS].add(
+        (long) (row % Graph.PAGE_ROWS) << ROW_SHIFT | (long) neighbour << EntryCode.BITS | code);
+    neighbours.add(neighbour);
+  }
+
+  /**
+   * The patched graph, which takes the other's place: that cannot be read afterwards. Owned slots
+   * stay, and the halo's may move. Collective.
+   */
+  public Graph apply() {
+    Halo halo = graph.halo().with(neighbours.toIntArray());
+    Shift shift = new Shift(graph.halo().slotsAfterNewcomers(halo), graph.slots());
+    int pages = changes.length;
+    long touched = (long) neighbours.size() * Graph.PAGE_ROWS;
+    Shelf targets =
+        shift.isNone() ? new Shelf(old.target(), touched) : new Shelf(pages, old.count());
+    Shelf weights = new Shelf(old.weight(), touched);
+    GraphWriter writer = new GraphWriter(graph.team(), graph.partition(), halo, targets, weights);
+    Pool<Page> scratch = new Pool<>(Page::new);
+    Parallel.forEach(
+        pages,
+        index ->
+            scratch.use(page -> {
+              int from = index * Graph.PAGE_ROWS;
+              int to = from + Math.min(Graph.PAGE_ROWS, graph.owned() - from);
+              int[] start = Arrays.copyOfRange(old.start(), from, to + 1);
+              int size = start[to - from] - start[0];
+              boolean isTouched = !changes[index].isEmpty();
+              if (isTouched || !shift.isNone()) {
+                page.target = IntArrays.grow(page.target, size + changes[index].size(), 0);
+                old.target().read(index, page.coder, 0, size, page.target, 0);
+                shift.inPlace(page.target, size);
+                if (isTouched) size = change(index, halo, start, page, weights);
+                targets.put(index, page.coder.write(page.target, 0, size));
+              }
+              writer.count(from, to, start, 0);
+            }));
+    if (!shift.isNone()) old.target().close();
+    return writer.finish();
+  }
+
+  /** Makes a page's changes, from its end backwards, and returns its new size. */
+  private int change(int index, Halo halo, int[] start, Page page, Shelf weights) {
+    long[] keys = changes[index].toLongArray();
+    Arrays.sort(keys);
+    int[] slot = new int[keys.length];
+    Arrays.setAll(slot, i -> (int) (keys[i] >>> EntryCode.BITS) & Integer.MAX_VALUE);
+    halo.toSlotsInPlace(slot, 0, slot.length);
+    int base = start[0];
+    int unmoved = start[start.length - 1] - base;
+    int end = unmoved + keys.length;
+    page.code = IntArrays.grow(page.code, end, 0);
+    old.weight().read(index, page.coder, 0, unmoved, page.code, 0);
+    int[] target = page.target;
+    int[] code = page.code;
+    int[] added = new int[start.length];
+    int free = end;
+    for (int i = keys.length - 1; i >= 0; i--) {
+      int row = (int) (keys[i] >>> ROW_SHIFT);
+      int itsCode = (int) keys[i] & CODE_MASK;
+      requireOnce(keys, i);
+      if (i + 1 < keys.length && (keys[i] ^ keys[i + 1]) >>> EntryCode.BITS == 0) {
+        code[free] = EntryCode.replaced(code[free], itsCode);
+        continue;
+      }
+      int first = start[row] - base;
+      int after = Math.min(unmoved, start[row + 1] - base);
+      while (after > first && halo.place(target[after - 1]) > halo.place(slot[i])) after--;
+      free -= unmoved - after;
+      System.arraycopy(target, after, target, free, unmoved - after);
+      System.arraycopy(code, after, code, free, unmoved - after);
+      boolean isNew = after == first || target[after - 1] != slot[i];
+      unmoved = isNew ? after : after - 1;
+      code[--free] = isNew ? itsCode : EntryCode.replaced(code[unmoved], itsCode);
+      target[free] = slot[i];
+      added[row + 1] += isNew ? 1 : 0;
+    }
+    System.arraycopy(target, free, target, unmoved, end - free);
+    System.arraycopy(code, free, code, unmoved, end - free);
+    for (int row = 1, before = 0; row < start.length; row++) {
+      before += added[row];
+      start[row] += before;
+    }
+    int size = unmoved + end - free;
+    weights.put(index, page.coder.write(code, 0, size));
+    return size;
+  }
+
+  /** An entry has at most one change from each of its two banks. */
+  private static void requireOnce(long[] keys, int i) {
+    for (int j = i + 1; j < keys.length && (keys[i] ^ keys[j]) >>> EntryCode.BITS == 0; j++) {
+      if (((keys[i] ^ keys[j]) & EntryCode.PAID) == 0) {
+        throw new FormatException("a bank has patched one pair twice");
+      }
+    }
+  }
+
+  /** From the old slots to the new: each moves up by the newcomers before it. */
+  private static final class Shift {
+    /** For each newcomer the old slot that follows it, and then a number beyond all. */
+    private final int[] next;
+
+    /** By block of slots, the newcomers before it. Few blocks have one. */
+    private final int[] before;
+
+    private final int blockBits;
+
+    Shift(int[] following, int slots) {
+      this.next = Arrays.copyOf(following, following.length + 1);
+      next[following.length] = Integer.MAX_VALUE;
+      int blocks = Math.clamp(32L * following.length, 1, 1 << 20);
+      this.blockBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots / blocks);
+      this.before = new int[(slots >>> blockBits) + 1];
+      for (int block = 0, count = 0; block < before.length; block++) {
+        while (next[count] <= block << blockBits) count++;
+        before[block] = count;
+      }
+    }
+
+    boolean isNone() {
+      return next.length == 1;
+    }
+
+    void inPlace(int[] slot, int size) {
+      Hoist.arrays(slot, next, before);
+      for (int e = 0; e < size; e++) {
+        int count = before[slot[e] >>> blockBits];
+        while (next[count] <= slot[e]) count++;
+        slot[e] += count;
+      }
+    }
+  }
+}
