@@ -34,7 +34,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 
 | Subject | Pages |
 |---|---|
-| Storage | [The log](log.md), [changing voters](changing-voters.md), [the ledger](ledger.md), [bins, and ids on disk](bins.md), [ids that leave](ids-that-leave.md), [the table of names](table-of-names.md), [old and newer formats](formats.md), [recovery](recovery.md), [old backups, retired keys and small heaps](witness.md), [bad disks](bad-disks.md), [errors](errors.md), [clocks](clocks.md), [voters in 3 GiB](voters.md), [bounding their memory](voter-memory.md), [serving](serving.md) |
+| Storage | [The log](log.md), [changing voters](changing-voters.md), [the ledger](ledger.md), [bins, and ids on disk](bins.md), [ids that leave](ids-that-leave.md), [the table of names](table-of-names.md), [old and newer formats](formats.md), [recovery](recovery.md), [old backups, retired keys and small heaps](witness.md), [senders as witnesses](senders-as-witnesses.md), [bad disks](bad-disks.md), [errors](errors.md), [clocks](clocks.md), [voters in 3 GiB](voters.md), [bounding their memory](voter-memory.md), [serving](serving.md) |
 | Input | [Declared meaning](declared-meaning.md), [loading files](loading-files.md), [the cost of a load](cost-of-a-load.md), [Kafka](kafka.md), [ISO 20022 and parts](messages-and-parts.md) |
 | Steering a round | [Keeping a failure in its site](failure-in-its-site.md), [ending every round](ending-rounds.md), [teams](teams.md), [outliving a leader](outliving-a-leader.md), [refusing without a log](refusing-without-a-log.md), [voters and workers](workers.md) |
 | Links | [The transport](transport.md), [sessions](sessions.md), [many banks](many-banks.md), [full links](full-links.md), [porters](porters.md), [the order of messages](messages.md), [their encoding](encoding.md) |
