@@ -93,3 +93,10 @@ one noisy run each). We did not profile further.
 
 **Limit.** Inverse iteration copies the graph to every worker and shares out the columns. That is
 acceptable only because `textbook` already holds far more in its vectors.
+
+## No fused multiply-add
+
+Without the FMA instruction, Java computes `fma` in `BigDecimal`, and a round on 1,200 accounts was unfinished after 200 s. Using it only where it exists would round differently from rank to rank, and a rank that is replayed on another machine must send the same bytes.
+So the kernels multiply and then add, everywhere. `Siblings` had a `Math.pow`, which may differ between processors too, and now uses `StrictMath`.
+
+**Tests.** `VectorBoxingTest` runs every vector kernel, the banks' too, as on a processor with only SSE2, and allows no `fma` in any module.

@@ -4,8 +4,9 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The two inner loops of the eigensolver and k-means. Each result is one chain of fused
- * multiply-adds in a fixed order.
+ * The two inner loops of the eigensolver and k-means. Each result is one chain of products and
+ * sums in a fixed order. They are never fused: a processor without that instruction would compute
+ * it in {@code BigDecimal}, and using it only where it exists would give ranks unlike results.
  *
  * <p>It works on two vectors of columns at a time. Lanes never mix, so their number changes no
  * result.
@@ -70,8 +71,8 @@ public final class DoubleKernel {
       for (int entry = step.start()[row], end = step.start()[row + 1]; entry < end; entry++) {
         DoubleVector factor = DoubleVector.broadcast(SPECIES, step.entries()[entry]);
         int from = step.target()[entry] * Matrix.FAST_WIDTH + column;
-        left = DoubleVector.fromArray(SPECIES, in, from).fma(factor, left);
-        right = DoubleVector.fromArray(SPECIES, in, from + lanes).fma(factor, right);
+        left = DoubleVector.fromArray(SPECIES, in, from).mul(factor).add(left);
+        right = DoubleVector.fromArray(SPECIES, in, from + lanes).mul(factor).add(right);
       }
       left.mul(step.scale()).sub(DoubleVector.fromArray(SPECIES, out, at)).intoArray(out, at);
       right
@@ -105,14 +106,14 @@ public final class DoubleKernel {
       DoubleVector factor1 = DoubleVector.broadcast(SPECIES, a[entry + rowStride]);
       DoubleVector factor2 = DoubleVector.broadcast(SPECIES, a[entry + 2 * rowStride]);
       DoubleVector factor3 = DoubleVector.broadcast(SPECIES, a[entry + 3 * rowStride]);
-      left0 = factor0.fma(left, left0);
-      right0 = factor0.fma(right, right0);
-      left1 = factor1.fma(left, left1);
-      right1 = factor1.fma(right, right1);
-      left2 = factor2.fma(left, left2);
-      right2 = factor2.fma(right, right2);
-      left3 = factor3.fma(left, left3);
-      right3 = factor3.fma(right, right3);
+      left0 = factor0.mul(left).add(left0);
+      right0 = factor0.mul(right).add(right0);
+      left1 = factor1.mul(left).add(left1);
+      right1 = factor1.mul(right).add(right1);
+      left2 = factor2.mul(left).add(left2);
+      right2 = factor2.mul(right).add(right2);
+      left3 = factor3.mul(left).add(left3);
+      right3 = factor3.mul(right).add(right3);
     }
     left0.intoArray(c, at);
     right0.intoArray(c, at + lanes);
@@ -131,7 +132,7 @@ public final class DoubleKernel {
       double sum = product.c()[row * width + column];
       for (int depth = depthFrom; depth < depthTo; depth++) {
         double factor = product.a()[row * product.rowStride() + depth * product.depthStride()];
-        sum = Math.fma(factor, product.b()[depth * width + column], sum);
+        sum += factor * product.b()[depth * width + column];
       }
       product.c()[row * width + column] = sum;
     }

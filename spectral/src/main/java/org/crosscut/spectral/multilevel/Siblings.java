@@ -110,7 +110,7 @@ final class Siblings {
 
   /** The lower set times their number plus the higher, or -1 if no two are linked. */
   private int closest() {
-    double[] scale = Arrays.stream(volume).map(votes -> Math.pow(votes, -0.75)).toArray();
+    double[] scale = Arrays.stream(volume).map(votes -> StrictMath.pow(votes, -0.75)).toArray();
     int pair = -1;
     double most = 0;
     for (int a = 0; a < scale.length; a++) {

@@ -17,7 +17,7 @@ final class PlainKernel {
       double sum = step.in()[at] * step.diagonal();
       for (int entry = step.start()[row]; entry < step.start()[row + 1]; entry++) {
         double value = step.in()[step.target()[entry] * Matrix.FAST_WIDTH + column];
-        sum = Math.fma(value, step.entries()[entry], sum);
+        sum += value * step.entries()[entry];
       }
       step.out()[at] = sum * step.scale() - step.out()[at];
     }
@@ -29,7 +29,7 @@ final class PlainKernel {
       double sum = product.c()[row * width + column];
       for (int depth = depthFrom; depth < depthTo; depth++) {
         double factor = product.a()[row * product.rowStride() + depth * product.depthStride()];
-        sum = Math.fma(factor, product.b()[depth * width + column], sum);
+        sum += factor * product.b()[depth * width + column];
       }
       product.c()[row * width + column] = sum;
     }

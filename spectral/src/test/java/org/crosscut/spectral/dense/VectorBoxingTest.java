@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.spectral.sparsify.slow.LanesTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Some operations of the Vector API, its casts among them, become instructions only if the JDK's
@@ -23,9 +25,11 @@ class VectorBoxingTest {
   private static final int CALLS_TO_COMPILE = 30_000;
   private static final int CALLS = 1000;
 
-  @Test
-  void noKernelAllocatesWithoutTypeProfiles() throws Exception {
-    Process jvm =
+  /** What a processor lacks, the JDK computes with objects. The second is the plainest x86-64. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-XX:-UseFMA -XX:UseAVX=0 -XX:UseSSE=2"})
+  void noKernelAllocatesWithoutTypeProfiles(String processor) throws Exception {
+    ProcessBuilder command =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-modules=jdk.incubator.vector",
@@ -37,31 +41,41 @@ class VectorBoxingTest {
                 "--class-path",
                 System.getProperty("java.class.path"),
                 VectorBoxingTest.class.getName())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+            .redirectError(ProcessBuilder.Redirect.DISCARD);
+    command.environment().put("JDK_JAVA_OPTIONS", "-XX:+IgnoreUnrecognizedVMOptions " + processor);
+    Process jvm = command.start();
     assertEquals("0 bytes a call", new String(jvm.getInputStream().readAllBytes(), UTF_8));
     assertEquals(0, jvm.waitFor());
   }
 
   @Test
   void thatCoversAllVectorCode() throws IOException {
+    assertEquals(
+        List.of("DoubleKernel.java", "Lanes.java"),
+        sourcesWith("import jdk.incubator.vector."),
+        "call each from this test's main, and then list it here");
+  }
+
+  @Test
+  void nothingNeedsAFusedMultiplyAdd() throws IOException {
+    assertEquals(List.of(), sourcesWith(".fma("), "multiply and add; see DoubleKernel");
+  }
+
+  private static List<String> sourcesWith(String text) throws IOException {
     List<String> users = new ArrayList<>();
     try (Stream<Path> modules = Files.list(Path.of(".."))) {
       for (Path sources :
           modules.map(module -> module.resolve("src/main/java")).filter(Files::exists).toList()) {
         try (Stream<Path> files = Files.walk(sources)) {
           for (Path file : files.filter(Files::isRegularFile).toList()) {
-            if (Files.readString(file).contains("import jdk.incubator.vector.")) {
+            if (Files.readString(file).contains(text)) {
               users.add(String.valueOf(file.getFileName()));
             }
           }
         }
       }
     }
-    assertEquals(
-        List.of("DoubleKernel.java", "Lanes.java"),
-        users.stream().sorted().toList(),
-        "call each from this test's main, and then list it here");
+    return users.stream().sorted().toList();
   }
 
   /** Calls every kernel, and prints what that allocates once they are compiled. */
