@@ -17,3 +17,10 @@ On 1,000 new small graphs this mends 5 of the 23 breaks with chains.
 In twelve, k is too high, and we did not trace those. In the five like cases of tuning, the textbook run counted as scraps on the sample and not on the whole graph. Graphs on which that run is not cheap gain nothing either.
 
 **Tests.** In `RivalDraftsTest`: `longChainsKeepTheTextbooksBound`, `townsThatFitKAreNotGivenUpForChains`, and `longChainsKeepTheTextbooksBoundWithKTooLow`, a known bug.
+
+## The fix was worse than the break
+
+A user who gets one cluster with all communities has a wrong answer, whatever bound it keeps. So the promise changed. With k of 3 or more, a textbook run is no reference if one cluster has over 90% of the accounts with three or more neighbours.
+`Standing.fusesCommunities` is that test, for `verify` on the whole graph and for the hub on its sample. The hub neither takes such a run nor holds its own against it. It still makes both independent runs, for the breaks that they mend elsewhere.
+
+**Tests.** `longChainsKeepEveryBoundAndTheTownsApart` asks for a Rand index of 0.95 where it was 0. The known bug with k too low now passes, since its textbook run is no reference.

@@ -10,6 +10,7 @@ import org.crosscut.base.Method;
 import org.crosscut.graph.Graph;
 import org.crosscut.lab.central.ClusterScores;
 import org.crosscut.spectral.eigen.SpectralClustering;
+import org.crosscut.spectral.refine.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,8 @@ final class Quality {
     admit("regularized", regularized, planted);
     if (isScraps(textbook, wanted.value)) {
       excused.put("textbook", "it spends its clusters on scraps");
+    } else if (Standing.fusesCommunities(graph, textbook, k)) {
+      excused.put("textbook", "it fuses the communities");
     } else {
       admit("textbook", textbook, planted);
       excuseTextbookOnProof(core, wanted.leastShare * wanted.value);

@@ -274,9 +274,20 @@ class RivalDraftsTest {
         Towns.withChains(new Towns(4, 234, 3, 0.35, 1.4).build(44), 5, 150, 0), 4, 44, 1);
   }
 
+  /** The textbook run cuts the chains and fuses the towns, so it is no reference. */
   @Test
-  void longChainsKeepTheTextbooksBound() {
-    assertEveryBound(Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0), 20, 1, 1);
+  void longChainsKeepEveryBoundAndTheTownsApart() {
+    Dataset towns = new Towns(10, 200, 8, 0.1, 0).build(1);
+    Dataset data = Towns.withChains(towns, 5, 800, 0);
+    assertEveryBound(data, 20, 1, 1);
+    try (Rounds rounds = new Rounds(data, folder)) {
+      int[] label = rounds.labels(run(round(rounds, 1, 20), 1));
+      Agreement agreement = new Agreement();
+      for (int account = 0; account < towns.accounts(); account++) {
+        agreement.add(towns.clusterOf().applyAsInt(account), label[account], 1);
+      }
+      assertTrue(agreement.adjustedRandIndex() > 0.95, "" + agreement.adjustedRandIndex());
+    }
   }
 
   /** With k right, the textbook's partition would keep every bound too, and tell nothing. */
@@ -291,8 +302,7 @@ class RivalDraftsTest {
   }
 
   @Test
-  @KnownBug("with long chains and k too low, the textbook run has far lower conductances")
-  void longChainsKeepTheTextbooksBoundWithKTooLow() {
+  void longChainsKeepEveryBoundWithKTooLow() {
     assertEveryBound(Towns.withChains(new Towns(6, 100, 8, 0.2, 0).build(1), 4, 400, 0), 3, 1, 1);
   }
 

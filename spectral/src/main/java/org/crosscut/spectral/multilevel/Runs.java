@@ -31,7 +31,7 @@ import org.crosscut.spectral.tuning.Tuning;
  *
  * <p>If no run finds k communities, the promise also holds the result against two {@link
  * IndependentRuns}. Where those are cheap the hub makes them too, and takes one if none of its own
- * comes near them.
+ * comes near them. A textbook run that fuses the communities is no reference, and is never taken.
  */
 public final class Runs implements AutoCloseable {
   /** The runs that lean in neither way, in each, and in both. */
@@ -83,9 +83,14 @@ public final class Runs implements AutoCloseable {
       if (others.isEmpty()) {
         return all.solution(safest);
       }
+      int own = all.runs.size();
       all.add(Multilevel.tested(graph, survey, islands, k, others.get().regularized()), k);
-      all.add(Multilevel.tested(graph, survey, islands, k, others.get().textbook()), k);
-      return all.solution(all.heldAgainstIndependent(safest));
+      int[] textbook = others.get().textbook();
+      if (!Standing.fusesCommunities(graph, textbook, k)
+          && !Standing.measure(graph, textbook, k).isScraps(all.runs.get(own).standing.grain())) {
+        all.add(Multilevel.tested(graph, survey, islands, k, textbook), k);
+      }
+      return all.solution(all.heldAgainstIndependent(safest, own));
     }
   }
 
@@ -136,16 +141,13 @@ public final class Runs implements AutoCloseable {
   }
 
   /**
-   * The last two runs are the regularized one and the textbook's. The choice gives way only to a
-   * run that is safe against every bound, and to one of the method's own if any is.
+   * After so many of the method's own runs come the regularized one, and the textbook's if that is
+   * a reference. The choice gives way only to a run that is safe against every bound, and to one of
+   * the method's own if any is.
    */
-  private Run heldAgainstIndependent(Run chosen) {
-    List<Run> own = runs.subList(0, runs.size() - 2);
-    double grain = runs.get(own.size()).standing.grain();
-    List<Run> references =
-        runs.getLast().standing.isScraps(grain) ? runs.subList(0, runs.size() - 1) : runs;
-    Bar bar = new Bar(bar(references).ranks(), grain);
-    return Stream.of(chosen, nearest(own, bar), nearest(references, bar))
+  private Run heldAgainstIndependent(Run chosen, int own) {
+    Bar bar = new Bar(bar(runs).ranks(), runs.get(own).standing.grain());
+    return Stream.of(chosen, nearest(runs.subList(0, own), bar), nearest(runs, bar))
         .filter(run -> bar.strain(run.standing) <= SAFE_STRAIN)
         .findFirst()
         .orElse(chosen);

@@ -3,6 +3,7 @@ package org.crosscut.spectral.refine;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.pass.Vertices;
 
 /**
  * A partition into k clusters, in the terms of the Quality promise.
@@ -16,6 +17,11 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
   // As the promise defines scraps.
   private static final int TINY = 5;
   private static final double GRAIN_WITH_GIANT = 0.8;
+
+  // As it defines fusing.
+  private static final int FEWEST_NEIGHBOURS = 3;
+  private static final int FEWEST_CLUSTERS = 3;
+  private static final double FUSED_SHARE = 0.9;
 
   /**
    * Collective. Vertices whose label is not from 0 to k - 1 are left out.
@@ -51,6 +57,17 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
     boolean hasGiant = largest > Math.max(0.5, 1.5 / size.length) * all;
     return (size[0] < TINY && largest >= TINY)
         || (hasGiant && nats / StrictMath.log(2) < GRAIN_WITH_GIANT * wantedGrain);
+  }
+
+  /**
+   * Whether a textbook run is no reference for another cause: one cluster has nearly all accounts
+   * that lie in no chain, so the others tell nothing of the communities. Collective.
+   */
+  public static boolean fusesCommunities(Graph graph, int[] label, int k) {
+    double[] linked =
+        Vertices.sizes(graph, label, k, v -> graph.length(v) >= FEWEST_NEIGHBOURS ? 1 : 0);
+    return k >= FEWEST_CLUSTERS
+        && Arrays.stream(linked).max().orElseThrow() > FUSED_SHARE * Arrays.stream(linked).sum();
   }
 
   private static double[] conductances(ClusterTotals totals) {
