@@ -57,3 +57,12 @@ So on this graph the promise cannot be kept. Such graphs are a narrow band: in m
 
 **Test.** `RivalDraftsTest`: `withKTooHighTheHubTakesAPartitionThatKeepsEveryBound` with seeds 3, 6, 7 and 11, `closeTownsAtTheirHomeBankStayApartAmongMoreNoise`, now at the promised 0.95,
 and `spareLabelsGoToPiecesWherePairsWouldBreakABound`. Three tests there show what is open.
+
+## Small clusters were held to what a half keeps
+
+300 exact triangles with 89% of their money were all called noise, and so were 1,768 of 2,000 clusters at a Rand index of 0.89. Each was held to the best *bisection* of a random graph, though noise keeps far less in many small parts.
+
+The warning now uses the first-moment bound. A set with a share p of the votes, which keeps a share r of its own, is beyond chance if (d / 2) KL(r ‖ p) > log(1 / p), where d is the effective degree. For a half that gives 1.67 / √d, against Parisi's 1.53 / √d.
+At k = 2,000 and d = 8 it asks for 0.33, where the old rule asked for 0.54. A cluster is reported as weak only if it fails both. We did not add a test on money: with heavy-tailed amounts, noise keeps most of its money in small sets too.
+
+**Tests.** In `HalvingTest`: the triangles, and 300 small towns with and without communities.

@@ -129,7 +129,7 @@ public final class Multilevel implements AutoCloseable {
   private Outcome cluster() {
     Entry seeded = new Entry(plain, plain.fromSeeds(seed), false);
     if (!isInDoubt(seeded)) {
-      int weak = seeded.draft().verdict().weak();
+      int weak = seeded.draft().verdict().chance();
       return new Outcome(
           new Solution(finished(seeded), islands.count(), weak, false, false), false, true);
     }

@@ -12,6 +12,7 @@ import org.crosscut.spectral.pass.Marks;
 import org.crosscut.spectral.pass.Neighbours;
 import org.crosscut.spectral.pass.Survey;
 import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.search.Goal;
 import org.crosscut.spectral.tuning.Tuning;
 
 /**
@@ -36,12 +37,6 @@ import org.crosscut.spectral.tuning.Tuning;
 @SuppressWarnings("ArrayRecordComponent")
 record Votes(Graph graph, long[] links, long[] processors, long[] inChain, double noiseRetention) {
 
-  /**
-   * Parisi's constant: a random graph's best bisection keeps this share of its spectral edge
-   * (Dembo, Montanari and Sen, 2017).
-   */
-  private static final double BISECTION_SHARE = 0.763;
-
   /** The noise is measured on about so many rows. */
   private static final double SAMPLED_ROWS = 1 << 17;
 
@@ -60,7 +55,7 @@ record Votes(Graph graph, long[] links, long[] processors, long[] inChain, doubl
         Collectives.sum(graph.team(), Neighbours.sums(votes, sample, 2, Votes::addSquares));
     double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
     return new Votes(
-        votes, scale.links, scale.processors, scale.inChain(graph), BISECTION_SHARE * spectralEdge);
+        votes, scale.links, scale.processors, scale.inChain(graph), Goal.BISECTION_SHARE * spectralEdge);
   }
 
   static void round(float[] vote, int size) {

@@ -9,6 +9,12 @@ import org.crosscut.spectral.tuning.Tuning;
  * @param noiseRetention what the best halves of a random graph with such votes would keep
  */
 public record Goal(int k, double noiseRetention, Cut cut, Tuning tuning) {
+  /**
+   * Parisi's constant: a random graph's best bisection keeps this share of its spectral edge
+   * (Dembo, Montanari and Sen, 2017).
+   */
+  public static final double BISECTION_SHARE = 0.763;
+
   /** How readily a cluster is halved. */
   public enum Cut {
     /** If the halves keep 79% of its retention, which those of a true community never do. */
@@ -23,6 +29,12 @@ public record Goal(int k, double noiseRetention, Cut cut, Tuning tuning) {
      * pieces against those by {@link #PIECES}.
      */
     SPARE
+  }
+
+  /** The edges for each account in a random graph with equal weights and this noise. */
+  double noiseEdges() {
+    double spectralEdge = noiseRetention / BISECTION_SHARE;
+    return 2 / (spectralEdge * spectralEdge);
   }
 
   boolean pieces() {

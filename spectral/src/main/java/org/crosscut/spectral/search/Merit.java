@@ -7,7 +7,7 @@ import org.crosscut.spectral.refine.ClusterTotals;
  * A finished partition on a scale that owes nothing to the search that found it.
  *
  * @param worth the sum of what the {@link Objective} gives whole communities for their size
- * @param weak the clusters, scraps apart, that keep no more of their votes than a cut through noise
+ * @param weak the clusters, scraps apart, that keep no more of their votes than parts of noise may
  * @param mostlyWeak whether those hold most of the accounts
  */
 public record Merit(double worth, int weak, boolean mostlyWeak) {
@@ -30,8 +30,8 @@ public record Merit(double worth, int weak, boolean mostlyWeak) {
         Arrays.stream(clusters).filter(c -> !objective.isScrap(c)).toArray(Body[]::new);
     return new Merit(
         Arrays.stream(sizable).mapToDouble(objective::bySize).sum(),
-        (int) Arrays.stream(sizable).filter(objective::isWeak).count(),
-        2 * Arrays.stream(sizable).filter(objective::isWeak).mapToDouble(Body::size).sum()
+        (int) Arrays.stream(sizable).filter(objective::isChance).count(),
+        2 * Arrays.stream(sizable).filter(objective::isChance).mapToDouble(Body::size).sum()
             > Arrays.stream(size).sum());
   }
 }

@@ -83,6 +83,26 @@ final class Objective {
   }
 
   /**
+   * Whether a partition of a random graph could have sets like this one. It cannot if the votes
+   * that stay tell more of an account than its label costs to write down (the first-moment bound).
+   * For a half that is about {@link #isWeak}, and the smaller a set, the less noise keeps in it.
+   */
+  boolean isChance(Body body) {
+    if (!isWeak(body)) {
+      return false;
+    }
+    double share = body.votes() / all.votes();
+    double stays = 1 - body.votesCut() / body.votes();
+    if (!(stays > share && stays < 1)) {
+      return true;
+    }
+    double natsAnEdge =
+        stays * StrictMath.log(stays / share)
+            + (1 - stays) * StrictMath.log((1 - stays) / (1 - share));
+    return goal.noiseEdges() * natsAnEdge < -StrictMath.log(share);
+  }
+
+  /**
    * Noise keeps less in a small part of a graph than in a half, so a weak set may still be real.
    */
   boolean mayBeNoise(Body body) {

@@ -47,6 +47,7 @@ public final class Search {
    * How good a search's clusters are.
    *
    * @param weak those that keep no more of their votes than a cut through noise would
+   * @param chance those of them that a partition of noise could have, whatever their size
    * @param faint those that keep no more than a part of noise of their own size may, and the spare
    *     labels if the clusters are under a quarter of the way from noise to perfect
    * @param suspect the same, up to half of the way: the clusters may then be communities that the
@@ -54,9 +55,9 @@ public final class Search {
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
    * @param gain over the first labels, as a share
    */
-  public record Verdict(int clusters, int weak, int faint, int suspect, int unclear, double gain) {
+  public record Verdict(int clusters, int weak, int chance, int faint, int suspect, int unclear, double gain) {
     public double[] fields() {
-      return new double[] {clusters, weak, faint, suspect, unclear, gain};
+      return new double[] {clusters, weak, chance, faint, suspect, unclear, gain};
     }
 
     public static Verdict of(double[] fields) {
@@ -66,7 +67,8 @@ public final class Search {
           (int) fields[2],
           (int) fields[3],
           (int) fields[4],
-          fields[5]);
+          (int) fields[5],
+          fields[6]);
     }
   }
 
@@ -74,7 +76,7 @@ public final class Search {
   @SuppressWarnings("ArrayRecordComponent")
   public record Found(int[] label, Verdict verdict) {
     /** What the ranks have that do not search. */
-    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0));
+    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0, 0));
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -150,6 +152,7 @@ public final class Search {
     Nodes clusters = nodes.merged(state.label, state.clusters);
     double allVotes = Arrays.stream(state.clusters).mapToDouble(Body::votes).sum();
     int weak = 0;
+    int chance = 0;
     int faint = 0;
     int unclear = goal.k() - clusters.count();
     for (int c = 0; c < clusters.count(); c++) {
@@ -161,6 +164,7 @@ public final class Search {
         boolean isWeak = objective.isWeak(body);
         boolean blurs = share > goal.tuning().blurredShare();
         weak += isWeak ? 1 : 0;
+        chance += objective.isChance(body) ? 1 : 0;
         faint += objective.mayBeNoise(body) ? 1 : 0;
         unclear += isWeak || blurs ? 1 : 0;
       }
@@ -175,6 +179,7 @@ public final class Search {
     return new Verdict(
         clusters.count(),
         weak,
+        chance,
         faint + (4 * clarity < 1 ? spare : 0),
         faint + (2 * clarity < 1 ? spare : 0),
         unclear,

@@ -139,6 +139,27 @@ class HalvingTest {
     assertEquals(warns, solution.warning(k).isPresent(), solution.weakClusters() + " are weak");
   }
 
+  /** They keep less than the best half of a random graph, and far more than so small a part. */
+  @ParameterizedTest
+  @CsvSource({"0.62, false", "1, true"})
+  void manySmallTownsAreHeldToWhatNoiseKeepsAtTheirSize(double leaving, boolean warns) {
+    Solution solution = solve(whole(12_000, towns(300, 40, 0, leaving, 1)), 300);
+    assertEquals(warns, solution.warning(300).isPresent(), solution.weakClusters() + " are weak");
+  }
+
+  @Test
+  void trianglesThatKeepTheirMoneyAmongManyLightPaymentsAreNoNoise() {
+    SplittableRandom random = new SplittableRandom(2);
+    EdgeList edges = new EdgeList();
+    for (int v = 0; v < 900; v++) {
+      edges.add(v, v / 3 * 3 + (v + 1) % 3, random.nextFloat(800, 1200));
+      for (int payment = 0; payment < 12; payment++) {
+        edges.add(v, random.nextInt(900), random.nextFloat(5, 15));
+      }
+    }
+    assertEquals(0, solve(whole(900, edges), 300).weakClusters());
+  }
+
   private static Graph whole(int vertices, EdgeList edges) {
     return Graph.build(Team.SOLO, Partition.even(vertices, 1), List.of(edges));
   }
