@@ -85,11 +85,13 @@ final class Quality {
     admit("regularized", regularized, planted);
     if (isScraps(textbook, wanted.value)) {
       excused.put("textbook", "it spends its clusters on scraps");
-    } else if (Standing.fusesCommunities(graph, textbook, k)) {
-      excused.put("textbook", "it fuses the communities");
     } else {
       admit("textbook", textbook, planted);
       excuseTextbookOnProof(core, wanted.leastShare * wanted.value);
+    }
+    if (bounds.containsKey("textbook") && Standing.fusesCommunities(graph, textbook, k)) {
+      bounds.remove("textbook");
+      excused.put("textbook", "it fuses the communities");
     }
   }
 

@@ -46,11 +46,13 @@ class GrainCeilingTest {
     assertTrue(check.detail().contains("proved"), check.detail());
   }
 
-  /** Its own partition keeps every bound here, useless as that is. */
+  /** Its own partition keeps every bound here, so it is excused only for being useless. */
   @Test
   void butNotWhereTheChainsAloneHaveEnoughGrain() {
     Dataset data = Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0);
-    assertEquals(Report.Verdict.FAIL, againstTextbook(data, 20).verdict());
+    Report.Check check = againstTextbook(data, 20);
+    assertEquals(Report.Verdict.SKIPPED, check.verdict());
+    assertEquals("it fuses the communities", check.detail());
   }
 
   private Report.Check againstTextbook(Dataset data, int k) {

@@ -4,9 +4,9 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The two inner loops of the eigensolver and k-means. Each result is one chain of products and
- * sums in a fixed order. They are never fused: a processor without that instruction would compute
- * it in {@code BigDecimal}, and using it only where it exists would give ranks unlike results.
+ * The two inner loops of the eigensolver and k-means. Each result is one chain of products and sums
+ * in a fixed order. They are never fused: a processor without that instruction would compute it in
+ * {@code BigDecimal}, and using it only where it exists would give ranks unlike results.
  *
  * <p>It works on two vectors of columns at a time. Lanes never mix, so their number changes no
  * result.

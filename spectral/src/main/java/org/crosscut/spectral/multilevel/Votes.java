@@ -55,7 +55,11 @@ record Votes(Graph graph, long[] links, long[] processors, long[] inChain, doubl
         Collectives.sum(graph.team(), Neighbours.sums(votes, sample, 2, Votes::addSquares));
     double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
     return new Votes(
-        votes, scale.links, scale.processors, scale.inChain(graph), Goal.BISECTION_SHARE * spectralEdge);
+        votes,
+        scale.links,
+        scale.processors,
+        scale.inChain(graph),
+        Goal.BISECTION_SHARE * spectralEdge);
   }
 
   static void round(float[] vote, int size) {

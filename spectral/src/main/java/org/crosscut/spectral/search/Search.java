@@ -55,7 +55,8 @@ public final class Search {
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
    * @param gain over the first labels, as a share
    */
-  public record Verdict(int clusters, int weak, int chance, int faint, int suspect, int unclear, double gain) {
+  public record Verdict(
+      int clusters, int weak, int chance, int faint, int suspect, int unclear, double gain) {
     public double[] fields() {
       return new double[] {clusters, weak, chance, faint, suspect, unclear, gain};
     }
